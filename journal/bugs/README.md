@@ -87,8 +87,8 @@
 | [B81](081-compaction-debt-wraps.md) | the compaction debt wrapped when a transfer began | mended |  |
 | [B82](082-unread-replies-hold-the-reserve.md) | a client with unread replies held up large requests, and was evicted for it | mended |  |
 | [B83](083-monotonic-jump-ends-keys-early.md) | a jump of the primary's monotonic clock ended keys early | mended | [1](../../tests/bugs/clock/monotonic_jump_ends_keys_early.py) |
-| [B84](084-writes-after-the-watermark.md) | two old disks lose the writes after the last watermark | **open** | [1](../../tests/bugs/data_loss/old_disks_lose_writes_after_watermark.py) |
-| [B85](085-unaware-nodes.md) | nodes that know no better serve from an old value | **open** | [1](../../tests/bugs/data_loss/unaware_nodes_serve_old_value.py) [2](../../tests/bugs/data_loss/remade_value_cuts_short_history.py) |
+| [B84](084-writes-after-the-watermark.md) | two old disks lose the writes after the last watermark | **open** | [1](../../tests/bugs/data_loss/old_disks_lose_writes_after_watermark.py) [2](../../tests/bugs/data_loss/remount_is_no_copy.py) |
+| [B85](085-unaware-nodes.md) | nodes that know no better serve from an old value | **open** | [1](../../tests/bugs/data_loss/unaware_nodes_serve_old_value.py) [2](../../tests/bugs/data_loss/remade_value_cuts_short_history.py) [3](../../tests/bugs/data_loss/etcd_is_restored.py) |
 | [B86](086-old-disks-after-remade-value.md) | two old disks go unnoticed when the value is made anew too | **open** | [1](../../tests/bugs/data_loss/old_disks_after_remade_value.py) |
 | [B87](087-records-behind-damage.md) | damage costs the sound records behind it | mended | [1](../../tests/bugs/log_repair/two_damaged_logs_lose_sound_records.py) [2](../../tests/bugs/log_repair/damaged_logs_are_restored.py) [3](../../tests/bugs/log_repair/restored_logs_in_hard_cases.py) [4](../../tests/bugs/log_repair/sound_records_are_not_found.py) |
 | [B88](088-accept-loss-uses-fork.md) | `accept-loss` can go on with a fork's data | **open** | [1](../../tests/bugs/data_loss/accept_loss_uses_fork.py) |
@@ -249,7 +249,8 @@
 | [B244](244-handover-to-node-without-coordinator.md) | a handover went to a backup that could not reach the coordinator | mended | [1](../../tests/bugs/failover/handover_to_node_without_coordinator.py) |
 | [B245](245-accept-loss-elects-distant-holder.md) | B227's fix gave the epoch to a distant node | mended | [1](../../tests/bugs/data_loss/accept_loss_with_distant_holder.py) |
 | [B246](246-successor-refuses-new-readers.md) | in a slow failover the successor refuses new connections' reads (open) | **open** | [1](../../tests/bugs/failover/successor_refuses_new_readers.py) |
-| [B247](247-removal-after-remade-value.md) | after the value is made anew, a removal can still leave one sound store (open) | **open** | [1](../../tests/bugs/data_loss/removal_after_remade_value.py) |
+| [B247](247-removal-after-remade-value.md) | after the value is made anew, a removal can still leave one sound store | mended | [1](../../tests/bugs/data_loss/removal_after_remade_value.py) |
 | [B248](248-many-epochs-stop-search.md) | a log of 19,000 epochs stopped the search for damaged records | mended | [1](../../tests/bugs/failover/many_epochs_stop_search.py) |
 | [B249](249-cursor-overflows-clients-integer.md) | SCAN's cursors did not fit a signed integer | mended | [1](../../tests/bugs/clients/cursor_overflows_clients_integer.py) |
 | [B250](250-copy-leaves-data-behind.md) | the copy script reports success and leaves data behind | mended | [1](../../tests/bugs/clients/copy_leaves_data_behind.py) |
+| [B253](253-subscription-stays-silent.md) | a subscription is accepted that can never get a message | mended | [1](../../tests/bugs/clients/subscription_stays_silent.py) |

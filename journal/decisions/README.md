@@ -12,6 +12,8 @@
 - [Large values and long histories](cliffs.md)
 - [The time that keys expire by](cluster-clock.md)
 - [How a collection is stored](collections.md)
+- [Noticing a restored coordinator, and recovering its value](coordinator-recovery.md)
+- [Noticing a folder that was put back from a copy](copied-folders.md)
 - [Compaction leaves alone the runs that a transfer has sent](copies-and-compaction.md)
 - [A disk that tests can crash](crash-tests.md)
 - [The log on disk](disk-log.md)
@@ -27,6 +29,7 @@
 - [Fewer bytes on disk](fewer-bytes.md)
 - [The fuzzer, and a limit on a request's CPU time](fuzzer.md)
 - [How compaction knows where the garbage is](garbage-estimate.md)
+- [A hot partition was never merged](hot-partition-starved.md)
 - [One I/O governor](io-governor.md)
 - [The keyed hash](keyed-hash.md)
 - [The load generator](load-generator.md)
@@ -41,7 +44,9 @@
 - [A workload with an old store](old-store-workload.md)
 - [One miss path](one-miss-path.md)
 - [Checking histories from outside](outside-check.md)
+- [Messages through the log, a cursor and a mailbox](pubsub.md)
 - [One analyser caps replay](replay-analyser.md)
+- [Replay is paced by the memory that is left](replay-paced-by-memory.md)
 - [Snapshots pause replay](replay-snapshots.md)
 - [A viral album makes one chain](replay-viral.md)
 - [The shape of the replication protocol](replication.md)

@@ -72,3 +72,4 @@ pub use link::{PeerTls, Secret};
 pub use node::Node;
 pub use options::{Options, Storage, Tuning};
 pub use service::{Progress, Service, Unavailable};
+pub use wal::cursor::{LogCursor, LogGap};

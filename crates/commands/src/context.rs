@@ -2,6 +2,7 @@
 
 use abreast_view::HashSecret;
 
+use crate::events::Audience;
 use crate::flags::Permission;
 
 /// One of the numbered keyspaces that `SELECT` chooses from.
@@ -35,6 +36,8 @@ pub struct Context {
     pub database: Database,
     /// What its user may do.
     pub permission: Permission,
+    /// Whom `PUBLISH` counts. None outside a node.
+    pub audience: Option<&'static dyn Audience>,
 }
 
 impl Context {
@@ -43,5 +46,6 @@ impl Context {
         secret: HashSecret::PUBLIC,
         database: Database::ZERO,
         permission: Permission::Admin,
+        audience: None,
     };
 }

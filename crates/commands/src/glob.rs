@@ -11,7 +11,7 @@ const BYTES_A_STEP: usize = 1024;
 
 /// A pattern that has been read. Its memory is drawn from the request's budget.
 #[derive(Default)]
-pub struct Glob {
+pub struct Glob<C = Charge> {
     /// No two stars are neighbours.
     elements: Vec<Element>,
     classes: Vec<Class>,
@@ -20,8 +20,11 @@ pub struct Glob {
     /// Where the elements after the last star begin.
     tail: usize,
     matches_empty: bool,
-    charge: Charge,
+    charge: C,
 }
+
+/// A [`Glob`] that outlives its request. Whoever keeps it accounts for its memory.
+pub type KeptGlob = Glob<()>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Element {
@@ -68,6 +71,14 @@ impl Glob {
         }
     }
 
+    /// Takes it out of the request's budget.
+    pub fn keep(self) -> KeptGlob {
+        let Self { elements, classes, least_len, tail, matches_empty, .. } = self;
+        Glob { elements, classes, least_len, tail, matches_empty, charge: () }
+    }
+}
+
+impl<C> Glob<C> {
     /// Whether it matches all of `text`.
     pub fn matches(&self, text: &[u8]) -> Result<bool, OverBudget> {
         abreast_budget::step()?;

@@ -9,6 +9,7 @@ mod args;
 mod command;
 mod context;
 mod describe;
+mod events;
 mod failure;
 mod flags;
 mod float;
@@ -27,8 +28,11 @@ pub use args::{Words, keyword};
 pub use command::{Access, Command, unknown_command, unknown_subcommand, wrong_arity};
 pub use context::{Context, Database};
 pub use describe::describe;
+pub use events::{
+    Audience, MAX_CHANNEL_BYTES, Message, NEW_REPLICA, SWITCH_MASTER, is_sentinel_channel,
+};
 pub use flags::{Flags, Permission};
-pub use glob::Glob;
+pub use glob::{Glob, KeptGlob};
 pub use layout::{Key, deadline, key_name, likely_deadline, stored_key};
 pub use reference::reference_page;
 pub use request::{Args, Unlisted};

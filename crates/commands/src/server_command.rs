@@ -31,6 +31,9 @@ pub enum ServerCommand {
     Role,
     Select,
     Sentinel,
+    ListChannels(Subscription),
+    CountSubscribers(Subscription),
+    CountPatterns,
     Subscribe(Subscription),
     Time,
     Unsubscribe(Subscription),
@@ -62,4 +65,6 @@ pub enum Subscription {
     Channels,
     /// All the channels that match a pattern.
     Patterns,
+    /// Shard channels, by name.
+    Shards,
 }

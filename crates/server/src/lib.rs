@@ -10,6 +10,7 @@ mod commands;
 mod errors;
 mod exec;
 mod net;
+mod pubsub;
 mod session;
 
 use std::io::{self, Write};
@@ -69,6 +70,8 @@ struct Server {
     node: Arc<Node>,
     budget: &'static Budget,
     primary_watch: PrimaryWatch,
+    /// It lasts as long as the process, as the budget does.
+    broker: &'static pubsub::Broker,
     holdings: commands::wait::Holdings,
     started: Instant,
     port: u16,
@@ -111,6 +114,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         lobby: net::handshake::lobby(&options)?,
         budget: client::memory::budget_for(options.memory),
         primary_watch: PrimaryWatch::new(),
+        broker: Box::leak(Box::default()),
         holdings: commands::wait::Holdings::default(),
         started: Instant::now(),
         port: options.listener.local_addr()?.port(),
@@ -131,7 +135,8 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
             spawn("accept", &server, move |server| accept(server, &listener, port, &workers))?;
         }
     }
-    spawn("announce", &server, |server| server.primary_watch.run(&server.node))?;
+    spawn("announce", &server, |server| server.primary_watch.run(&server.node, server.broker))?;
+    spawn("publish", &server, pubsub::feed::run)?;
     spawn("expire", &server, |server| exec::expiry::run(&server.node))?;
     Ok(Serving(server))
 }

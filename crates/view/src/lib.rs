@@ -188,7 +188,11 @@ pub trait View {
     /// its header. No scan has to step over them.
     fn erase_members(&mut self, key: HashedKey<'_>);
 
-    /// Deletes everything, and sets the totals to zero.
+    /// Adds an [event](abreast_log::Event) to the record, whose payload is `parts` laid end to end.
+    /// A view with no log drops it.
+    fn log_event(&mut self, _kind: u8, _parts: &[&[u8]]) {}
+
+    /// Deletes everything, and sets the totals to zero. Events stay.
     fn clear_all(&mut self);
 
     /// Records that keys, or their deadlines, came or went.

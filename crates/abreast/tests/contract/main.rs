@@ -18,6 +18,7 @@ mod memory;
 mod old_formats;
 mod operating;
 mod positions;
+mod pubsub;
 mod records;
 mod recover;
 mod refusals;

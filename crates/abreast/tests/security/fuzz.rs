@@ -43,9 +43,10 @@ fn pick(rng: &mut StdRng, words: &'static str) -> &'static str {
 }
 
 fn commands() -> Vec<&'static Command> {
-    let excluded =
-        ["at", "psubscribe", "punsubscribe", "quit", "reset", "subscribe", "unsubscribe"];
-    Command::all().filter(|command| !excluded.contains(&command.name)).collect()
+    // Subscribing and unsubscribing give a reply for each name.
+    let is_excluded =
+        |name: &str| ["at", "quit", "reset"].contains(&name) || name.ends_with("subscribe");
+    Command::all().filter(|command| !is_excluded(command.name)).collect()
 }
 
 #[test]

@@ -134,7 +134,7 @@ pub(crate) fn set_health(shared: &Arc<Shared>, health: StoreHealth) -> io::Resul
     if health == StoreHealth::Sound { Ok(()) } else { shared.folder.set_health(health) }
 }
 
-/// Gives up the log behind the checkpoint, except what some member lacks or an audit may need, within
+/// Gives up the log behind the checkpoint, except what a member, a cursor or an audit may need, within
 /// a bound. Backups keep that too, since any of them may be the next primary.
 fn trim(shared: &Arc<Shared>, status: &Status, held: &mut Held) -> io::Result<()> {
     let last_heard =
@@ -146,6 +146,7 @@ fn trim(shared: &Arc<Shared>, status: &Status, held: &mut Held) -> io::Result<()
     };
     let needed_after = held.values().copied().min().unwrap_or_default();
     let needed_after = needed_after.min(shared.events.digests.lock().audits_after());
+    let needed_after = needed_after.min(shared.tail.cursors.needed_after());
     let (log, max_bytes) = (&shared.tail.log, shared.options.tuning.max_log_bytes);
     log.trim(needed_after, followed.min(checkpointed), max_bytes)?;
     log.trim(Position::ZERO, checkpointed, shared.room_for_log())?;

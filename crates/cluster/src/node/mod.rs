@@ -36,6 +36,7 @@ use crate::runtime::shared::Shared;
 use crate::runtime::worker::{Launcher, Worker, block_on};
 use crate::space::accounting::DiskSpace;
 use crate::space::ballast::Ballast;
+use crate::wal::cursor::LogCursor;
 use crate::wal::flush;
 use crate::wal::queue::Disk;
 use crate::wal::tail::Tail;
@@ -194,6 +195,11 @@ impl Node {
     /// What the cluster hashes keys with. It never changes.
     pub fn hash_secret(&self) -> &abreast_view::HashSecret {
         &self.shared.hash_secret
+    }
+
+    /// Reads the committed log after a position that has been readable in `service`'s store.
+    pub fn log_cursor(&self, service: &Service, after: Position) -> LogCursor {
+        LogCursor::new(&self.shared, service, after)
     }
 
     /// The time that keys expire by.

@@ -2,8 +2,8 @@
 //! each at its own pace, and one that falls behind costs the others nothing.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use abreast_log::{Batch, DiskError, Log, Position};
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ const READ_SIZE: usize = 1 << 20;
 #[derive(Debug)]
 pub(crate) struct Tail {
     pub(crate) log: Arc<Log>,
+    pub(crate) cursors: Cursors,
     /// Exceeded only by batches that are not yet synced, which overload bounds.
     max_bytes: usize,
     state: Mutex<State>,
@@ -31,6 +32,24 @@ struct State {
     generation: u64,
 }
 
+/// The positions of a node's [cursors](crate::LogCursor).
+#[derive(Debug, Default)]
+pub(crate) struct Cursors(Mutex<Vec<Weak<AtomicU64>>>);
+
+impl Cursors {
+    pub(crate) fn add(&self, after: &Arc<AtomicU64>) {
+        self.0.lock().push(Arc::downgrade(after));
+    }
+
+    /// Some cursor has yet to read what follows this.
+    pub(crate) fn needed_after(&self) -> Position {
+        let mut cursors = self.0.lock();
+        cursors.retain(|cursor| cursor.strong_count() > 0);
+        let positions = cursors.iter().filter_map(Weak::upgrade).map(|after| after.load(Relaxed));
+        positions.min().map_or(Position::MAX, Position)
+    }
+}
+
 /// What a batch costs in memory, roughly. A packed one counts in full: on the primary it came from
 /// a block that a plain neighbour may still hold.
 fn weight(batch: &Batch) -> usize {
@@ -41,8 +60,8 @@ impl Tail {
     /// Takes a small share of the node's `memory`.
     pub(crate) fn new(log: Arc<Log>, memory: u64) -> Self {
         let max_bytes = (memory / 32).min(64 << 20) as usize;
-        let (state, changes, largest_bytes) = Default::default();
-        Self { log, max_bytes, state, changes, largest_bytes }
+        let (cursors, state, changes, largest_bytes) = Default::default();
+        Self { log, cursors, max_bytes, state, changes, largest_bytes }
     }
 
     pub(crate) fn largest_bytes(&self) -> usize {

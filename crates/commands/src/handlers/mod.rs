@@ -7,6 +7,7 @@ pub(crate) mod hashes;
 pub(crate) mod keys;
 pub(crate) mod lists;
 pub(crate) mod maps;
+pub(crate) mod publish;
 pub(crate) mod ranges;
 pub(crate) mod scans;
 pub(crate) mod sets;

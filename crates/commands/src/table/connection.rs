@@ -5,7 +5,6 @@ use crate::command::Command;
 use crate::flags::Flags;
 use crate::server_command::ClientCommand;
 use crate::server_command::ServerCommand::*;
-use crate::server_command::Subscription::{Channels, Patterns};
 
 pub(super) const GROUP: Group = Group {
     title: "The connection and the cluster",
@@ -27,8 +26,6 @@ const COMMANDS: &[Command] = &[
     server("hello", -1, Hello, "Chooses RESP2 or RESP3, and may sign in.").with(ALONE).with(SIGNS_IN),
     server("info", -1, Info, "Describes the node."),
     server("ping", -1, Ping, "Answers PONG."),
-    server("psubscribe", -2, Subscribe(Patterns), "Listens for Sentinel's news on channels that match a pattern.").with(ALONE),
-    server("punsubscribe", -1, Unsubscribe(Patterns), "Stops listening by pattern.").with(ALONE),
     server("quit", -1, Quit, "Closes the connection.").with(UNQUEUED).with(Flags::NO_AUTH),
     server("readonly", 1, Nothing, "Does nothing: a backup always serves reads."),
     server("readwrite", 1, Nothing, "Does nothing."),
@@ -36,9 +33,7 @@ const COMMANDS: &[Command] = &[
     server("role", 1, Role, "Says whether the node is the primary.").with(Flags::NO_SCRIPT),
     server("select", 2, Select, "Chooses database 0, the only one.").with(Flags::CHANGES_CONTEXT),
     server("sentinel", -2, Sentinel, "Finds the primary and the backups, as Redis Sentinel does.").with(Flags::NO_SCRIPT),
-    server("subscribe", -2, Subscribe(Channels), "Listens for Sentinel's news of a failover.").with(ALONE),
     server("time", 1, Time, "Gives the time of day by the cluster clock."),
-    server("unsubscribe", -1, Unsubscribe(Channels), "Stops listening.").with(ALONE),
 ];
 
 /// Its other subcommands need the rights of the command itself.

@@ -9,6 +9,7 @@ mod connection;
 mod hashes;
 mod keyspace;
 mod lists;
+mod pubsub;
 mod sets;
 mod sorted_sets;
 mod strings;
@@ -38,6 +39,7 @@ pub(crate) static GROUPS: &[Group] = &[
     sorted_sets::GROUP,
     lists::GROUP,
     keyspace::GROUP,
+    pubsub::GROUP,
     transactions::GROUP,
     connection::GROUP,
 ];

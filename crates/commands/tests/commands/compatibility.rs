@@ -26,11 +26,8 @@ struct Case {
 impl Case {
     fn applies(&self, has_connection: bool) -> bool {
         let is_supported = |line: &String| {
-            Command::find(words(line)[0].as_bytes()).is_some_and(|command| {
-                // These serve Sentinel's clients only: there is no publishing.
-                !command.name.ends_with("subscribe")
-                    && (has_connection || command.access != Access::Server)
-            })
+            Command::find(words(line)[0].as_bytes())
+                .is_some_and(|command| has_connection || command.access != Access::Server)
         };
         self.since.as_str() <= "7.0.0"
             && !self.skipped

@@ -3,6 +3,7 @@
 pub(crate) mod hangups;
 pub(crate) mod input;
 pub(crate) mod latency;
+pub(crate) mod mailbox;
 pub(crate) mod memory;
 pub(crate) mod output;
 pub(crate) mod registry;
@@ -20,8 +21,8 @@ use abreast_security::{DEFAULT_USER, Role};
 
 use crate::Server;
 use crate::client::registry::Entry;
-use crate::commands::pubsub::Subscriptions;
 use crate::commands::sentinel::Port;
+use crate::pubsub::subscriptions::Subscriptions;
 
 /// The longest name that a connection can make the node remember.
 pub(crate) const MAX_NAME_BYTES: usize = 1024;
@@ -75,6 +76,7 @@ pub(crate) struct Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
+        self.unsubscribe_all();
         self.server.clients.remove(self.entry.id);
     }
 }
@@ -101,7 +103,8 @@ impl Client {
     }
 
     pub(crate) fn reset(&mut self) {
-        (self.protocol, self.subscriptions) = Default::default();
+        self.protocol = Protocol::default();
+        self.unsubscribe_all();
         self.role = self.server.users.anonymous();
         self.entry.details.lock().user = DEFAULT_USER.to_owned();
         let (name, max_delay) = (String::new(), self.server.max_delay);
@@ -112,7 +115,12 @@ impl Client {
     #[inline]
     pub(crate) fn context(&self) -> Context {
         let secret = *self.server.node.hash_secret();
-        Context { secret, database: Database::ZERO, permission: self.permission() }
+        Context {
+            secret,
+            database: Database::ZERO,
+            permission: self.permission(),
+            audience: Some(self.server.broker),
+        }
     }
 
     pub(crate) fn settings(&self) -> &Settings {
@@ -129,6 +137,6 @@ impl Client {
     }
 
     pub(crate) fn is_subscribed(&self) -> bool {
-        self.subscriptions.count() > 0
+        !self.subscriptions.is_empty()
     }
 }

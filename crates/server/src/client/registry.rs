@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 
 use crate::client::Settings;
+use crate::client::mailbox::Mailbox;
 
 /// One connection, as others see it.
 #[derive(Debug)]
@@ -26,6 +27,7 @@ pub(crate) struct Entry {
     pub(crate) fd: RawFd,
     pub(crate) opened: Instant,
     pub(crate) details: Mutex<Details>,
+    pub(crate) mailbox: Mailbox,
 }
 
 /// What changes during a connection's life. The texts hold no spaces or control characters.
@@ -45,6 +47,7 @@ pub(crate) struct Activity {
     pub(crate) protocol: Protocol,
     pub(crate) channels: usize,
     pub(crate) patterns: usize,
+    pub(crate) shard_channels: usize,
     /// How many commands it has queued, if it is inside `MULTI`.
     pub(crate) queued: Option<usize>,
     /// Whether a request waits for a position.
@@ -64,7 +67,7 @@ impl Activity {
     }
 
     pub(crate) fn is_subscribed(&self) -> bool {
-        self.channels + self.patterns > 0
+        self.channels + self.patterns + self.shard_channels > 0
     }
 }
 
@@ -72,10 +75,11 @@ impl Entry {
     /// A line of `CLIENT LIST`, with Redis's fields in Redis's order. Those that measure buffers
     /// which only Redis has are 0. A `draft` stands in for the connection's settings.
     pub(crate) fn describe(&self, draft: Option<&Settings>) -> String {
-        let Self { id, address, local_address, fd, opened, details } = self;
+        let Self { id, address, local_address, fd, opened, details, .. } = self;
         let Details { user, settings, activity } = &*details.lock();
         let Settings { name, library, library_version, .. } = draft.unwrap_or(settings);
         let Activity { channels, patterns, input_bytes, queued_bytes, output_bytes, .. } = activity;
+        let shard_channels = activity.shard_channels;
         let age = opened.elapsed().as_secs();
         let idle = activity.last_active.unwrap_or(*opened).elapsed().as_secs();
         let flags = [
@@ -92,7 +96,7 @@ impl Entry {
         let resp = if activity.protocol == Protocol::Resp3 { 3 } else { 2 };
         format!(
             "id={id} addr={address} laddr={local_address} fd={fd} name={name} age={age} \
-             idle={idle} flags={flags} db=0 sub={channels} psub={patterns} ssub=0 multi={multi} \
+             idle={idle} flags={flags} db=0 sub={channels} psub={patterns} ssub={shard_channels} multi={multi} \
              qbuf={input_bytes} qbuf-free=0 argv-mem=0 multi-mem={queued_bytes} rbs=0 rbp=0 obl=0 \
              oll=0 omem={output_bytes} tot-mem={total} events={events} cmd={command} user={user} \
              redir=-1 resp={resp} lib-name={library} lib-ver={library_version}\n"
@@ -123,8 +127,15 @@ impl Registry {
         let mut open = self.0.lock();
         open.last_id += 1;
         let (id, fd, opened) = (open.last_id, socket.as_raw_fd(), Instant::now());
-        let entry =
-            Arc::new(Entry { id, address, local_address, fd, opened, details: details.into() });
+        let entry = Arc::new(Entry {
+            id,
+            address,
+            local_address,
+            fd,
+            opened,
+            details: details.into(),
+            mailbox: Mailbox::default(),
+        });
         open.by_id.insert(id, (Arc::clone(&entry), None));
         Ok(entry)
     }
@@ -152,7 +163,10 @@ impl Registry {
     /// Closes a connection without sending its remaining replies. Says whether it was still open.
     pub(crate) fn kill(&self, id: u64) -> bool {
         let removed = self.0.lock().by_id.remove(&id);
-        removed.map(|(_, task)| task.inspect(AbortHandle::abort)).is_some()
+        removed
+            .inspect(|(entry, _)| entry.mailbox.close())
+            .map(|(_, task)| task.inspect(AbortHandle::abort))
+            .is_some()
     }
 
     pub(crate) fn get(&self, id: u64) -> Option<Arc<Entry>> {

@@ -11,7 +11,7 @@ pub(crate) mod wait;
 
 use std::time::Duration;
 
-use abreast_commands::{Command, ServerCommand, describe, keyword, wrong_arity};
+use abreast_commands::{Command, ServerCommand, Subscription, describe, keyword, wrong_arity};
 use abreast_resp::{Protocol, Reply, parse_integer};
 
 use crate::client::{Client, Draft, changed};
@@ -20,20 +20,13 @@ use crate::commands::wait::Question;
 use crate::errors;
 
 impl Client {
-    /// Runs a command that needs no data. All but those for subscriptions give one reply.
+    /// Runs a command that needs no data.
     pub(crate) fn answer(&mut self, command: &Command, args: &[&[u8]], reply: &mut Reply<'_>) {
         let rest = &args[1..];
         match command.server() {
             Some(ServerCommand::Auth) => self.auth(rest, reply),
             Some(ServerCommand::Hello) => self.hello(rest, reply),
             Some(ServerCommand::KillClients) => self.client_kill(&args[2..], reply),
-            Some(ServerCommand::Subscribe(kind)) => {
-                let published = self.server.primary_watch.published();
-                self.subscriptions.add((kind, command.name), rest, published, reply);
-            }
-            Some(ServerCommand::Unsubscribe(kind)) => {
-                self.subscriptions.remove((kind, command.name), rest, reply);
-            }
             _ => {
                 let mut draft = self.draft();
                 self.answer_on(&mut draft, command, args, reply);
@@ -76,6 +69,15 @@ impl Client {
             (ServerCommand::Time, _) => time(self.server.node.clock().time_of_day(), reply),
             (ServerCommand::Wait, numbers) => self.wait(numbers, reply),
             (ServerCommand::Client(id), _) => self.client_command(draft, id, args, reply),
+            (ServerCommand::ListChannels(kind), [_] | [_, _]) => {
+                pubsub::channels(self.server.broker, kind, args.get(2).copied(), reply)
+            }
+            (ServerCommand::CountSubscribers(kind), [_, names @ ..]) => {
+                pubsub::counts(self.server.broker, kind, names, reply)
+            }
+            (ServerCommand::CountPatterns, _) => {
+                reply.integer(self.server.broker.names(Subscription::Patterns).len() as i64)
+            }
             (ServerCommand::Describe, _) => describe(args, reply),
             (ServerCommand::ConfigGet, _) => info::config(&self.server, args, reply),
             (ServerCommand::Info, sections) => reply.verbatim(&info::text(&self.server, sections)),

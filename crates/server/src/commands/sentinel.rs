@@ -8,18 +8,19 @@
 //! may have been made to the master is served as a backup's: it is closed, once the other nodes
 //! no longer name this one.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{MemberStatus, Node, Status};
+use abreast_commands::{Message, NEW_REPLICA, SWITCH_MASTER};
 use abreast_commands::{keyword, unknown_subcommand};
 use abreast_resp::Reply;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, broadcast};
+use tokio::sync::Notify;
 
 use crate::Server;
-use crate::commands::pubsub::Message;
+use crate::pubsub::Broker;
 
 /// The one service that every cluster monitors.
 const SERVICE: &str = "abreast";
@@ -258,35 +259,14 @@ pub(crate) struct PrimaryWatch {
     looks: Mutex<(Instant, Option<Instant>)>,
     /// Fires at each look, unless questions should go on waiting.
     settled: Notify,
-    events: broadcast::Sender<Message>,
-    published: AtomicU64,
 }
 
 impl PrimaryWatch {
     pub(crate) fn new() -> Self {
-        let (last_seen, is_named, is_outgoing, is_stranded, left_out_since, settled, published) =
+        let (last_seen, is_named, is_outgoing, is_stranded, left_out_since, settled) =
             Default::default();
-        let (looks, events) = (Mutex::new((Instant::now(), None)), broadcast::Sender::new(64));
-        Self {
-            last_seen,
-            is_named,
-            is_outgoing,
-            is_stranded,
-            left_out_since,
-            looks,
-            settled,
-            events,
-            published,
-        }
-    }
-
-    /// How many messages there have been.
-    pub(crate) fn published(&self) -> u64 {
-        self.published.load(SeqCst)
-    }
-
-    pub(crate) fn subscribe(&self) -> broadcast::Receiver<Message> {
-        self.events.subscribe()
+        let looks = Mutex::new((Instant::now(), None));
+        Self { last_seen, is_named, is_outgoing, is_stranded, left_out_since, looks, settled }
     }
 
     /// Waits until there is a primary, or it is no use waiting for one.
@@ -358,7 +338,7 @@ impl PrimaryWatch {
         self.last_seen.lock().as_ref().is_some_and(|(_, when)| when.elapsed() < ELECTION_WAIT)
     }
 
-    pub(crate) fn run(&self, node: &Node) {
+    pub(crate) fn run(&self, node: &Node, broker: &Broker) {
         // The first master may be lost before any look has seen it working.
         let mut first_named = None;
         loop {
@@ -369,7 +349,7 @@ impl PrimaryWatch {
                 let before = self.last_seen.lock().replace((address.to_owned(), Instant::now()));
                 let old = before.map(|(old, _)| old).or_else(|| first_named.clone());
                 if let Some(old) = old.filter(|old| old != address) {
-                    self.publish_switch(&status, &old, address);
+                    publish_switch(broker, &status, &old, address);
                 }
             } else if self.saw_primary_lately() {
                 std::thread::sleep(ELECTION_POLL);
@@ -379,18 +359,17 @@ impl PrimaryWatch {
             std::thread::sleep(if self.is_outgoing.load(SeqCst) { ELECTION_POLL } else { POLL });
         }
     }
+}
 
-    /// The events with which Sentinel ends a failover. Some clients listen only for `+slave`.
-    fn publish_switch(&self, status: &Status, old: &str, new: &str) {
-        let publish = |channel, text| {
-            let number = self.published.fetch_add(1, SeqCst);
-            // It is no error if nobody is listening.
-            _ = self.events.send(Message { number, channel, text });
-        };
-        let words = |address| <[&str; 2]>::from(split(address)).join(" ");
-        publish("+switch-master", format!("{SERVICE} {} {}", words(old), words(new)));
-        for (_, at) in backups(status) {
-            publish("+slave", format!("slave {at} {} @ {SERVICE} {}", words(at), words(new)));
-        }
+/// The events with which Sentinel ends a failover. Some clients listen only for `+slave`.
+fn publish_switch(broker: &Broker, status: &Status, old: &str, new: &str) {
+    let publish = |channel: &str, text: String| {
+        let (channel, text) = (channel.as_bytes(), text.as_bytes());
+        broker.deliver(Message { is_sharded: false, channel, text }, None);
+    };
+    let words = |address| <[&str; 2]>::from(split(address)).join(" ");
+    publish(SWITCH_MASTER, format!("{SERVICE} {} {}", words(old), words(new)));
+    for (_, at) in backups(status) {
+        publish(NEW_REPLICA, format!("slave {at} {} @ {SERVICE} {}", words(at), words(new)));
     }
 }

@@ -22,7 +22,6 @@ use abreast_cluster::{Moment, Service, Unavailable};
 use abreast_log::Position;
 use abreast_store::IoMode;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::sync::broadcast;
 
 use crate::client::Client;
 use crate::client::hangups::HangupDetector;
@@ -30,7 +29,6 @@ use crate::client::input::Input;
 use crate::client::memory::{CROWDED_KEEP_BYTES, KEEP_BYTES, MANY_CONNECTIONS};
 use crate::commands::admin;
 use crate::commands::admin::AdminTask;
-use crate::commands::pubsub::{Message, next_message};
 use crate::exec::misses;
 use crate::exec::runner::{Pause, time_for_check, wait_or_refuse};
 use crate::net::coalesce::Visitor;
@@ -115,7 +113,6 @@ pub(crate) async fn serve(
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let mut tenure = EvictionTimer::new(client.server.budget);
-    let mut announcements = client.server.primary_watch.subscribe();
     let mut state = Box::new(State { input, session: Session::new(client, is_plain) });
     let (mut listener, mut course, mut unsent_turns) = (None, ConnectionState::default(), 0);
     loop {
@@ -208,8 +205,7 @@ pub(crate) async fn serve(
             return Err(failure);
         }
         let waits = Waits { pause, has_room, wanted, deadline };
-        let (socket, sources) = ((&mut reader, &mut writer), (&mut listener, &mut announcements));
-        match course.wait(waits, &mut state, socket, sources).await {
+        match course.wait(waits, &mut state, (&mut reader, &mut writer), &mut listener).await {
             Err(failure) if check.is_some() => course.failure = Some(failure),
             traffic => tenure.note_traffic(traffic?),
         }
@@ -228,7 +224,7 @@ impl ConnectionState {
         Waits { mut pause, has_room, wanted, deadline }: Waits,
         State { input, session }: &mut State,
         (reader, writer): (&mut (impl AsyncRead + Unpin), &mut (impl AsyncWrite + Unpin)),
-        (listener, announcements): (&mut Option<Listener>, &mut broadcast::Receiver<Message>),
+        listener: &mut Option<Listener>,
     ) -> io::Result<usize> {
         // A request that waits still listens a little, so as to notice when the client goes.
         let listening = !self.takes_no_input() && (has_room || input.backlog() < FREE_BYTES);
@@ -273,10 +269,7 @@ impl ConnectionState {
             () = session.client.server.primary_watch.settled(), if is_electing => {}
             () = check_clock(session.service.as_deref(), arrival) => {}
             () = sleep_until(deadline) => {}
-            message = next_message(announcements), if session.client.is_subscribed() => {
-                let reply = &mut session.output.reply(session.client.protocol);
-                session.client.subscriptions.deliver(&message, reply);
-            }
+            () = session.client.entry.mailbox.woken(), if session.client.is_subscribed() => {}
         }
         if let Pause::AdminTask(task) = pause {
             self.task = Some(task);

@@ -124,18 +124,24 @@ impl Session {
         self.queue.trim(keep_bytes);
     }
 
-    /// The memory that is kept for the next `EXEC`.
+    /// The memory that is kept at the client's wish: for the next `EXEC`, and for subscriptions.
     pub(super) fn block_size(&self) -> usize {
-        self.queue.size() + self.watched.size()
+        self.queue.size() + self.watched.size() + self.client.subscriptions.size()
     }
 
-    /// Asks to keep `bytes` more for the next `EXEC`. A small block never waits, as a small request
+    /// Asks to keep `bytes` more of that kind. A small block never waits, as a small request
     /// does not, whatever else the connection holds.
     #[inline]
     pub(super) fn grow_block(&mut self, bytes: usize) -> Result<(), OverBudget> {
         if self.block_size() + bytes <= FREE_BYTES {
             return Ok(());
         }
+        self.reserve(bytes)
+    }
+
+    /// Asks for `bytes` more than it holds, until it next [settles](Self::settle).
+    #[inline]
+    pub(super) fn reserve(&mut self, bytes: usize) -> Result<(), OverBudget> {
         self.account.try_set(self.held() + bytes)
     }
 }

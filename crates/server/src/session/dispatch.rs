@@ -76,6 +76,12 @@ impl Session {
                 self.reply().simple("RESET");
                 Ok(())
             }
+            ServerCommand::Subscribe(kind) => {
+                self.subscribe((kind, command), &args[1..], flags.patience)
+            }
+            ServerCommand::Unsubscribe(kind) => {
+                self.unsubscribe((kind, command), &args[1..], flags.patience)
+            }
             ServerCommand::Quit => self.ok().and(Err(Pause::Close)),
             ServerCommand::Abreast => {
                 Err(Pause::AdminTask(admin::task(&self.client.server, &self.backup, &args[1..])))
@@ -153,12 +159,6 @@ impl Session {
             // Only commands that change nothing look at the time.
             if why == OverBudget::Cpu && is_quick {
                 return Err(Pause::Thread);
-            }
-            // It has changed the subscriptions, so a second attempt would count them wrongly.
-            if let Some(ServerCommand::Subscribe(_) | ServerCommand::Unsubscribe(_)) =
-                command.server()
-            {
-                return self.error(errors::over_budget(why));
             }
             return self.error(wait_or_refuse(&self.account, why)?);
         }

@@ -3,20 +3,22 @@
 //!
 //! This file has the session's state and its loop over the input. `dispatch` sends each request to
 //! the code that answers it, `multi` has blocks, `position` has `AT` and `WAIT`, `read_ahead` fetches
-//! for the coming requests, and `accounting` keeps the connection within the memory budget.
+//! for the coming requests, `subscribing` has subscriptions and pushes, and `accounting`
+//! keeps the connection within the memory budget.
 
 mod accounting;
 mod dispatch;
 mod multi;
 mod position;
 mod read_ahead;
+mod subscribing;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_budget::Account;
 use abreast_cluster::{Moment, Service};
-use abreast_commands::{Access, Command};
+use abreast_commands::{Access, Command, Subscription};
 use abreast_resp::Reply;
 use abreast_store::IoMode;
 
@@ -121,9 +123,15 @@ impl Session {
 
     /// Answers requests from `input` until something is in the way.
     pub(crate) fn work(&mut self, input: &mut Input, patience: IoMode) -> Pause {
+        // Pushes that never end must not keep requests out, such as the one that would end them.
+        let when_idle = match self.take_mail(patience) {
+            Ok(()) => Pause::Input,
+            Err(Pause::Output) => Pause::Output,
+            Err(pause) => return pause,
+        };
         let backlog = input.backlog();
         if backlog == 0 {
-            return Pause::Input;
+            return when_idle;
         }
         let now = Instant::now();
         self.last_active = Some(now);
@@ -155,6 +163,7 @@ impl Session {
         match pause {
             // Refusing outruns the network. Only after a pause does an empty socket mean anything.
             Pause::Input if late && input.backlog() < backlog => Pause::Turn,
+            Pause::Input => when_idle,
             pause => pause,
         }
     }
@@ -274,8 +283,9 @@ impl Session {
             last_active: self.last_active,
             last_command: self.last_command.map(|command| command.name),
             protocol: self.client.protocol,
-            channels: self.client.subscriptions.channels.len(),
-            patterns: self.client.subscriptions.patterns.len(),
+            channels: self.client.subscriptions.count(Subscription::Channels),
+            patterns: self.client.subscriptions.count(Subscription::Patterns),
+            shard_channels: self.client.subscriptions.count(Subscription::Shards),
             queued: (self.multi != Multi::No).then(|| self.queue.count()),
             blocked,
             input_bytes,

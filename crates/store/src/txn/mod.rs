@@ -1,6 +1,7 @@
 //! The two views that commands run on: transactions, which lock and write, and snapshots.
 
 mod compact;
+mod events;
 pub(crate) mod hot_keys;
 pub(crate) mod lock_set;
 pub(crate) mod reservations;

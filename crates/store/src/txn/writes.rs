@@ -19,6 +19,7 @@ use crate::mvcc::pages::{Field, Window};
 use crate::mvcc::rows::Context;
 use crate::mvcc::shard::Shard;
 use crate::txn::compact::Compact;
+use crate::txn::events::Events;
 use crate::txn::lock_set::Locks;
 
 #[cfg(test)]
@@ -164,6 +165,7 @@ pub(crate) struct Writes {
     count: usize,
     /// If there is one it has all the writes, and no key is in use.
     compact: Option<Box<Compact>>,
+    pub(crate) events: Events,
     pub(crate) record: RecordBuilder,
     charge: Charge,
 }
@@ -185,6 +187,7 @@ impl Writes {
         {
             (self.wiped, self.count) = (false, 0);
             self.charge = Charge::default();
+            self.events = Events::default();
             self.places.clear();
             self.record.clear();
             SPARE.set(Some(self));
@@ -202,7 +205,7 @@ impl Writes {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        !self.wiped && self.places.is_empty() && self.compact.is_none()
+        !self.wiped && self.places.is_empty() && self.compact.is_none() && self.events.is_empty()
     }
 
     pub(crate) fn is_compact(&self) -> bool {
@@ -210,19 +213,22 @@ impl Writes {
     }
 
     pub(crate) fn wipe(&mut self) {
-        *self = Self { wiped: true, ..Self::default() };
+        *self = Self { wiped: true, events: std::mem::take(&mut self.events), ..Self::default() };
     }
 
     pub(crate) fn least_encoded_bytes(&self) -> usize {
-        match &self.compact {
+        let writes = match &self.compact {
             Some(compact) => compact.encoded_bytes().least,
             None => self.loose().iter().map(KeyWrites::least_encoded_bytes).sum(),
-        }
+        };
+        writes + self.events.encoded_bytes()
     }
 
     /// The memory that they take. Unlike their encoded size, it is known without counting.
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.charge.bytes() + self.compact.as_ref().map_or(0, |compact| compact.memory_bytes())
+        self.charge.bytes()
+            + self.events.encoded_bytes()
+            + self.compact.as_ref().map_or(0, |compact| compact.memory_bytes())
     }
 
     /// Fills in `record`, unless that has been done.
@@ -231,17 +237,20 @@ impl Writes {
             return Ok(());
         }
         if let Some(compact) = &self.compact {
-            let bytes = compact.encoded_bytes().exact + usize::from(self.wiped);
+            let bytes = compact.encoded_bytes().exact
+                + usize::from(self.wiped)
+                + self.events.encoded_bytes();
             if bytes > MAX_RECORD_BYTES || abreast_budget::admit(bytes).is_err() {
                 return Err(Refusal::TooLarge);
             }
             self.record = RecordBuilder::with_capacity(bytes);
-        } else if self.charge.bytes() > FREE_BYTES {
+        } else if self.memory_bytes() > FREE_BYTES {
             let least = self.least_encoded_bytes();
             if least > MAX_RECORD_BYTES || abreast_budget::admit(least).is_err() {
                 return Err(Refusal::TooLarge);
             }
         }
+        self.events.iter().for_each(|event| self.record.push_event(event));
         if self.wiped {
             self.record.push(Write::ClearAll);
         }

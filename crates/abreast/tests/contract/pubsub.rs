@@ -1,0 +1,170 @@
+//! Messages go through the log: to every node, in one order, and only once they are committed.
+
+use crate::common::{Cluster, Connection, wait_until};
+use crate::{noise, write};
+
+fn subscriber(cluster: &Cluster, node: usize, request: &str) -> Connection {
+    let mut connection = cluster.connect(node);
+    assert_eq!(connection.ask(request).list()[2].int(), 1);
+    connection
+}
+
+/// The text of the next message.
+fn next_text(subscriber: &mut Connection) -> String {
+    subscriber.receive().list().last().unwrap().to_string()
+}
+
+#[test]
+fn every_node_delivers_concurrent_publishers_messages_in_one_order() {
+    let cluster = Cluster::start(3);
+    let requests = ["SUBSCRIBE news", "PSUBSCRIBE n?w[a-z]", "SUBSCRIBE news"];
+    let mut subscribers = [0, 1, 2].map(|node| subscriber(&cluster, node, requests[node]));
+    let mut publishers = [(); 4].map(|()| cluster.connect_primary());
+    for (name, publisher) in publishers.iter_mut().enumerate() {
+        (0..500).for_each(|number| _ = publisher.queue(&format!("PUBLISH news {name}:{number}")));
+        publisher.flush().unwrap();
+    }
+    let heard = subscribers.each_mut().map(|it| Vec::from_iter((0..2000).map(|_| next_text(it))));
+    assert!(heard[0] == heard[1] && heard[0] == heard[2]);
+    for (name, publisher) in publishers.iter_mut().enumerate() {
+        let own = heard[0].iter().filter_map(|text| text.strip_prefix(&format!("{name}:")));
+        assert!(own.map(str::to_owned).eq((0..500).map(|number| number.to_string())));
+        // Only the primary's own subscriber is counted.
+        (0..500).for_each(|_| assert_eq!(publisher.receive().int(), 1));
+    }
+    assert_eq!(cluster.connect_backup().ask("PUBLISH news no").code(), "READONLY");
+    cluster.admin("verify", &[]).success();
+}
+
+#[test]
+fn a_block_publishes_with_its_writes_or_not_at_all() {
+    let cluster = Cluster::start(2);
+    let (mut writer, mut reader) = (cluster.connect(0), cluster.connect(1));
+    let mut listener = subscriber(&cluster, 1, "SUBSCRIBE changed");
+    writer.pipeline(&["WATCH count", "SET count 0"]);
+    assert_eq!(writer.pipeline(&["MULTI", "PUBLISH changed aborted", "EXEC"]).list()[2], "nil");
+    for count in 1..=200 {
+        writer.pipeline(&["MULTI", &format!("PUBLISH changed {count}"), "INCR count", "EXEC"]);
+        assert_eq!(next_text(&mut listener), count.to_string());
+        assert_eq!(reader.ask("GET count"), count.to_string());
+    }
+    writer.pipeline(&["MULTI", "PUBLISH changed a", "FLUSHALL", "PUBLISH changed b", "EXEC"]);
+    assert_eq!([(); 2].map(|()| next_text(&mut listener)), ["a", "b"]);
+}
+
+#[test]
+fn a_message_waits_for_its_commit() {
+    let mut cluster = Cluster::start(2);
+    let (mut publisher, mut listener) =
+        (cluster.connect(0), subscriber(&cluster, 0, "SUBSCRIBE news"));
+    let mut observer = cluster.connect(0);
+    let durable = |node: &mut Connection| node.ask("INFO").field("durable_position");
+    let before = durable(&mut observer);
+    cluster.pause(1);
+    publisher.queue("PUBLISH news unsaved").flush().unwrap();
+    // On a busy machine the lease may end first. The message is then refused, and not logged.
+    let is_answered = || rustix::io::ioctl_fionread(publisher.socket()).unwrap() > 0;
+    wait_until("it is logged", || durable(&mut observer) != before || is_answered());
+    assert_eq!(listener.ask("PING"), "[pong ]");
+    cluster.resume(1);
+    if publisher.receive().code().is_empty() {
+        assert_eq!(next_text(&mut listener), "unsaved");
+    }
+}
+
+#[test]
+fn a_subscriber_hears_each_message_once_through_failovers_and_a_restart_repeats_none() {
+    let mut cluster = Cluster::start(3);
+    let mut listener = subscriber(&cluster, 2, "SUBSCRIBE news");
+    let mut publish_and_hear = |cluster: &Cluster, text: &str| {
+        write(&mut cluster.connect_primary(), &["PUBLISH", "news", text]).int();
+        assert_eq!(next_text(&mut listener), text);
+    };
+    publish_and_hear(&cluster, "first");
+    cluster.admin("switchover", &["--to", "n2"]).success();
+    publish_and_hear(&cluster, "promoted");
+    cluster.admin("switchover", &["--to", "n0"]).success();
+    publish_and_hear(&cluster, "demoted");
+    cluster.kill(0);
+    publish_and_hear(&cluster, "failed-over");
+
+    // This one subscribes while its node is loading, and has the four messages still to replay.
+    [1, 2].into_iter().for_each(|node| cluster.kill(node));
+    cluster.start_node(1);
+    let mut early = subscriber(&cluster, 1, "SUBSCRIBE news");
+    cluster.start_all();
+    write(&mut cluster.connect_primary(), &["PUBLISH", "news", "restarted"]).int();
+    assert_eq!(next_text(&mut early), "restarted");
+}
+
+#[test]
+fn a_subscriber_whose_node_is_rebuilt_is_disconnected() {
+    let cluster = Cluster::start(3);
+    let mut listener = subscriber(&cluster, 2, "SUBSCRIBE news");
+    cluster.connect_primary().ask("PUBLISH news before");
+    assert_eq!(next_text(&mut listener), "before");
+    cluster.admin("rebuild", &["n2"]).success();
+    assert_eq!(listener.read_to_end().unwrap(), "");
+    cluster.wait_ready();
+    let mut listener = subscriber(&cluster, 2, "SUBSCRIBE news");
+    cluster.connect_primary().ask("PUBLISH news after");
+    assert_eq!(next_text(&mut listener), "after");
+}
+
+#[test]
+fn subscribers_that_do_not_read_are_disconnected_in_bounded_memory() {
+    const MESSAGE_BYTES: usize = 1 << 20;
+    let cluster = Cluster::start(2);
+    let _deaf = [(); 40].map(|()| subscriber(&cluster, 1, "SUBSCRIBE large"));
+    let (mut publisher, mut node) = (cluster.connect(0), cluster.connect(1));
+    for seed in 0..200 {
+        write(&mut publisher, &[b"PUBLISH", &b"large"[..], &noise(seed, MESSAGE_BYTES)]).int();
+    }
+    wait_until("they are gone", || node.ask("PUBSUB NUMSUB large") == "[large 0]");
+    // A copy for each would be 8 GB.
+    assert!(cluster.peak_memory(1) < 600 << 20, "{}", cluster.peak_memory(1));
+
+    let mut listener = subscriber(&cluster, 1, "SUBSCRIBE huge");
+    let text = noise(0, 40 * MESSAGE_BYTES);
+    write(&mut publisher, &[b"PUBLISH", &b"huge"[..], &text]).int();
+    assert!(listener.receive().list()[2].bytes() == text);
+}
+
+#[test]
+fn subscriptions_are_counted_listed_and_ended() {
+    let cluster = Cluster::start(2);
+    let (mut listener, mut other) = (cluster.connect(0), cluster.connect(0));
+    let confirmations = listener.pipeline(&["SUBSCRIBE a", "PSUBSCRIBE a*", "SSUBSCRIBE a"]);
+    assert_eq!(confirmations, "[[subscribe a 1] [psubscribe a* 2] [ssubscribe a 1]]");
+    let questions =
+        ["CHANNELS", "CHANNELS b*", "NUMPAT", "NUMSUB a b", "SHARDCHANNELS", "SHARDNUMSUB a"];
+    let questions = questions.map(|it| format!("PUBSUB {it}"));
+    assert_eq!(other.pipeline(&questions), "[[a] [] 1 [a 1 b 0] [a] [a 1]]");
+    assert_eq!(other.pipeline(&["PUBLISH a 1", "SPUBLISH a 2", "PUBLISH b 3"]), "[2 1 0]");
+    for expected in ["[message a 1]", "[pmessage a* a 1]", "[smessage a 2]"] {
+        assert_eq!(listener.receive(), expected);
+    }
+    assert_eq!(listener.pipeline(&["UNSUBSCRIBE", "RESET"]), "[[unsubscribe a 1] RESET]");
+    assert_eq!(other.pipeline(&questions), "[[] [] 0 [a 0 b 0] [] [a 0]]");
+    assert_eq!(other.ask("PUBLISH a 4").int(), 0);
+    assert_eq!(listener.ask("PING"), "PONG");
+}
+
+#[test]
+fn what_could_never_be_delivered_is_refused() {
+    let cluster = Cluster::start(2);
+    let mut client = cluster.connect_primary();
+    let (long, many) = ("c".repeat(1025), Vec::from_iter((0..1025).map(|it| it.to_string())));
+    for request in [
+        "PSUBSCRIBE __keyspace@0__:*",
+        "SUBSCRIBE fine __keyevent@0__:expired",
+        "SUBSCRIBE __redis__:invalidate",
+        "PUBLISH +switch-master forged",
+        &format!("SUBSCRIBE {long}"),
+        &format!("PUBLISH {long} text"),
+        &format!("PSUBSCRIBE {}", many.join(" ")),
+    ] {
+        assert_eq!(client.ask(request).code(), "ERR", "{request}");
+    }
+    assert_eq!(client.ask("PING"), "PONG");
+}

@@ -1,0 +1,130 @@
+//! How any thread gives a connection something that it has not just asked for.
+//!
+//! A sender never waits and never touches the socket. The connection wakes, and copies its pushes
+//! to its output between two replies, as its memory budget allows. Until then all the receivers of a
+//! push share one copy, and [`Backlog`] counts those copies for the whole node.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+
+use abreast_resp::Reply;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// The memory of all the pushes that are in any mailbox. Senders keep it within a bound.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Backlog(Arc<AtomicUsize>);
+
+impl Backlog {
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+}
+
+/// A RESP push of bulk strings.
+#[derive(Debug)]
+pub(crate) struct Push {
+    pub(crate) words: Vec<Bytes>,
+    made: Instant,
+    /// What it adds to the backlog for as long as it exists.
+    counted: (Backlog, usize),
+}
+
+impl Push {
+    pub(crate) fn new(words: Vec<Bytes>, receivers: usize, backlog: &Backlog) -> Arc<Self> {
+        let texts: usize = words.iter().map(|word| size_of::<Bytes>() + word.len()).sum();
+        // A queue may have twice the room that it uses.
+        let bytes = size_of::<Self>() + texts + 2 * receivers * size_of::<Arc<Self>>();
+        backlog.0.fetch_add(bytes, Relaxed);
+        Arc::new(Self { words, made: Instant::now(), counted: (backlog.clone(), bytes) })
+    }
+
+    /// At least its size in a connection's output.
+    pub(crate) fn encoded_bytes(&self) -> usize {
+        self.words.iter().map(|word| word.len() + 20).sum()
+    }
+
+    pub(crate) fn encode(&self, reply: &mut Reply<'_>) {
+        reply.push(self.words.len());
+        self.words.iter().for_each(|word| reply.bulk(word));
+    }
+}
+
+impl Drop for Push {
+    fn drop(&mut self) {
+        self.counted.0.0.fetch_sub(self.counted.1, Relaxed);
+    }
+}
+
+/// One connection's pushes, oldest first.
+#[derive(Debug, Default)]
+pub(crate) struct Mailbox {
+    queue: Mutex<VecDeque<Arc<Push>>>,
+    /// Whether `queue` has any. Every request looks, so it is kept outside the lock.
+    has_mail: AtomicBool,
+    /// Changed only under the lock.
+    is_closed: AtomicBool,
+    bell: Notify,
+}
+
+impl Mailbox {
+    pub(crate) fn put(&self, push: Arc<Push>) {
+        let mut queue = self.queue.lock();
+        if self.is_closed() {
+            return;
+        }
+        queue.push_back(push);
+        if !self.has_mail.swap(true, Relaxed) {
+            self.wake();
+        }
+    }
+
+    /// Has the connection look again at its mail, and at the request that it has parked. If it is
+    /// not waiting just now, its next wait ends at once.
+    pub(crate) fn wake(&self) {
+        self.bell.notify_one();
+    }
+
+    pub(crate) async fn woken(&self) {
+        self.bell.notified().await;
+    }
+
+    #[inline]
+    pub(crate) fn has_mail(&self) -> bool {
+        self.has_mail.load(Relaxed)
+    }
+
+    pub(crate) fn peek(&self) -> Option<Arc<Push>> {
+        self.queue.lock().front().cloned()
+    }
+
+    /// Drops the oldest push.
+    pub(crate) fn pop(&self) {
+        let mut queue = self.queue.lock();
+        queue.pop_front();
+        if queue.is_empty() {
+            queue.shrink_to(8);
+            self.has_mail.store(false, Relaxed);
+        }
+    }
+
+    /// Drops every push, and all that come later.
+    pub(crate) fn close(&self) {
+        let mut queue = self.queue.lock();
+        *queue = VecDeque::new();
+        self.is_closed.store(true, Relaxed);
+        self.has_mail.store(false, Relaxed);
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.is_closed.load(Relaxed)
+    }
+
+    /// When the oldest push was made.
+    pub(crate) fn waiting_since(&self) -> Option<Instant> {
+        self.queue.lock().front().map(|push| push.made)
+    }
+}

@@ -1,0 +1,90 @@
+//! The thread that reads the committed log for a node's subscribers. It sleeps while there are none.
+//!
+//! A subscriber misses no message for as long as it is connected. Where one would, it is disconnected,
+//! which is how Redis's clients learn of a gap.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_cluster::{LogCursor, LogGap};
+use abreast_commands::Message;
+use abreast_log::Position;
+
+use crate::Server;
+use crate::client::registry::Entry;
+
+/// The feed pauses while the node's mailboxes hold more than this. The log keeps the rest meanwhile.
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
+/// It then disconnects the subscribers that are this far behind, the furthest first. So a slow
+/// subscriber holds the others up for no longer than this, and only once.
+const MAX_SUBSCRIBER_LAG: Duration = Duration::from_secs(1);
+const BACKLOG_POLL: Duration = Duration::from_millis(2);
+
+pub(crate) fn run(server: &Arc<Server>) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
+    runtime.expect("the system has room for a runtime").block_on(async {
+        let mut listeners = server.broker.log_listeners.subscribe();
+        loop {
+            _ = listeners.wait_for(|count| *count > 0).await;
+            let follow = async { follow(server, open_cursor(server).await).await };
+            tokio::select! {
+                biased;
+                _ = listeners.wait_for(|count| *count == 0) => {}
+                gap = follow => {
+                    tracing::warn!("disconnecting subscribers, who would miss messages: {gap}");
+                    let entries = server.broker.collect(|it| it.after.map(|_| it.entry.clone()));
+                    entries.iter().for_each(|entry| _ = server.clients.kill(entry.id));
+                }
+            }
+        }
+    });
+}
+
+/// A cursor at the first position that anybody is owed. Those who came while the node was loading
+/// are owed what follows once it serves, and not the old log that it has replayed.
+async fn open_cursor(server: &Server) -> LogCursor {
+    let mut changes = server.node.changes();
+    let service = loop {
+        match server.node.service() {
+            Some(service) => break service,
+            None => _ = changes.changed().await,
+        }
+    };
+    let readable = service.store.readable().position;
+    let owed = server.broker.collect(|it| {
+        it.after.filter(|after| *after > Position::ZERO && !it.entry.mailbox.is_closed())
+    });
+    server.node.log_cursor(&service, owed.into_iter().fold(readable, Position::min))
+}
+
+async fn follow(server: &Server, mut cursor: LogCursor) -> LogGap {
+    loop {
+        let batches = match cursor.next().await {
+            Ok(batches) => batches,
+            Err(gap) => return gap,
+        };
+        for (position, event) in batches.iter().flat_map(|batch| batch.events()) {
+            if let Some(message) = Message::decode(event) {
+                server.broker.deliver(message, Some(position));
+                make_room(server).await;
+            }
+        }
+    }
+}
+
+async fn make_room(server: &Server) {
+    let is_full = || server.broker.backlog.bytes() > MAX_BACKLOG_BYTES;
+    while is_full() {
+        let lag = |entry: Arc<Entry>| Some((entry.mailbox.waiting_since()?.elapsed(), entry));
+        let mut behind = Vec::from_iter(server.clients.entries().into_iter().filter_map(lag));
+        behind.retain(|(lag, _)| *lag > MAX_SUBSCRIBER_LAG);
+        behind.sort_by_key(|(lag, _)| *lag);
+        while is_full()
+            && let Some((lag, entry)) = behind.pop()
+        {
+            tracing::warn!(address = %entry.address, ?lag, "disconnecting a slow subscriber");
+            server.clients.kill(entry.id);
+        }
+        tokio::time::sleep(BACKLOG_POLL).await;
+    }
+}

@@ -1,0 +1,166 @@
+//! Publish and subscribe, through the log.
+//!
+//! `PUBLISH` is a write: it puts an event in its transaction's record. On every node that has
+//! subscribers, the [`feed`] reads the committed log and gives each message to the [`Broker`], which
+//! puts it in the [mailboxes](crate::client::mailbox) of the connections that listen. So all
+//! subscribers get messages in the log's order, and none gets a message that a failover could undo.
+//! Sentinel's news does not come from the log: each node gives its own to the broker.
+
+pub(crate) mod feed;
+pub(crate) mod subscriptions;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use abreast_budget::OverBudget;
+use abreast_commands::{Audience, Glob, KeptGlob, Message, Subscription};
+use abreast_log::Position;
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tokio::sync::watch;
+
+use crate::client::mailbox::{Backlog, Push};
+use crate::client::registry::Entry;
+
+/// One connection's subscription to one name.
+pub(crate) struct Listener {
+    pub(crate) entry: Arc<Entry>,
+    /// It is owed the log's messages after this position, which is zero if the node was still
+    /// loading. With None it gets only Sentinel's news.
+    pub(crate) after: Option<Position>,
+}
+
+/// A name or a pattern that has listeners.
+struct Topic {
+    glob: Option<KeptGlob>,
+    /// By their connections' ids.
+    listeners: HashMap<u64, Listener>,
+}
+
+/// The topics of each kind of [`Subscription`].
+#[derive(Default)]
+struct Topics([HashMap<Bytes, Topic>; 3]);
+
+impl Topics {
+    /// Shows `visit` each topic that `message` is for.
+    fn matching(
+        &self,
+        message: Message<'_>,
+        mut visit: impl FnMut(Subscription, &Bytes, &Topic),
+    ) -> Result<(), OverBudget> {
+        let kind = if message.is_sharded { Subscription::Shards } else { Subscription::Channels };
+        if let Some((name, topic)) = self.0[kind as usize].get_key_value(message.channel) {
+            visit(kind, name, topic);
+        }
+        let patterns = &self.0[Subscription::Patterns as usize];
+        for (pattern, topic) in patterns.iter().filter(|_| !message.is_sharded) {
+            if topic.glob.as_ref().expect("a pattern has one").matches(message.channel)? {
+                visit(Subscription::Patterns, pattern, topic);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The first word of the pushes that a kind of subscription gets. The second is its name.
+fn push_word(kind: Subscription) -> &'static [u8] {
+    match kind {
+        Subscription::Channels => b"message",
+        Subscription::Patterns => b"pmessage",
+        Subscription::Shards => b"smessage",
+    }
+}
+
+/// Who on this node listens to what.
+#[derive(Default)]
+pub(crate) struct Broker {
+    topics: RwLock<Topics>,
+    /// How many listeners are owed the log's messages. It changes under the lock of `topics`.
+    log_listeners: watch::Sender<usize>,
+    backlog: Backlog,
+}
+
+impl Broker {
+    /// Adds a listener that is not there yet. It is made under the lock, so that the feed cannot pass
+    /// its position meanwhile.
+    fn add(&self, kind: Subscription, name: Bytes, listener: impl FnOnce() -> Listener) {
+        let compile = || Glob::new(&name).expect("no request is running").keep();
+        let glob = (kind == Subscription::Patterns).then(compile);
+        let mut topics = self.topics.write();
+        let listener = listener();
+        let reads_log = listener.after.is_some();
+        let new = Topic { glob, listeners: HashMap::new() };
+        let topic = topics.0[kind as usize].entry(name).or_insert(new);
+        topic.listeners.insert(listener.entry.id, listener);
+        self.count_log_listener(reads_log.into());
+    }
+
+    fn remove(&self, kind: Subscription, name: &[u8], id: u64) {
+        let topics = &mut self.topics.write().0[kind as usize];
+        let topic = topics.get_mut(name).expect("the connection has subscribed");
+        let listener = topic.listeners.remove(&id).expect("the connection has subscribed");
+        if topic.listeners.is_empty() {
+            topics.remove(name);
+        }
+        self.count_log_listener(-isize::from(listener.after.is_some()));
+    }
+
+    /// The feed is woken only when the first comes or the last goes.
+    fn count_log_listener(&self, change: isize) {
+        self.log_listeners.send_if_modified(|count| {
+            let had_any = *count > 0;
+            *count = count.wrapping_add_signed(change);
+            had_any != (*count > 0)
+        });
+    }
+
+    /// Delivers a message of the record at `position` or, with None, Sentinel's news.
+    pub(crate) fn deliver(&self, message: Message<'_>, position: Option<Position>) {
+        let is_owed =
+            |it: &&Listener| position.is_none() || it.after.is_some() && it.after < position;
+        let mut text = None;
+        let deliver = |kind, name: &Bytes, topic: &Topic| {
+            let mut words = vec![Bytes::from_static(push_word(kind)), name.clone()];
+            if kind == Subscription::Patterns {
+                words.push(Bytes::copy_from_slice(message.channel));
+            }
+            words.push(text.get_or_insert_with(|| Bytes::copy_from_slice(message.text)).clone());
+            let push = Push::new(words, topic.listeners.len(), &self.backlog);
+            for listener in topic.listeners.values().filter(is_owed) {
+                listener.entry.mailbox.put(Arc::clone(&push));
+            }
+        };
+        self.topics.read().matching(message, deliver).expect("no request is running");
+    }
+
+    /// How many connections listen to `name`.
+    pub(crate) fn listeners(&self, kind: Subscription, name: &[u8]) -> usize {
+        self.topics.read().0[kind as usize].get(name).map_or(0, |topic| topic.listeners.len())
+    }
+
+    /// The names of one kind that have listeners.
+    pub(crate) fn names(&self, kind: Subscription) -> Vec<Bytes> {
+        self.topics.read().0[kind as usize].keys().cloned().collect()
+    }
+
+    /// Maps every subscription.
+    fn collect<T>(&self, map: impl FnMut(&Listener) -> Option<T>) -> Vec<T> {
+        let topics = self.topics.read();
+        let topics = topics.0.iter().flat_map(HashMap::values);
+        topics.flat_map(|topic| topic.listeners.values()).filter_map(map).collect()
+    }
+}
+
+impl Audience for Broker {
+    fn receivers(&self, message: Message<'_>) -> Result<usize, OverBudget> {
+        let mut count = 0;
+        self.topics.read().matching(message, |_, _, topic| count += topic.listeners.len())?;
+        Ok(count)
+    }
+}
+
+impl std::fmt::Debug for Broker {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Broker").finish_non_exhaustive()
+    }
+}

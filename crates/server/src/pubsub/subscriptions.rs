@@ -1,0 +1,140 @@
+//! One connection's subscriptions: `SUBSCRIBE`, `UNSUBSCRIBE` and their relatives.
+
+use std::collections::BTreeSet;
+
+use abreast_commands::{MAX_CHANNEL_BYTES, Subscription, is_sentinel_channel};
+use abreast_log::Position;
+use abreast_resp::Reply;
+use bytes::Bytes;
+
+use super::{Listener, push_word};
+use crate::client::Client;
+use crate::client::mailbox::Push;
+use crate::commands::sentinel::Port;
+
+const KINDS: [Subscription; 3] =
+    [Subscription::Channels, Subscription::Patterns, Subscription::Shards];
+/// Of each kind, for one connection. Every message is tried on every pattern, so those are fewer.
+const MAX_CHANNELS: usize = 1 << 16;
+const MAX_PATTERNS: usize = 1 << 10;
+/// Redis itself publishes on these. Abreast does not, and a subscription must not wait in vain.
+const UNSERVED_PREFIXES: [&[u8]; 3] = [b"__keyspace@", b"__keyevent@", b"__redis__:"];
+
+/// The names that one connection listens to. The broker has a listener for each.
+#[derive(Debug, Default)]
+pub(crate) struct Subscriptions {
+    names: [BTreeSet<Bytes>; 3],
+    bytes: usize,
+}
+
+/// The memory of one subscription, here and in the broker. A compiled pattern is larger than its text.
+pub(crate) fn subscription_bytes(kind: Subscription, name: &[u8]) -> usize {
+    384 + name.len() * if kind == Subscription::Patterns { 32 } else { 2 }
+}
+
+impl Subscriptions {
+    pub(crate) fn count(&self, kind: Subscription) -> usize {
+        self.names[kind as usize].len()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    /// The memory that they take.
+    #[inline]
+    pub(crate) fn size(&self) -> usize {
+        self.bytes
+    }
+
+    /// Whether `push` is still wanted. None may follow the confirmation that its subscription has ended.
+    pub(crate) fn wants(&self, push: &Push) -> bool {
+        let kind = KINDS.into_iter().find(|kind| push_word(*kind) == push.words[0]);
+        kind.is_none_or(|kind| self.names[kind as usize].contains(&push.words[1]))
+    }
+
+    /// Why `names` cannot be added, if they cannot.
+    pub(crate) fn refusal(&self, kind: Subscription, names: &[&[u8]]) -> Option<String> {
+        let most = if kind == Subscription::Patterns { MAX_PATTERNS } else { MAX_CHANNELS };
+        let is_new = |name: &&&[u8]| !self.names[kind as usize].contains(**name);
+        let is_unserved = |name: &&[u8]| UNSERVED_PREFIXES.iter().any(|it| name.starts_with(it));
+        if names.len() > most || self.count(kind) + names.iter().filter(is_new).count() > most {
+            Some(format!("ERR a connection can have at most {most} subscriptions of this kind"))
+        } else if names.iter().any(|name| name.len() > MAX_CHANNEL_BYTES) {
+            Some(format!("ERR a channel or pattern can have at most {MAX_CHANNEL_BYTES} bytes"))
+        } else if names.iter().any(is_unserved) {
+            Some("ERR keyspace notifications and client tracking are not supported".to_owned())
+        } else {
+            None
+        }
+    }
+
+    fn confirm(&self, kind: Subscription, word: &str, name: Option<&[u8]>, reply: &mut Reply<'_>) {
+        reply.push(3);
+        reply.bulk(word);
+        match name {
+            Some(name) => reply.bulk(name),
+            None => reply.null(),
+        }
+        let count = match kind {
+            Subscription::Shards => self.count(kind),
+            _ => self.count(Subscription::Channels) + self.count(Subscription::Patterns),
+        };
+        reply.integer(count as i64);
+    }
+}
+
+impl Client {
+    /// Adds `names`, which are not [refused](Subscriptions::refusal), and confirms each with `word`.
+    pub(crate) fn subscribe(
+        &mut self,
+        (kind, word): (Subscription, &str),
+        names: &[&[u8]],
+        reply: &mut Reply<'_>,
+    ) {
+        for name in names.iter().map(|name| Bytes::copy_from_slice(name)) {
+            if self.subscriptions.names[kind as usize].insert(name.clone()) {
+                self.subscriptions.bytes += subscription_bytes(kind, &name);
+                let reads_log = self.port == Port::Data && !is_sentinel_channel(&name);
+                self.server.broker.add(kind, name.clone(), || Listener {
+                    entry: self.entry.clone(),
+                    after: reads_log.then(|| self.readable()),
+                });
+            }
+            self.subscriptions.confirm(kind, word, Some(&name), reply);
+        }
+    }
+
+    fn readable(&self) -> Position {
+        self.server.node.service().map_or(Position::ZERO, |it| it.store.readable().position)
+    }
+
+    /// Undoes [`Self::subscribe`]. No names means all of that kind.
+    pub(crate) fn unsubscribe(
+        &mut self,
+        (kind, word): (Subscription, &str),
+        names: &[&[u8]],
+        reply: &mut Reply<'_>,
+    ) {
+        let subscribed = self.subscriptions.names[kind as usize].iter();
+        let all = if names.is_empty() { subscribed.cloned().collect() } else { Vec::new() };
+        if names.is_empty() && all.is_empty() {
+            self.subscriptions.confirm(kind, word, None, reply);
+        }
+        for name in names.iter().copied().chain(all.iter().map(|name| &name[..])) {
+            if self.subscriptions.names[kind as usize].remove(name) {
+                self.subscriptions.bytes -= subscription_bytes(kind, name);
+                self.server.broker.remove(kind, name, self.entry.id);
+            }
+            self.subscriptions.confirm(kind, word, Some(name), reply);
+        }
+    }
+
+    /// Ends every subscription, with no confirmation.
+    pub(crate) fn unsubscribe_all(&mut self) {
+        let names = std::mem::take(&mut self.subscriptions).names;
+        for (kind, names) in KINDS.into_iter().zip(names) {
+            names.iter().for_each(|name| self.server.broker.remove(kind, name, self.entry.id));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Subscriptions, and the pushes that they bring, within the connection's memory budget.
+
+use abreast_budget::FREE_BYTES;
+use abreast_commands::{Command, Subscription};
+use abreast_store::IoMode;
+
+use super::{Handled, QUICK_ARGS, Session};
+use crate::client::memory;
+use crate::exec::runner::{Pause, wait_or_refuse};
+use crate::pubsub::subscriptions::subscription_bytes;
+
+impl Session {
+    pub(super) fn subscribe(
+        &mut self,
+        (kind, command): (Subscription, &Command),
+        names: &[&[u8]],
+        io_mode: IoMode,
+    ) -> Handled {
+        needs_thread(names.len() > QUICK_ARGS / 8, io_mode)?;
+        if let Some(error) = self.client.subscriptions.refusal(kind, names) {
+            return self.error(error);
+        }
+        // That is more than the subscriptions and their confirmations take together.
+        let bytes = names.iter().map(|name| 2 * subscription_bytes(kind, name)).sum();
+        if let Err(why) = self.grow_block(bytes) {
+            return self.error(wait_or_refuse(&self.account, why)?);
+        }
+        let reply = &mut self.output.reply(self.client.protocol);
+        self.client.subscribe((kind, command.name), names, reply);
+        Ok(())
+    }
+
+    pub(super) fn unsubscribe(
+        &mut self,
+        (kind, command): (Subscription, &Command),
+        names: &[&[u8]],
+        io_mode: IoMode,
+    ) -> Handled {
+        let count =
+            if names.is_empty() { self.client.subscriptions.count(kind) } else { names.len() };
+        needs_thread(count > QUICK_ARGS, io_mode)?;
+        // With no names, the confirmations take less than the subscriptions give back.
+        if let Err(why) = self.grow_block(names.iter().map(|name| 2 * (name.len() + 64)).sum()) {
+            return self.error(wait_or_refuse(&self.account, why)?);
+        }
+        let reply = &mut self.output.reply(self.client.protocol);
+        self.client.unsubscribe((kind, command.name), names, reply);
+        Ok(())
+    }
+
+    /// Moves pushes from the mailbox to the output. They wait as requests do: for the client to take
+    /// what it has been sent, and for memory.
+    #[inline]
+    pub(super) fn take_mail(&mut self, io_mode: IoMode) -> Handled {
+        if self.client.entry.mailbox.has_mail() { self.take_pushes(io_mode) } else { Ok(()) }
+    }
+
+    fn take_pushes(&mut self, io_mode: IoMode) -> Handled {
+        while let Some(push) = self.client.entry.mailbox.peek() {
+            if self.client.subscriptions.wants(&push) {
+                // Waiting in the mailbox costs less, since all subscribers share that copy.
+                if self.output.backlog() > memory::KEEP_BYTES {
+                    return Err(Pause::Output);
+                }
+                let bytes = push.encoded_bytes();
+                needs_thread(bytes > memory::QUICK_LIMIT, io_mode)?;
+                if bytes > FREE_BYTES {
+                    self.reserve(bytes + memory::KEEP_BYTES).map_err(|_| Pause::Memory)?;
+                    self.account.end_wait();
+                }
+                push.encode(&mut self.reply());
+            }
+            self.client.entry.mailbox.pop();
+        }
+        Ok(())
+    }
+}
+
+fn needs_thread(is_large: bool, io_mode: IoMode) -> Handled {
+    if is_large && io_mode == IoMode::NonBlocking { Err(Pause::Thread) } else { Ok(()) }
+}
