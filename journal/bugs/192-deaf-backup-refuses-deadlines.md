@@ -1,5 +1,7 @@
 # B192: one clock that is ahead and a one-way cut refuse all deadlines
 
+**Outcome.** Mended by [the steady clocks](../decisions/steady-clocks.md). The wrong node's steady clock was outvoted before the cut, and stays right. The case `wholly` passes. The rest of this page describes the clock that they replaced.
+
 Mended, unless the node hears no other. **Found by** a tester who attacked the fix for [B186](186-deaf-backup-counts-as-prompt.md), which caused it.
 
 **How it shows.** One node's wall clock is ahead, and another node does not hear the primary. Commands that set a deadline are refused from 2 s into the cut until it clears, 4 times in 4. That breaks P33 and P114.

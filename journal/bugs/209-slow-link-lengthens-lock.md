@@ -1,4 +1,6 @@
-# B209: behind a slow link a time to live can last 0.5 s too long (open)
+# B209: behind a slow link a time to live can last 0.5 s too long
+
+**Outcome.** Mended by [the steady clocks](../decisions/steady-clocks.md). There is no allowance any more. The lock of 1 s lasts 1.01 s. [B252](252-hidden-lead-lengthens-lock.md) is a narrower relative. The rest of this page describes the clock that they replaced.
 
 Found by a second reader of the fix for [B188](188-restart-forgets-hidden-lag.md), which caused it. That fix had also weakened the promise in docs/guarantees.md to match, and the promise is back as it was.
 

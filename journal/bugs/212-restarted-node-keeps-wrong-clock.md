@@ -1,5 +1,7 @@
 # B212: a restarted node keeps its wrong clock behind a slow link
 
+**Outcome.** Mended by [the steady clocks](../decisions/steady-clocks.md). A wrong clock can no longer pull the log's time ahead, and `lopsided` passes. Short times to live are refused meanwhile: see [B251](251-lone-pair-refuses-deadlines.md). The rest of this page describes the clock that they replaced.
+
 Mended while each way of the link takes under about 0.25 s. **Found by** a tester who attacked the fix for [B188](188-restart-forgets-hidden-lag.md), which caused the part that is mended.
 
 **How it shows.** Two of three nodes are up, and their link takes 0.2 s each way. The backup restarts at once, with a wall clock 0.8 s ahead.

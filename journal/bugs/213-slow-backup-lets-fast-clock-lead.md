@@ -1,5 +1,7 @@
 # B213: one slow backup lets a clock that is ahead pull the cluster's clock
 
+**Outcome.** Mended by [the steady clocks](../decisions/steady-clocks.md). The wrong node's own steady clock is corrected, so the primary has a peer that agrees. Both `refusals` cases pass. The rest of this page describes the clock that they replaced.
+
 The early end is mended, and the refusals are not. **Found by** a tester who attacked the fix for [B188](188-restart-forgets-hidden-lag.md). It is older than that.
 
 ## How it showed

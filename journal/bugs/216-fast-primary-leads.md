@@ -1,5 +1,7 @@
 # B216: a primary whose clocks run fast leads by 0.5 s
 
+**Outcome.** Mended by [the steady clocks](../decisions/steady-clocks.md). The log's time stays within 0.15 s of a peer's reading, and `distant` passes. The rest of this page describes the clock that they replaced.
+
 Mended on quick links. **Found by** reading, during the mend of [B213](213-slow-backup-lets-fast-clock-lead.md).
 
 **How it shows.** The primary's wall clock and monotonic clock both run 4.5% fast. The cluster's clock follows them until it is 0.5 s ahead, and `PXAT` keys end that much early. That breaks P30 and P33.

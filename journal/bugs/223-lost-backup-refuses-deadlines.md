@@ -1,4 +1,6 @@
-# B223: with right clocks, the loss of a backup has deadlines refused for seconds (open)
+# B223: with right clocks, the loss of a backup has deadlines refused for seconds
+
+**Outcome.** Mended by [the steady clocks](../decisions/steady-clocks.md). A backup no longer copies the primary's clock, so late messages give it no lag to bring to an election. The rest of this page describes the clock that they replaced.
 
 Found by a tester who attacked the fix for [B213](213-slow-backup-lets-fast-clock-lead.md), which widened it.
 

@@ -1,4 +1,6 @@
-# B224: a primary that is elected while two nodes are very late refuses all deadlines (open)
+# B224: a primary that is elected while two nodes are very late refuses all deadlines
+
+**Outcome.** Mended by [the steady clocks](../decisions/steady-clocks.md). A backup no longer copies the primary's clock, and one peer on a quick link is enough to know the time. The rest of this page describes the clock that they replaced.
 
 Seed 1428 of the clock's schedules showed it, and a tester of [B213](213-slow-backup-lets-fast-clock-lead.md)'s fix traced and staged it. It is older than that fix.
 

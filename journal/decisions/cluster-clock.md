@@ -1,6 +1,8 @@
 # The time that keys expire by
 
-Decision, in force: the log is stamped from a cluster clock. It runs by the monotonic clock, slews by 5% towards the majority's wall clocks, and steps
+The rules here were replaced by [steady clocks](steady-clocks.md). The log's time, the clock offset and the refusal of keys in doubt remain.
+
+Decision, as it was: the log is stamped from a cluster clock. It runs by the monotonic clock, slews by 5% towards the majority's wall clocks, and steps
 forward only to a time that a majority have reached. A write that sets a deadline is refused while the clock may have to step, and a time of day also while
 the clock may be ahead. So is any command that meets a deadline which that step would pass. The log's time never goes back: `abreast reset-clock` raises an offset in the log instead, which only commands that speak of times of day use.
 

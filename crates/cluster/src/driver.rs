@@ -230,10 +230,6 @@ impl Driver {
 
     fn renew_lease(&mut self, shared: &Shared, until: Time) {
         let leadership = self.leadership.as_ref().expect("only a leader has a lease");
-        if clock::now() < until {
-            // The clock may step as it takes over, which must come before any deadline is set.
-            shared.clock.note_log(self.end, true);
-        }
         if let Some(service) = &leadership.service {
             return service.renew(until);
         }
@@ -260,9 +256,7 @@ impl Driver {
     }
 
     pub(crate) fn update_clock(&self, shared: &Shared) {
-        // A primary that was cut off must not pass its clock on when it returns.
-        let service = self.leadership.as_ref().and_then(|l| l.service.as_ref());
-        shared.clock.note_log(self.end, service.is_some_and(|it| it.check_current().is_ok()));
+        shared.clock.note_log(self.end, self.leadership.is_some());
     }
 
     /// A write needs room here and on a backup. While none is in touch, it may be saved on any.

@@ -63,7 +63,7 @@ pub use admin::failovers::Failover;
 pub use admin::requests::{MemberDigest, Verification};
 pub use admin::status::{Holding, MemberStatus, Status};
 pub use balancer::wait_for_balancers;
-pub use clock::{ClockTrust, ClusterClock, Moment, wall_ms};
+pub use clock::{ClockDoubt, ClockTrust, ClusterClock, Moment, wall_ms};
 pub use coordinator::recover::{RecoverOutcome, recover};
 pub use coordinator::{init, members};
 pub use digests::{DigestCheck, Pass, ScrubProgress};

@@ -115,10 +115,7 @@ impl Service {
     /// read afterwards, so ask this first.
     #[inline]
     pub fn clock_trust(&self, arrival: Moment) -> ClockTrust {
-        match self.sequencer {
-            Some(_) => self.clock.trust_since(arrival),
-            None => self.clock.trust_in_estimate(),
-        }
+        self.clock.trust(arrival, self.sequencer.is_some())
     }
 
     /// Whether to take a write. Call it after the request has arrived.

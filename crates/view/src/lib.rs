@@ -8,6 +8,7 @@
 //! lent where they lie, and a new value is given in parts that the store joins in its own buffer.
 
 mod by_name;
+mod clock;
 mod hash;
 mod map;
 pub mod prefetch;
@@ -17,6 +18,7 @@ use std::ops::{Bound, ControlFlow};
 use abreast_budget::OverBudget;
 pub use abreast_log::Totals;
 pub use by_name::ByName;
+pub use clock::ClockUse;
 pub use hash::{HashSecret, HashedKey};
 pub use map::MapView;
 
@@ -68,20 +70,6 @@ impl From<OverBudget> for Interrupted {
     }
 }
 
-/// What a clock can be trusted with. Each level includes those before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum ClockAccuracy {
-    /// Nothing: it may be about to step forward.
-    #[default]
-    Unknown,
-    /// Telling a time to live. One that is set now could be cut short by a small step.
-    Lagging,
-    /// Setting times to live.
-    Durations,
-    /// Deadlines that are given as times of day.
-    TimeOfDay,
-}
-
 /// Which end of a range a scan starts from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -125,8 +113,8 @@ pub trait View {
     /// What to add to a time since 1970 to get the log's time. It is usually 0.
     fn clock_offset_ms(&self) -> u64;
 
-    /// Notes that a deadline is being set, or a time to live told, which takes a clock of this accuracy.
-    fn require_clock(&mut self, _accuracy: ClockAccuracy) {}
+    /// Notes that a deadline is being set, or a time to live told, which takes a trusted clock.
+    fn require_clock(&mut self, _used: ClockUse) {}
 
     /// Whether the log has reached `deadline_ms`. Judge a key's expiry only by this: a transaction
     /// notes the answer, and is run again if it is no longer true when it takes its position.

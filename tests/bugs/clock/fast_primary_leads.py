@@ -2,7 +2,7 @@
 """The primary's clocks run 4.5% fast. True time is played by the backups' wall clocks, which are slowed by that much.
 Should: one wrong clock does not affect expiry (P33), and no key ends over 250 ms early (P30).
 usage: SCRIPT ABREAST [distant]   (exit 1: the bug shows; needs gcc)
-With `distant` all that one backup receives is 0.5 s late: that is what is left of the bug."""
+With `distant` all that one backup receives is 0.5 s late."""
 
 import links
 from links import *

@@ -2,7 +2,7 @@
 """Two of three nodes are up, and their link takes 0.2 s each way. The backup restarts at once, with a wall clock that is 0.8 s ahead.
 Should: nothing happens (operations, A clock is wrong: "one clock steps, while only two nodes are up"; P114, P30).
 usage: SCRIPT ABREAST [right | prompt | lopsided]   (exit 1: the bug shows; needs gcc)
-With `lopsided` the way to the primary has taken 0.4 s for a while, and the way back nothing: that is what is left of the bug.
+With `lopsided` the way to the primary has taken 0.4 s for a while, and the way back nothing.
 Controls: with `right` all clocks are right, and with `prompt` no link is slow."""
 
 from links import *

@@ -248,6 +248,31 @@ fn two_nodes_that_start_in_disagreement_refuse_deadlines_until_a_clock_is_mended
     cluster.check_expiry();
 }
 
+/// A time to live would last longer by that second, which is within 5% only of a long one.
+#[test]
+fn two_nodes_that_start_a_second_apart_refuse_only_short_times_to_live() {
+    let cluster = Skewed::start(&[1, 0]);
+    let mut primary = cluster.0.connect_primary();
+    let at = format!("SET login v EXAT {}", true_time() + HOUR);
+    assert_eq!(primary.ask(&at), "OK");
+    assert_eq!(primary.ask("SET session v EX 60"), "OK");
+    wait_until("status says why", || {
+        cluster.status()["troubles"].to_string().contains("no third node can outvote")
+    });
+    // The peer's clock is known only to within a round trip, which a stall can make long.
+    wait_until("a lock is refused", || primary.ask("SET lock v PX 200").code() == "TRYAGAIN");
+    let block = ["MULTI", "SET plain v", "SET session v PX 200", &at, "EXEC"].map(String::from);
+    wait_until("a block is refused", || {
+        primary.ask("DEL plain");
+        primary.pipeline(&block).list()[4].code() == "TRYAGAIN"
+    });
+    assert_eq!(primary.ask("EXISTS plain"), "0");
+
+    cluster.set(0, 0);
+    wait_until("a lock is taken", || primary.ask("SET lock v PX 200") == "OK");
+    cluster.check_expiry();
+}
+
 #[test]
 fn no_lock_ends_early_when_a_third_node_settles_the_time() {
     let mut cluster = Skewed::start(&[0, 0, 0]);

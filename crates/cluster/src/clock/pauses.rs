@@ -6,7 +6,7 @@
 
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 
-use super::agreement::{DRIFT_DIVISOR, JITTER, MILLISECOND, Micros};
+use super::{DRIFT_DIVISOR, JITTER, MILLISECOND, Micros};
 
 /// Watches how far the wall clock has gained on the monotonic clock, beyond the 5% by which leases
 /// and freshness allow that one to be slow. So short pauses add up, and drift does not.

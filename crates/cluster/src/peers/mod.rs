@@ -17,7 +17,7 @@ use abreast_replication::{Config, Envelope, Input, Name, Time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::clock::{self, Moment, Reading, Stamp};
+use crate::clock::{self, Moment, Stamp};
 use crate::digests::DigestReport;
 use crate::link::{Link, Purpose, is_incompatible, was_put_off};
 use crate::peers::reverse_dial::{Callbacks, Flow};
@@ -32,7 +32,7 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 
 /// What travels on a control connection. Leases and freshness are granted by notes, so a node that
 /// gets either has just checked its cluster clock against another node's.
-pub(crate) type Stamped = ((Reading, Stamp), Note);
+pub(crate) type Stamped = (Stamp, Note);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
@@ -48,9 +48,9 @@ pub(crate) enum Note {
     /// The sender has a stream for this node, and cannot call it.
     CallBack(Flow),
     /// A request waits for the sender's clock to be [checked](crate::ClusterClock::check).
-    Question(Moment),
-    /// The reading that goes with it was made after that question had come.
-    Answer(Moment),
+    Question,
+    /// It is sent only for the stamp that goes with it.
+    Answer,
 }
 
 /// What a node tells the others that no rule of replication depends on.
@@ -87,13 +87,8 @@ pub(crate) struct Contact {
 }
 
 impl Note {
-    /// Whether the reading that goes with it has a part in setting the cluster clock.
-    fn sets_clock(&self) -> bool {
-        !matches!(self, Self::Question(_) | Self::Answer(_))
-    }
-
     fn stamped(self, shared: &Shared, to: Name) -> Stamped {
-        (if self.sets_clock() { shared.clock.tell(to) } else { shared.clock.glance(to) }, self)
+        (shared.clock.stamp(to), self)
     }
 }
 
@@ -276,7 +271,7 @@ async fn send_notes(
             Some(note) = notes.recv() => link.sender.send(&note.stamped(shared, to)).await,
             () = shared.clock.question_due(to, asked) => {
                 asked = Moment::now();
-                link.sender.send(&Note::Question(asked).stamped(shared, to)).await
+                link.sender.send(&Note::Question.stamped(shared, to)).await
             }
             // Only a plea to call back comes this way. Listening shows at once that the peer has died.
             plea = link.receiver.receive() => plea.map(|flow| reverse_dial::call(shared, to, flow)),
@@ -295,13 +290,11 @@ pub(crate) async fn receive_notes(
     // If the peer has only just started, this node's next call will get through.
     let mut ask_at = clock::now() + 4 * REDIAL_PAUSE;
     loop {
-        let (reading, note): Stamped = link.receiver.receive_note().await?;
-        if note.sets_clock() {
-            shared.clock.hear(from, reading);
-        }
+        let (stamp, note): Stamped = link.receiver.receive_note().await?;
+        shared.clock.hear(from, stamp);
         match note {
-            Note::Question(asked) => shared.driver.lock().peers.send(from, Note::Answer(asked)),
-            Note::Answer(asked) => shared.clock.hear_answer(from, asked, reading.0),
+            Note::Question => shared.driver.lock().peers.send(from, Note::Answer),
+            Note::Answer => {}
             Note::Protocol(envelope) => shared.handle(Input::Message(envelope)),
             Note::CallBack(flow) => reverse_dial::call(shared, from, flow),
             Note::DigestReport { gossip, digests } => {

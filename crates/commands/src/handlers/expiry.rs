@@ -1,7 +1,9 @@
 //! Deadlines. They are stored in the log's time, whichever way they were given.
 
+use std::num::NonZeroU64;
+
 use abreast_resp::Reply;
-use abreast_view::{ClockAccuracy, View};
+use abreast_view::{ClockUse, View};
 
 use super::answer;
 use crate::args::{self, Rest, integer, keyword};
@@ -32,12 +34,13 @@ impl Clock {
         time: &[u8],
         min: i64,
     ) -> Outcome<u64> {
-        view.require_clock(match self.from_now {
-            true => ClockAccuracy::Durations,
-            false => ClockAccuracy::TimeOfDay,
-        });
         let offset = view.clock_offset_ms();
-        let time = integer(time)?;
+        let time: i64 = integer(time)?;
+        let ttl_ms = NonZeroU64::new(time.saturating_mul(self.unit_ms).max(0) as u64);
+        view.require_clock(match self.from_now {
+            true => ClockUse { shortest_ttl_ms: ttl_ms, ..ClockUse::NONE },
+            false => ClockUse { sets_time_of_day: true, ..ClockUse::NONE },
+        });
         // No time to live at all is over at once, whichever time is right.
         let origin =
             if self.from_now && time <= 0 { view.now_ms() as i64 } else { self.origin_ms(view) };
@@ -69,7 +72,7 @@ impl Clock {
     fn read(self, view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
         let head = Head::load(view, args.key(1))?;
         if self.from_now && head.deadline().is_some() {
-            view.require_clock(ClockAccuracy::Lagging);
+            view.require_clock(ClockUse { tells_ttl: true, ..ClockUse::NONE });
         }
         let (origin, unit) = (self.origin_ms(view) as u64, self.unit_ms as u64);
         reply.integer(match head.deadline() {

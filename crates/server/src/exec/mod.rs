@@ -16,7 +16,7 @@ pub(crate) mod runner;
 use std::time::{Duration, Instant};
 
 use abreast_budget::OverBudget;
-use abreast_cluster::{ClockTrust, Moment, Service, Unavailable};
+use abreast_cluster::{ClockDoubt, ClockTrust, Moment, Service, Unavailable};
 use abreast_log::{Draft, Position, Refusal, Sequencer};
 use abreast_resp::Reply;
 use abreast_store::{IoMode, LockSet, Misses, Store, Transaction, Versioned};
@@ -230,8 +230,8 @@ pub(crate) fn read<J: Job>(
         snapshot = store.snapshot(io_mode).with_clock(&count_from_ms);
         effect = job.run(&mut snapshot, reply)?;
     }
-    if !clock.permits(snapshot.required_clock(), snapshot.valid_before_ms()) {
-        return Ok(distrusted(clock));
+    if let Err(doubt) = clock.admit(snapshot.required_clock(), snapshot.valid_before_ms()) {
+        return Ok(distrusted(doubt));
     }
     // The log's time stands still while nothing commits, and a backup may be fresh all the same.
     let latest_ms = || began_ms.unwrap_or_else(now_ms) + clock.delay_ms();
@@ -242,8 +242,12 @@ pub(crate) fn read<J: Job>(
     Ok(Outcome::Read(snapshot.end().position, effect))
 }
 
-fn distrusted<E>(clock: ClockTrust) -> Outcome<E> {
-    if clock.is_held() { Outcome::ClockHeld } else { Outcome::Refused(errors::CLOCKS_DISAGREE) }
+fn distrusted<E>(doubt: ClockDoubt) -> Outcome<E> {
+    match doubt {
+        ClockDoubt::Unchecked => Outcome::ClockUnchecked,
+        ClockDoubt::Brief => Outcome::ClockHeld,
+        ClockDoubt::Lasting => Outcome::Refused(errors::CLOCKS_DISAGREE),
+    }
 }
 
 /// Says whether a snapshot now judges deadlines by `time_ms` at least.
@@ -278,11 +282,8 @@ fn commit<J: Job>(
     Limits { disks, clock }: Limits<'_>,
     is_due: impl FnOnce() -> bool,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
-    if !clock.permits(transaction.required_clock(), transaction.valid_before_ms()) {
-        return Ok(distrusted(clock));
-    }
-    if clock.needs_check(transaction.required_clock()) {
-        return Ok(Outcome::ClockUnchecked);
+    if let Err(doubt) = clock.admit(transaction.required_clock(), transaction.valid_before_ms()) {
+        return Ok(distrusted(doubt));
     }
     let full = disks.filter(|service| service.is_full());
     if disks.is_some_and(|it| full.is_some() || it.has_just_filled(transaction.memory_bytes())) {

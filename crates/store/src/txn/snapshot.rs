@@ -4,8 +4,8 @@ use std::cell::OnceCell;
 
 use abreast_log::{Mark, Position, Totals};
 use abreast_view::{
-    Borrower, ClockAccuracy, Direction, Expiry, FieldRange, HashSecret, HashedKey, Interrupted,
-    View, Visitor,
+    Borrower, ClockUse, Direction, Expiry, FieldRange, HashSecret, HashedKey, Interrupted, View,
+    Visitor,
 };
 
 use crate::cache::reader::Reader;
@@ -19,17 +19,12 @@ pub struct Snapshot<'a> {
     clock: &'a dyn Fn() -> u64,
     /// What the clock said when it was first asked. Most reads never ask.
     clock_ms: OnceCell<u64>,
-    required_clock: ClockAccuracy,
+    required_clock: ClockUse,
 }
 
 impl<'a> Snapshot<'a> {
     pub(crate) fn new(reader: Reader<'a>) -> Self {
-        Self {
-            reader,
-            clock: &|| 0,
-            clock_ms: OnceCell::new(),
-            required_clock: ClockAccuracy::Unknown,
-        }
+        Self { reader, clock: &|| 0, clock_ms: OnceCell::new(), required_clock: ClockUse::NONE }
     }
 
     /// Has times to live count from `clock`, since the log's time stands still in an idle cluster.
@@ -39,8 +34,8 @@ impl<'a> Snapshot<'a> {
         Self { clock, ..self }
     }
 
-    /// How accurate the clock must be for the times to live that it has told.
-    pub fn required_clock(&self) -> ClockAccuracy {
+    /// Whether it has told a time to live.
+    pub fn required_clock(&self) -> ClockUse {
         self.required_clock
     }
 
@@ -89,8 +84,8 @@ impl View for Snapshot<'_> {
         self.end().clock_offset_ms
     }
 
-    fn require_clock(&mut self, accuracy: ClockAccuracy) {
-        self.required_clock = self.required_clock.max(accuracy);
+    fn require_clock(&mut self, used: ClockUse) {
+        self.required_clock = self.required_clock.and(used);
     }
 
     fn expiry_time_ms(&self) -> u64 {

@@ -1,0 +1,177 @@
+//! What a node knows of the time, in a form that requests can read without a lock.
+
+use abreast_view::ClockUse;
+
+use super::{DRIFT_DIVISOR, JITTER, MAX_SKEW, Micros, TOLERANCE, UNBOUNDED, to_ms};
+
+/// A peer's steady clock, read after a known moment.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Check {
+    /// It serves requests that came before this, by the monotonic clock.
+    pub(super) asked_at: Micros,
+    pub(super) reading: Micros,
+    /// How far it surely was from this node's steady clock.
+    pub(super) gap: Micros,
+}
+
+impl Check {
+    pub(super) const NONE: Self = Self { asked_at: Micros::MIN, reading: 0, gap: UNBOUNDED };
+}
+
+/// The outcome of the last update. Its methods take `now` by the monotonic clock, and run on from it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Estimate {
+    /// The steady clock less the monotonic clock.
+    pub(super) origin: Micros,
+    /// The log's time stops here until there is another update.
+    pub(super) limit: Micros,
+    /// The log's time less the time since 1970.
+    pub(super) offset: Micros,
+    /// How far the steady clock is ahead of the peers', if they do not bear it out. Usually 0.
+    pub(super) lead: Micros,
+    /// How much later than [`Self::best`] the true time can be.
+    pub(super) doubt: Micros,
+    /// How far the log's time is ahead of most wall clocks, if that is over [`MAX_SKEW`].
+    pub(super) excess: Option<Micros>,
+    pub(super) check: Check,
+    /// While clocks disagree: when requests stop waiting for that to end, by the monotonic clock.
+    pub(super) refuses_from: Option<Micros>,
+}
+
+impl Estimate {
+    /// For a node that has heard nobody, and whose log has reached `time`.
+    pub(super) fn alone(time: Micros, offset: Micros) -> Self {
+        Self {
+            origin: 0,
+            limit: time,
+            offset,
+            lead: 0,
+            doubt: UNBOUNDED,
+            excess: None,
+            check: Check::NONE,
+            refuses_from: None,
+        }
+    }
+
+    /// The time that a primary may log.
+    #[inline]
+    pub(super) fn log_time(&self, now: Micros) -> Micros {
+        (now + self.origin).min(self.limit)
+    }
+
+    /// The steady clock or, of two that disagree, the earlier. It does not wait for messages.
+    #[inline]
+    pub(super) fn best(&self, now: Micros) -> Micros {
+        now + self.origin - self.lead
+    }
+
+    /// For a request that had come by `arrival`. A primary goes by [`Self::log_time`], and a backup
+    /// by [`Self::best`].
+    #[inline]
+    pub(super) fn trust(&self, now: Micros, arrival: Micros, is_primary: bool) -> ClockTrust {
+        let (steady, Check { asked_at, reading, gap }) = (now + self.origin, self.check);
+        let time = if is_primary { self.log_time(now) } else { self.best(now) };
+        let latest = self.best(now) + self.doubt;
+        let knows_time = self.doubt <= MAX_SKEW;
+        // Times to live count from the later clock and end by the earlier, so they last longer by
+        // the gap. That may be the tolerance and 5%.
+        let (count_from, shortest_ttl_ms) = match gap <= MAX_SKEW {
+            true => (steady.max(reading - JITTER), to_ms((gap - TOLERANCE) * (DRIFT_DIVISOR + 1))),
+            false => (0, u64::MAX),
+        };
+        let awaited = steady.min(latest);
+        ClockTrust {
+            knows_time,
+            knows_time_of_day: self.excess.is_none(),
+            is_checked: arrival < asked_at && asked_at <= now,
+            is_patient: self.refuses_from.is_none_or(|moment| now < moment),
+            shortest_ttl_ms,
+            doubtful_until_ms: if knows_time { 0 } else { to_ms(latest) },
+            awaited_ms: if is_primary && awaited > time { to_ms(awaited) } else { 0 },
+            count_from_ms: to_ms(count_from),
+            delay_ms: if knows_time { to_ms(latest - time) } else { 0 },
+        }
+    }
+}
+
+/// Why a request's result cannot stand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClockDoubt {
+    /// It sets a time to live, and has to wait for [`ClusterClock::check`](super::ClusterClock::check).
+    Unchecked,
+    /// The next messages from peers may end the doubt, so it is worth running again soon.
+    Brief,
+    /// The nodes' clocks disagree.
+    Lasting,
+}
+
+/// How far the cluster clock can be trusted, for one request. By default nothing is known.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClockTrust {
+    /// The log's time is known to within [`MAX_SKEW`].
+    knows_time: bool,
+    /// It is not far ahead of the wall clocks.
+    knows_time_of_day: bool,
+    /// A peer's clock has been read since the request came.
+    is_checked: bool,
+    /// No disagreement has lasted for long.
+    is_patient: bool,
+    shortest_ttl_ms: u64,
+    /// While the time is not known: a deadline up to this may have passed.
+    doubtful_until_ms: u64,
+    /// A deadline up to this has passed by the primary's clock, but no peer has borne that out yet.
+    awaited_ms: u64,
+    count_from_ms: u64,
+    delay_ms: u64,
+}
+
+impl ClockTrust {
+    /// For tests: the trust in a clock that may be behind, as far as `doubtful_until_ms`.
+    pub fn doubtful_until(doubtful_until_ms: u64) -> Self {
+        Self { doubtful_until_ms, ..Self::default() }
+    }
+
+    /// For tests: the trust in a clock that a slow link holds back from `time_ms`.
+    pub fn held_back_from(time_ms: u64) -> Self {
+        Self {
+            knows_time: true,
+            knows_time_of_day: true,
+            is_checked: true,
+            awaited_ms: time_ms,
+            count_from_ms: time_ms,
+            ..Self::default()
+        }
+    }
+
+    /// Times to live must count from no earlier than this, which the log may not have reached.
+    #[inline]
+    pub fn count_from_ms(self) -> u64 {
+        self.count_from_ms
+    }
+
+    /// How much later the true time can be than the time that requests run at.
+    #[inline]
+    pub fn delay_ms(self) -> u64 {
+        self.delay_ms
+    }
+
+    /// Whether a request's result can stand, given how it `used` the clock, and the earliest
+    /// deadline that it took to lie in the future.
+    #[inline]
+    pub fn admit(self, used: ClockUse, valid_before_ms: Option<u64>) -> Result<(), ClockDoubt> {
+        let disagreement = if self.is_patient { ClockDoubt::Brief } else { ClockDoubt::Lasting };
+        let relies_on = |time_ms| valid_before_ms.is_some_and(|deadline| deadline <= time_ms);
+        if !self.knows_time && (used != ClockUse::NONE || relies_on(self.doubtful_until_ms)) {
+            return Err(disagreement);
+        }
+        if used.sets_time_of_day && !self.knows_time_of_day {
+            return Err(ClockDoubt::Lasting);
+        }
+        match used.shortest_ttl_ms {
+            Some(_) if !self.is_checked => Err(ClockDoubt::Unchecked),
+            Some(ttl_ms) if ttl_ms.get() < self.shortest_ttl_ms => Err(disagreement),
+            _ if relies_on(self.awaited_ms) => Err(ClockDoubt::Brief),
+            _ => Ok(()),
+        }
+    }
+}
