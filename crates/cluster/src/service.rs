@@ -66,6 +66,8 @@ pub struct Service {
     pub store: Arc<Store>,
     /// The time that keys expire by.
     pub clock: Arc<ClusterClock>,
+    /// What was readable when it began.
+    pub began_at: Position,
     /// Where writes go, on the primary.
     pub sequencer: Option<Arc<Sequencer>>,
     /// When the lease or the freshness runs out, in nanoseconds of [`clock::now`].
@@ -313,6 +315,7 @@ impl Services {
         let service = Arc::new(Service {
             store: Arc::clone(store),
             clock: Arc::clone(clock),
+            began_at: progress.readable,
             read_only: sequencer.is_none().into(),
             sequencer,
             valid_until: (until.as_nanos() as u64).into(),

@@ -51,9 +51,9 @@ async fn open_cursor(server: &Server) -> LogCursor {
         }
     };
     let readable = service.store.readable().position;
-    let owed = server.broker.collect(|it| {
-        it.after.filter(|after| *after > Position::ZERO && !it.entry.mailbox.is_closed())
-    });
+    let start = |after| if after == Position::ZERO { service.began_at } else { after };
+    let owed =
+        server.broker.collect(|it| it.after.filter(|_| !it.entry.mailbox.is_closed()).map(start));
     server.node.log_cursor(&service, owed.into_iter().fold(readable, Position::min))
 }
 
