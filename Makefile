@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so that the tests run the code as it is shipped.
 # docs/testing.md describes the tests, and quicker ways to run some of them.
 
-.PHONY: up build test test-programs next-release promises lint lint-text tools test-tools
+.PHONY: up build test test-programs next-release promises lint lint-text tools python test-tools
 
 STAGE := scripts/stage.sh
 # Where install-nextest.sh puts it, if the machine has none.
@@ -25,7 +25,7 @@ test-programs: tools
 	cargo test --release --locked --workspace --no-run --quiet
 
 # The second build in the test of rolling upgrades. The test would build it, but beside tests that are timed.
-next-release: tools
+next-release: tools python
 	scripts/build-next-release.py
 
 # Real nodes under load and faults, judged by the promises of tests/promises/PROMISES.md.
@@ -40,7 +40,7 @@ lint: tools lint-text
 	cargo clippy --release --locked --workspace --all-targets --target-dir target/clippy --quiet -- -D warnings
 
 # The checks that need no compiler. They take a few seconds.
-lint-text:
+lint-text: python
 	@scripts/check-links.py
 	@tests/bugs/run --check
 	@scripts/lint-python.sh
@@ -50,9 +50,12 @@ tools:
 	@command -v cargo >/dev/null || { echo "Install Rust first: https://rustup.rs" >&2; exit 1; }
 	@scripts/install-packages.sh build-essential protobuf-compiler redis-tools
 
+python:
+	@command -v python3 >/dev/null || scripts/install-packages.sh python3
+
 # The tests run against a real etcd and HAProxy, compare replies with a real Redis, and open the dashboard.
 # Debian starts a service for each of the first three. The tests start their own, and need none.
-test-tools: tools
-	@scripts/install-packages.sh etcd-server etcd-client haproxy redis-server chromium e2fsprogs iproute2 libxxhash0 mount openssl patch python3 xz-utils
+test-tools: tools python
+	@scripts/install-packages.sh etcd-server etcd-client haproxy redis-server chromium e2fsprogs iproute2 libxxhash0 mount openssl patch xz-utils
 	@scripts/install-test-clients.sh
 	@scripts/install-nextest.sh

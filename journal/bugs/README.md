@@ -209,7 +209,7 @@
 | [B204](204-join-solves-for-wrong-value.md) | a join solves for a value that nobody wrote | mended | [1](../../tests/bugs/log_repair/wrong_join_is_accepted.py) |
 | [B205](205-unseen-pause-ends-keys-early.md) | a pause that both clocks miss ends keys early | mended | [1](../../tests/bugs/clock/unseen_pause_ends_keys_early.py) [2](../../tests/bugs/clock/check_of_clock_outlasts_lease.py) [3](../../tests/bugs/clock/check_of_clock_holds_write_too_long.py) |
 | [B206](206-headless-log-drops-new-epoch.md) | a log without its segment's header gave up the first write of a new epoch | mended | [1](../../tests/bugs/log_repair/headless_log_drops_new_epoch.py) |
-| [B207](207-large-torn-write-holds-up-restart.md) | a crash during one large write holds up the restart (open) | **open** | [1](../../tests/bugs/log_repair/large_torn_write_holds_up_restart.py) |
+| [B207](207-large-torn-write-holds-up-restart.md) | a crash during one large write holds up the restart | mended | [1](../../tests/bugs/log_repair/large_torn_write_holds_up_restart.py) |
 | [B208](208-node-redis-watcher-hangs.md) | node-redis's advised watcher hung on a frozen primary | mended | [1](../../tests/bugs/clients/node_redis_watcher_meets_frozen_primary.py) |
 | [B209](209-slow-link-lengthens-lock.md) | behind a slow link a time to live can last 0.5 s too long (open) | **open** | [1](../../tests/bugs/clock/slow_link_lengthens_lock.py) |
 | [B210](210-doubt-lands-after-trust.md) | a node's doubt of itself landed after `trust` had named it | mended | [1](../../tests/bugs/digests/trust_stops_healthy_cluster.py) |

@@ -33,6 +33,7 @@
 - [One I/O governor](io-governor.md)
 - [The keyed hash](keyed-hash.md)
 - [The load generator](load-generator.md)
+- [Checks that locate damage in the log](log-checks.md)
 - [Headers end to end, and a tree that can be prefetched](log-structured-headers.md)
 - [Long keys](long-keys.md)
 - [An LSM tree of our own, or RocksDB](lsm-engine.md)
@@ -45,6 +46,7 @@
 - [One miss path](one-miss-path.md)
 - [Checking histories from outside](outside-check.md)
 - [Messages through the log, a cursor and a mailbox](pubsub.md)
+- [A CI that is strict, and runs many tests at once](quick-strict-ci.md)
 - [One analyser caps replay](replay-analyser.md)
 - [Replay is paced by the memory that is left](replay-paced-by-memory.md)
 - [Snapshots pause replay](replay-snapshots.md)

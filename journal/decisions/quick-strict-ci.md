@@ -1,0 +1,61 @@
+# A CI that is strict, and runs many tests at once
+
+## The problem
+
+CI took about 40 minutes on 32 cores, and mostly left them idle. It ran one Rust test program at a time, and six bug scripts.
+It was also too lenient: `tests/bugs/run` exited with 0 when a mended case crashed, timed out or was skipped. More parallelism would therefore have dropped tests silently.
+
+## Where the time goes
+
+Measured on c0f0f06 and the commits just after it, on 8 cores of a machine that was busy with builds (load 80 to 190 on 32 cores). So wall times are too long, and peaks too low.
+
+| work | wall time, summed | CPU time | cores on average |
+| --- | --- | --- | --- |
+| building 50 test programs, cold | | 50 min | |
+| 796 Rust tests that start no real cluster | | 31 min | |
+| 298 Rust tests of real clusters | 25 min | 16 min | 0.64 |
+| 373 script cases | 114 min | 77 min | 0.68 |
+
+Five tests take over half of the second row's CPU time. The scripts mostly wait: 233 of them never used more than one core in any second.
+
+## What was done
+
+| change | what it gains by itself |
+| --- | --- |
+| One test program each for five crates | 35 programs became 7, and each pays for link-time optimization. The time saved was not measured. |
+| Tools, lint and the second build run beside the build | In a fresh clone on the busy machine they took 1, 6 and 6 minutes, all within the build's 10. |
+| nextest, with cores reserved for each cluster | By the sums above, about 4 minutes on 32 cores, for an estimated 13. |
+| Up to 24 scripts at once, longest first | By the measured costs, about 7 minutes, for an estimated 19. |
+
+## Options
+
+**How to keep timed scripts apart.**
+
+| option | why not, or why |
+| --- | --- |
+| Pin each script to cores of its own | Not built. Three nodes on one core meet fewer races, and size their thread pools differently, so the tests would change. |
+| Admit cases until their peak cores fill 7/8 of the machine | Built first. The peaks sum to 14,300 core-seconds, so it needs 8.5 minutes and leaves the cores over two thirds idle. |
+| **Admit up to 4/3 of the cores, less two, by peaks** | Chosen. A case uses a third of its peak on average, so the machine stays under half busy. |
+
+The evidence for that load is a harsher run: six cases at a time on 8 cores, whatever their costs, beside the builds. All 335 mended cases gave the right answer there.
+
+**Where the costs are kept.** Columns in `cases.txt` were the plan. But a program writes the costs and people write the cases, so each new measurement would conflict with every open branch.
+They are in `costs.txt`, and a case with no line there gets ample room.
+
+**What may run twice.** Only a case that says it could not set its scene, since it has judged nothing. A crash may be the bug itself, so it fails at once.
+Many old scripts report any exception as "no scene", which is a gap: the first attempt's output is therefore always printed. An open case never fails the run, since many of those are races.
+
+**Tests without link-time optimization** would shorten the build, but they would no longer run the shipped code, and `make up` and `make test` would not share a build. That profile, `quick`, is for daily work only.
+
+**The harnesses' own limits stay.** nextest makes them idle, but `cargo test` still needs them.
+
+## Tests that find a thread by its name
+
+| test | if no thread has the name |
+| --- | --- |
+| four scripts with a preloaded library | They passed with no fault. Now the library notes that it met its thread, and a pass requires that. |
+| `allocator_runs_out_of_arenas.py` | It now looks for the thread first. |
+| `slow_holder.rs` | It asserts that there are none, which a new name would satisfy. It now also makes one, and must count it. |
+| the others | They already failed: each waits for the thread, or asserts the fault's effect. |
+
+The first version of that check had a race, which gave B89 no verdict in three runs of three: the script has its answer before the audit's first read. The check now waits for the thread.
