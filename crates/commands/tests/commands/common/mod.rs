@@ -117,9 +117,9 @@ impl Local {
         self.cost = Cost::default();
         let mut out = Vec::new();
         let mut reply = Reply::new(&mut out, self.protocol);
-        match Command::find(args[0]) {
+        match Command::of(args.iter().copied()) {
             None => unknown_command(&args, &mut reply),
-            Some(command) if command.name == "command" => {
+            Some(command) if command.name.starts_with("command") => {
                 abreast_commands::describe(&args, &mut reply);
             }
             Some(command) => {
