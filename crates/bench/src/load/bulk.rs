@@ -1,4 +1,4 @@
-//! Loads the old store, in large transactions over a few dozen blocking connections.
+//! Loads the old store, in large transactions over a few blocking connections.
 
 use std::net::SocketAddr;
 use std::thread;
@@ -12,7 +12,7 @@ use super::control::{Control, Value};
 use super::judge::is_retriable;
 use crate::workload::{Chunk, Dataset};
 
-const CONNECTIONS: usize = 24;
+const CONNECTIONS: usize = 12;
 /// A transaction takes chunks until it has this many members.
 const TRANSACTION_MEMBERS: u64 = 1000;
 /// How long a transaction may wait, or go on being refused. Later checks rely on every member, so

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::dataset::{SHARDS, STRIDE};
+use super::dataset::{SHARDS, STRIDE, mix};
 use super::requests::Word;
 use super::{Commands, Dataset, Like, Memory, Read, Receipt, Shape, Write};
 
@@ -30,10 +30,12 @@ pub(super) const LOADED: Receipt = 0;
 const CHUNK: u64 = 1000;
 /// Old ids begin here, far above any that the traffic makes.
 const FIRST_SERIAL: u64 = 1_000_000_000_000;
+/// The users of old likes have eleven digits, which is more than any that the traffic names.
+const OLD_USERS: Range<u64> = 10_000_000_000..100_000_000_000;
 
 /// One of an album's three collections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Collection {
+enum Collection {
     Likes,
     Pictures,
     Comments,
@@ -72,7 +74,7 @@ impl Sizes {
     }
 
     /// How many members one of an album's collections starts with.
-    pub(super) fn of(&self, album: u32, collection: Collection) -> u64 {
+    fn of(&self, album: u32, collection: Collection) -> u64 {
         let size = self.viral_size(album).unwrap_or(self.largest / (u64::from(album) + 1));
         let (pictures, comments) = (size * 3 / 10, size / 10);
         match collection {
@@ -94,6 +96,13 @@ impl Sizes {
             }
         };
         (FIRST_SERIAL + start + index) * SHARDS + u64::from(album) % SHARDS
+    }
+
+    /// The user of an album's old like. They rise with the index, so the bulk load appends. They are
+    /// spread evenly, so new likes sort anywhere among them.
+    fn liker(&self, album: u32, index: u64) -> u64 {
+        let step = (OLD_USERS.end - OLD_USERS.start) / self.of(album, Collection::Likes);
+        OLD_USERS.start + index * step + mix(mix(album.into()) ^ index) % step
     }
 
     /// Draws an album so that each doubling of size is as likely as another.
@@ -145,7 +154,7 @@ impl Chunk {
         let id = |index| data.old.id(album, index);
         // An old member's index serves as its time.
         let members: Vec<Word> = if self.collection == Collection::Likes {
-            indexes.clone().map(|index| Word::number(data.liker(album, index))).collect()
+            indexes.clone().map(|index| Word::number(data.old.liker(album, index))).collect()
         } else {
             indexes.clone().flat_map(|index| [index, id(index)]).map(Word::number).collect()
         };
@@ -187,8 +196,8 @@ impl Traffic {
         let picked = &mut self.picked[album as usize][usize::from(is_like)];
         let nth = u64::from(*picked) * u64::from(self.lanes) + u64::from(self.lane);
         let write = if is_like {
-            let index = Some(2 * nth + 1).filter(|it| *it < old.of(album, Collection::Likes))?;
-            Write::UnlikeOld(Like { album, user: self.data.liker(album, index) })
+            let odd = Some(old.of(album, Collection::Likes) / 2).filter(|all| nth < *all)?;
+            Write::UnlikeOld(Like { album, user: old.liker(album, 2 * (nth * STRIDE % odd) + 1) })
         } else {
             let pictures = Some(old.of(album, Collection::Pictures)).filter(|all| nth < *all)?;
             Write::DeleteOld { album, id: old.id(album, nth * STRIDE % pictures) }
@@ -210,6 +219,6 @@ impl Traffic {
         }
         let album = self.data.old.draw(rng)?;
         let index = rng.random_range(0..self.data.old.of(album, Collection::Likes)) & !1;
-        Some(Read::Liked(Like { album, user: self.data.liker(album, index) }, LOADED))
+        Some(Read::Liked(Like { album, user: self.data.old.liker(album, index) }, LOADED))
     }
 }
