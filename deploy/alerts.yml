@@ -52,6 +52,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is behind", see: A backup lags }
 
+      - alert: AbreastStoreBehind
+        expr: avg_over_time(abreast_replay_slowed[5m]) > 0.1 or avg_over_time(abreast_store_pressure_ratio[5m]) > 0.25
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The store of {{ $labels.instance }} is not keeping up", see: A store is behind }
+
       - alert: AbreastClockSkew
         expr: abs(abreast_clock_skew_seconds) > 1
         for: 1m

@@ -27,6 +27,8 @@ COLUMNS = [
     ("lag ms", "lag_ms", 1),
     ("due", "checkpoints_due", 1),
     ("debt MiB", "compaction_debt_bytes", 1 << 20),
+    ("runs", "most_runs", 1),
+    ("memory MiB", "used_memory", 1 << 20),
     ("pressure", "store_pressure_percent", 1),
 ]
 FIGURES = ["writes_per_second", "misses", "refused_reads", "worst_lag_ms", "wrong_answers", "longest_ack_gap_ms"]
@@ -67,6 +69,7 @@ def print_load(lines: list[str]) -> None:
     for line in lines:
         if line.startswith(("loaded", "data on disk", "All ", "THE GENERATOR")):
             print(line)
+    print("peak RSS MiB", [int(line.split()[-1]) for line in lines if line.startswith("node ")])
     for name in FIGURES:
         print(name, str(report[name]).replace("127.0.0.1", ""))
     print("p99 ms:", *(f"{name} {report[name + '_ms']['p99']}" for name in ("ack", "lag", "read")))
@@ -80,12 +83,14 @@ def print_backlog(samples: list[Sample]) -> None:
     for name, field, unit in COLUMNS:
         rows = [sample.column(field, unit) for sample in samples]
         print("most", name, [max(row[node] for row in rows) for node in range(NODES)])
+    print("at the end: memory MiB", samples[-1].column("used_memory", 1 << 20), end=", ")
+    print("of which indexes", samples[-1].column("index_bytes", 1 << 20))
     for field in ("throttled_by", "store_bottleneck"):
         counts = Counter(word for sample in samples for word in sample.words(field))
         print(f"seconds of {field}", {word: round(count * INTERVAL) for word, count in counts.items()})
     worst = max(range(len(samples)), key=lambda index: max(samples[index].column("lag_ms")))
     print("before the worst lag:", "; ".join(name for name, _, _ in COLUMNS))
-    for index in sorted({max(0, worst - round(seconds / INTERVAL)) for seconds in (30, 20, 12, 8, 4, 2, 1, 0)}):
+    for index in sorted({max(0, worst - round(seconds / INTERVAL)) for seconds in (30, 15, 8, 4, 2, 0)}):
         print(samples[index])
     print("worst stated lag ms", max(samples[worst].column("lag_ms")))
 

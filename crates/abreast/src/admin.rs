@@ -221,6 +221,7 @@ fn print_report(Report { cluster, store }: &Report) {
         hot.for_each(|(key, share)| println!("Hot: {key}, in {:.0}% of writes", share * 100.0));
     }
     cluster.members.iter().filter_map(holdup).for_each(|line| println!("{line}"));
+    cluster.members.iter().filter_map(backlog).for_each(|line| println!("{line}"));
     if cluster.members.iter().any(|member| member.store != StoreHealth::Sound) {
         cluster.members.iter().for_each(|member| println!("{}", origin(member)));
     }
@@ -253,6 +254,13 @@ fn holdup(member: &MemberStatus) -> Option<String> {
         ByteSize(batch.bytes as u64),
         batch.first
     ))
+}
+
+fn backlog(member: &MemberStatus) -> Option<String> {
+    let advice = abreast_cluster::advice(member.bottleneck?);
+    let effect = if member.slows_replay { "holds replay back" } else { "asks for fewer writes" };
+    let (name, percent) = (&member.name, member.store_pressure_percent);
+    Some(format!("The store of {name} {effect}, at a pressure of {percent}%: {advice}."))
 }
 
 /// A copy shares its source's faults, which whoever settles a disagreement must know.

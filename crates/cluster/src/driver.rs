@@ -369,7 +369,7 @@ impl Driver {
         if self.leadership.as_ref().is_some_and(is_late) {
             shared.sealing.call_deputy();
         }
-        self.leadership.iter_mut().for_each(|leadership| leadership.update_admission(clock::now()));
+        self.leadership.iter_mut().for_each(Leadership::update_admission);
     }
 
     /// Stops or resumes the serving of data, as the digests that have been heard so far require.
@@ -395,7 +395,7 @@ impl Driver {
                 name,
                 readable,
                 lag,
-                store_pressure: self.peers.gossip(name).store_pressure,
+                store: self.peers.gossip(name).backpressure,
             })
             .collect();
         if let Some(leadership) = self.leadership.as_mut().filter(|l| l.service.is_some()) {

@@ -58,6 +58,7 @@ mod wal;
 
 pub use abreast_coordinator::{EtcdTls, Url};
 pub use abreast_replication::{CommandError, FormatLevel, Role, StoreHealth, Timing};
+pub use abreast_store::Bottleneck;
 pub use admin::archive::{Archive, BackupError, Manifest, restore};
 pub use admin::failovers::Failover;
 pub use admin::requests::{MemberDigest, Verification};
@@ -71,5 +72,6 @@ pub use error::{Error, RequestError};
 pub use link::{PeerTls, Secret};
 pub use node::Node;
 pub use options::{Options, Storage, Tuning};
+pub use primary::admission::{Cause, advice, bottleneck_label};
 pub use service::{Progress, Service, Unavailable};
 pub use wal::cursor::{LogCursor, LogGap};

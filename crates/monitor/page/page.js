@@ -132,10 +132,11 @@ function nodeRow(member, report) {
 }
 
 // The gravest thing that can be said of a member.
-function state({ reachable, store, rebuilding, holdup, congested, lag_ms, in_sync_set }) {
+function state({ reachable, store, rebuilding, holdup, congested, slows_replay, bottleneck, lag_ms, in_sync_set }) {
   if (!reachable) return ["bad", "Unreachable"];
   if (rebuilding) return ["warn", "Being rebuilt"];
   if (store !== "sound") return ["bad", "Its data differs"];
+  if (slows_replay) return ["warn", `Replay slowed: ${bottleneck}`];
   if (congested) return ["warn", "Waiting for its checkpoints"];
   if (holdup?.waiting_ms >= HOLDUP_MS) {
     return ["warn", `Held ${count(holdup.waiting_ms)} ms by ${size(holdup.bytes)} at ${count(holdup.first)}`];

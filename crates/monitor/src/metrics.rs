@@ -1,9 +1,11 @@
-//! A report as Prometheus metrics. Each node speaks for itself, so none has labels.
+//! A report as Prometheus metrics. Each node speaks for itself, so no label names a node.
 
 use std::fmt;
 
 use abreast_budget::Budget;
-use abreast_cluster::{DigestCheck, MemberStatus, Pass, StoreHealth};
+use abreast_cluster::{
+    Bottleneck, Cause, DigestCheck, MemberStatus, Pass, StoreHealth, bottleneck_label,
+};
 use abreast_server::{Histogram, Report, Wait};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
@@ -13,6 +15,9 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+const BOTTLENECKS: [Bottleneck; 4] =
+    [Bottleneck::Checkpoints, Bottleneck::Compaction, Bottleneck::Memory, Bottleneck::DiskFull];
 
 /// What one request for `/metrics` is told.
 #[derive(Debug)]
@@ -39,6 +44,8 @@ impl Scrape {
         out.flag("primary", "Whether this node takes writes", self.is_primary)?;
         out.flag("ready", "Whether this node serves reads", self.serves_reads)?;
         out.flag("throttled", "Whether it holds writes back", status.throttled.is_some())?;
+        let causes = Cause::ALL.map(|cause| (cause.label(), status.throttled_by == Some(cause)));
+        out.causes("throttled_by", "What it holds writes back for", causes)?;
         out.gauge("epoch", "Goes up with each election", status.epoch.0)?;
         out.gauge("members", "Members of the cluster", count(|_| true))?;
         out.gauge("members_reachable", "Members heard from lately", count(|m| m.reachable))?;
@@ -66,6 +73,11 @@ impl Scrape {
         }
         let held = own.holdup.map_or(0, |holdup| holdup.waiting_ms);
         out.seconds("replay_holdup_seconds", "The age of the oldest batch in replay", held)?;
+        out.flag("replay_slowed", "Whether its store holds replay back", own.slows_replay)?;
+        let pressure = ConstGauge::new(f64::from(own.store_pressure_percent) / 100.0);
+        out.add("store_pressure_ratio", "How hard its store asks for fewer writes", pressure)?;
+        let causes = BOTTLENECKS.map(|it| (bottleneck_label(it), own.bottleneck == Some(it)));
+        out.causes("store_bottleneck", "What its store is behind with", causes)?;
         out.flag("rebuilding", "Whether it is copying another node's data", own.rebuilding)?;
         let diverged = own.store != StoreHealth::Sound;
         out.flag("diverged", "Whether its data differs from another node's", diverged)?;
@@ -96,6 +108,7 @@ impl Scrape {
         out.gauge("store_bytes", "The size of the store on disk", store.disk_bytes)?;
         out.gauge("compaction_debt_bytes", "Yet to be rewritten", store.compaction_debt_bytes)?;
         out.gauge("checkpoints_due", "Under way or waiting", store.checkpoints_due as u64)?;
+        out.gauge("most_runs", "Runs in the fullest partition", store.most_runs as u64)?;
         out.add("cache_fills", "Reads that went to the disk", ConstCounter::new(store.fills))?;
         out.add(
             "cache_evictions",
@@ -150,6 +163,19 @@ impl Metrics<'_> {
 
     fn flag(&mut self, name: &str, help: &str, holds: bool) -> fmt::Result {
         self.gauge(name, help, holds.into())
+    }
+
+    /// A flag for each `cause` label.
+    fn causes<const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        causes: [(&str, bool); N],
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        causes.into_iter().try_for_each(|(cause, holds)| {
+            ConstGauge::new(u64::from(holds)).encode(family.encode_family(&[("cause", cause)])?)
+        })
     }
 
     fn seconds(&mut self, name: &str, help: &str, ms: u64) -> fmt::Result {

@@ -72,6 +72,13 @@ fn status_and_metrics_show_the_last_write() {
         wait_until("the metrics catch up", || readable() >= Some(position as f64));
         assert_eq!(metric(&cluster, node, "abreast_primary"), Some(is_primary));
         assert_eq!(metric(&cluster, node, "abreast_client_memory_bytes"), Some(0.0));
+        for name in [
+            "abreast_throttled_by{cause=\"backup_store\"}",
+            "abreast_store_bottleneck{cause=\"compaction\"}",
+            "abreast_replay_slowed",
+        ] {
+            assert_eq!(metric(&cluster, node, name), Some(0.0), "{name}");
+        }
     }
     assert_eq!(writes_counted(), counted_before.map(|count| count + 10.0));
     assert!(metric(&cluster, primary, "abreast_write_commit_wait_seconds_sum") > Some(0.0));

@@ -2,5 +2,6 @@
 
 pub(crate) mod archive;
 pub(crate) mod failovers;
+pub(crate) mod hold_log;
 pub(crate) mod requests;
 pub(crate) mod status;

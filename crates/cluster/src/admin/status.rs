@@ -5,11 +5,13 @@ use std::sync::Arc;
 use abreast_log::{Epoch, Position};
 use abreast_replay::Holdup;
 use abreast_replication::{Footing, FormatLevel, Member, Report, Role, StoreHealth, Trouble};
+use abreast_store::{Backpressure, Bottleneck};
 use serde::{Deserialize, Serialize};
 
 use crate::backup::log_receiver;
 use crate::driver::Driver;
 use crate::peers::Gossip;
+use crate::primary::admission::{Cause, Throttle};
 use crate::runtime::shared::Shared;
 use crate::{DigestCheck, Failover, ScrubProgress, clock};
 
@@ -37,6 +39,9 @@ pub struct Status {
     pub loss_after: Option<Position>,
     /// Why this node, as primary, is holding writes back or refusing them.
     pub throttled: Option<String>,
+    /// The same for programs.
+    #[serde(default)]
+    pub throttled_by: Option<Cause>,
     /// The size of this node's log on disk.
     pub log_bytes: u64,
     /// The formats that the cluster writes.
@@ -81,6 +86,15 @@ pub struct MemberStatus {
     pub holdup: Option<Holdup>,
     /// Whether its checkpoints are so far behind that replay, or writing, waits for them.
     pub congested: bool,
+    /// How hard its store asks for writes to be held back, from 0 to 100.
+    #[serde(default)]
+    pub store_pressure_percent: u8,
+    /// What its store is behind with, if anything.
+    #[serde(default)]
+    pub bottleneck: Option<Bottleneck>,
+    /// Whether that slows its replay.
+    #[serde(default)]
+    pub slows_replay: bool,
     /// Whether it is taking a checkpoint from another node.
     pub rebuilding: bool,
     /// Whether its store can be believed.
@@ -140,7 +154,7 @@ impl Gossip {
             store_times: store.write_times().map(|times| Some(times?.mean)),
             congested: store.is_congested(),
             memory: Some(shared.options.memory),
-            store_pressure: store.pressure(),
+            backpressure: store.backpressure(),
             digests_underway: store.digests_underway(),
         }
     }
@@ -173,6 +187,7 @@ impl Status {
         let members: Vec<_> =
             members.map(|member| describe(shared, &driver, &seen, member, &own)).collect();
         let troubles = [troubles(&driver, &seen, &own), clock_troubles(&members)].concat();
+        let throttle = driver.leadership.as_ref().and_then(|leadership| leadership.throttle());
         Self {
             name: shared.name.to_string(),
             epoch: seen.config.as_ref().map(|config| config.epoch).unwrap_or_default(),
@@ -183,7 +198,8 @@ impl Status {
             failovers: driver.failovers.recent.iter().cloned().collect(),
             troubles,
             loss_after: seen.troubles.iter().find_map(Trouble::loss_after),
-            throttled: driver.leadership.as_ref().and_then(|l| l.overload()).map(str::to_owned),
+            throttled: throttle.map(|throttle| throttle.to_string()),
+            throttled_by: throttle.map(Throttle::cause),
             log_bytes,
             format_level: driver.machine.config().level,
         }
@@ -244,6 +260,7 @@ fn describe(
     let bulletin = digests.of(name, shared.name);
     let source = bulletin.and_then(|bulletin| bulletin.lineage.source());
     let check = |primary| digests.check(name, primary, shared.name);
+    let backpressure = if reachable { gossip.backpressure } else { Backpressure::default() };
     MemberStatus {
         name: name.to_string(),
         peer_address: member.peer_address.clone(),
@@ -262,6 +279,9 @@ fn describe(
         clock_skew_ms: shared.clock.skew_ms(Some(name).filter(|name| *name != shared.name)),
         holdup: gossip.holdup.filter(|_| reachable),
         congested: gossip.congested && reachable,
+        store_pressure_percent: (backpressure.level * 100.0).ceil() as u8,
+        bottleneck: backpressure.bottleneck,
+        slows_replay: backpressure.slows_replay,
         rebuilding: report.is_some_and(|r| r.rebuilding || r.copying),
         store: report.map(|r| r.store).unwrap_or_default(),
         lacks_store: lacks_store(report),

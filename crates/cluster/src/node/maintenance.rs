@@ -9,6 +9,7 @@ use abreast_log::Position;
 use abreast_replication::{Input, MemberStatus, Name, Report, Status, StoreHealth};
 use abreast_vfs::Vfs;
 
+use crate::admin::hold_log::HoldLog;
 use crate::backup::log_receiver;
 use crate::digests::Jury;
 use crate::peers::{Gossip, Note};
@@ -68,8 +69,14 @@ fn report_of(status: &Status, name: Name) -> Option<Report> {
 
 /// Apart from the rest, since a node that is silent about its digests fails `abreast verify`.
 pub(crate) async fn keep_announcing(shared: &Arc<Shared>) {
+    let mut hold_log = HoldLog::default();
     loop {
         announce(shared);
+        let (throttle, store) = {
+            let driver = shared.driver.lock();
+            (driver.leadership.as_ref().and_then(|it| it.throttle()), driver.store.backpressure())
+        };
+        hold_log.observe(clock::now(), throttle, store);
         tokio::time::sleep(INTERVAL).await;
     }
 }

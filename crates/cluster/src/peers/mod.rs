@@ -64,7 +64,7 @@ pub(crate) struct Gossip {
     pub(crate) congested: bool,
     /// See [`crate::Options::memory`].
     pub(crate) memory: Option<u64>,
-    pub(crate) store_pressure: f64,
+    pub(crate) backpressure: abreast_store::Backpressure,
     pub(crate) sync_latency: Option<Duration>,
     /// The means of [`abreast_store::Store::write_times`].
     pub(crate) store_times: [Option<Duration>; 3],

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use abreast_log::{Batch, BatchHeader, Draft, Epoch, Mark, Point, Position, Sequencer, Slice};
 use abreast_replication::Time;
+use abreast_store::Bottleneck;
 
-use crate::primary::admission::{Admission, Backup, Cause};
+use crate::primary::admission::{Admission, Backup, Throttle};
 use crate::{ClusterClock, Service, Tuning, clock};
 
 /// How often an idle primary moves the log's time on, while some key is about to expire.
@@ -294,9 +295,9 @@ impl Leadership {
     }
 
     /// Opens or closes the gate for writes, until the next tick.
-    pub(crate) fn update_admission(&mut self, now: Time) {
+    pub(crate) fn update_admission(&mut self) {
         let Some(service) = &self.service else { return };
-        self.admission.tick(now, self.queued_bytes(), service.store.pressure());
+        self.admission.tick(self.queued_bytes(), service.store.backpressure());
         self.update_overload();
     }
 
@@ -306,15 +307,14 @@ impl Leadership {
     }
 
     /// Why writes are being held back or refused, if they are.
-    pub(crate) fn overload(&self) -> Option<&'static str> {
+    pub(crate) fn throttle(&self) -> Option<Throttle> {
         let service = self.service.as_ref()?;
         if service.is_full() {
-            return Some(
-                "the primary's disk is nearly full, or every backup's is: delete data, or make room",
-            );
+            return Some(Throttle::DiskFull);
         }
-        let stall = || service.store.is_congested().then_some(Cause::OwnStore);
-        self.admission.cause().or_else(stall).map(Cause::advice)
+        let bottleneck = || service.store.backpressure().bottleneck.unwrap_or(Bottleneck::Memory);
+        let stall = || service.store.is_congested().then(|| Throttle::Store(None, bottleneck()));
+        self.admission.throttle().or_else(stall)
     }
 
     /// The uncommitted log behind its first batch. One large record is no overload.

@@ -32,6 +32,10 @@ fn writes_are_refused_while_no_backup_replays() {
     assert!(cluster.is_saved(&service, put(&service, b"held", b"").unwrap()));
     eventually(|| (service.may_write() == Err(Unavailable::Overloaded)).then_some(()));
     assert!(cluster.node(primary).status().throttled.is_some_and(|why| why.contains("replay")));
+    assert_eq!(
+        cluster.node(primary).status().throttled_by,
+        Some(abreast_cluster::Cause::BackupReplay)
+    );
     eventually(|| service.may_read().ok());
     drop(closed);
     cluster.write(100);

@@ -1,6 +1,6 @@
 //! `INFO` and `CONFIG GET`: the fields that Redis's clients and tools look for, and our own.
 
-use abreast_cluster::Status;
+use abreast_cluster::{Cause, Status, bottleneck_label};
 use abreast_commands::Glob;
 use abreast_resp::Reply;
 
@@ -22,6 +22,7 @@ pub(crate) fn text(server: &Server, wanted: &[&[u8]]) -> String {
     let (status, service) = (server.node.status(), server.node.service());
     let stats = service.as_ref().map(|service| service.store.stats()).unwrap_or_default();
     let totals = service.as_ref().map(|service| service.store.readable().totals);
+    let own = status.member(&status.name);
     let about = lines!(
         redis_version = REDIS_VERSION,
         abreast_version = env!("CARGO_PKG_VERSION"),
@@ -49,6 +50,9 @@ pub(crate) fn text(server: &Server, wanted: &[&[u8]]) -> String {
         live_bytes = stats.live_bytes,
         compaction_debt_bytes = stats.compaction_debt_bytes,
         checkpoints_due = stats.checkpoints_due,
+        most_runs = stats.most_runs,
+        store_pressure_percent = own.map_or(0, |own| own.store_pressure_percent),
+        store_bottleneck = own.and_then(|own| own.bottleneck).map_or("none", bottleneck_label),
     );
     let counts = lines!(
         total_connections_received = server.clients.total(),
@@ -100,6 +104,8 @@ fn replication(status: &Status) -> String {
         committed_position = own.map_or(0, |own| own.committed.0),
         readable_position = own.map_or(0, |own| own.readable.0),
         lag_ms = own.and_then(|own| own.lag_ms).map_or(-1, |lag| lag as i64),
+        replay_slowed = u8::from(own.is_some_and(|own| own.slows_replay)),
+        throttled_by = status.throttled_by.map_or("none", Cause::label),
     )
 }
 

@@ -14,12 +14,12 @@ const QUEUE_TIME: Duration = Duration::from_millis(800);
 /// The bound on the memory that uncommitted log takes.
 const MAX_WINDOW_BYTES: f64 = (96 << 20) as f64;
 /// An open tick admits at least this many times the rate. So a large overload settles at a pressure of a half.
-const HEADROOM: f64 = 2.0;
+pub(super) const HEADROOM: f64 = 2.0;
 /// The rate is averaged over about this long. It has to be well over [`QUEUE_TIME`], since a slow disk
 /// commits a whole window at once.
 const SMOOTHING: Duration = Duration::from_secs(3);
 /// What any disk is taken to write in a second, even after a pause.
-const LEAST_RATE: f64 = 2.5e6;
+pub(super) const LEAST_RATE: f64 = 2.5e6;
 
 #[derive(Debug, Default)]
 pub(super) struct CommitRate {

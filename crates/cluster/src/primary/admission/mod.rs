@@ -1,10 +1,11 @@
-//! Admission control: the backpressure that keeps a primary to the pace of most of its backups.
+//! Admission control: the backpressure that keeps a primary to the pace of its backups.
 //!
 //! Every queue behind a write has a *pressure*: 0 while it is as short as usual, and then rising to 1
 //! at the length that it should never pass. The queues are the primary's uncommitted log, each store's
-//! checkpoints and eviction, and each backup's [replay](replay_lag). A proportional controller takes
-//! the worst of the primary's own pressure and the median backup's, and closes the gate for that
-//! share of its ticks, evenly spread. A write that finds the gate closed waits for it to open.
+//! [backlog](Backpressure), and each backup's [replay](replay_lag). A store's backlog builds up seconds
+//! before it slows replay, so it is the earlier warning. A proportional controller takes the worst
+//! pressure, and closes the gate for that share of its ticks, evenly spread. A write that finds the
+//! gate closed waits for it to open.
 //!
 //! For example, clients offer twice what two backups of three can replay. Their lag grows until its
 //! pressure is a half. The gate is then open for every other 10 ms, and the lag stays where it is.
@@ -13,11 +14,13 @@
 //! A primary may take in 10 ms what a slow disk writes in a second, and then no share of ticks is small
 //! enough. So under pressure an open tick also has a *quota* of bytes, which follows the [commit rate](commit_rate).
 //!
-//! The median ignores one backup of three that is slow, stopped or being rebuilt. One that is only a
-//! little slower than the others is a [straggler], and gets a little help.
+//! The primary's own pressure and the median backup's always count. A backup that needs more is a
+//! [straggler], and counts for as long as its credit lasts. So equal backups are all waited for, while
+//! one that is far slower, stopped or being rebuilt falls behind alone.
 //!
 //! The controller has no clock and does no I/O, so its tests run in simulated time.
 
+mod cause;
 mod commit_rate;
 mod replay_lag;
 mod straggler;
@@ -28,10 +31,13 @@ use std::time::Duration;
 
 use abreast_log::Position;
 use abreast_replication::{Name, Time};
+use abreast_store::{Backpressure, Bottleneck};
 
+pub(crate) use self::cause::Throttle;
+pub use self::cause::{Cause, advice, bottleneck_label};
 use self::commit_rate::CommitRate;
 use self::replay_lag::ReplayHistory;
-use self::straggler::Allowance;
+use self::straggler::{Need, Stragglers};
 
 /// Replay's pressure rises between these lags, which leave room below the 2 s that are promised.
 const EASY_LAG: Duration = Duration::from_millis(300);
@@ -44,55 +50,31 @@ pub(crate) struct Backup {
     pub(crate) readable: Position,
     /// Its lag by its own last word, unless it is still loading.
     pub(crate) lag: Option<Duration>,
-    /// See [`Store::pressure`](abreast_store::Store::pressure).
-    pub(crate) store_pressure: f64,
-}
-
-/// Why writes are held back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Cause {
-    #[default]
-    Log,
-    OwnStore,
-    Replay,
-    BackupsStores,
-}
-
-impl Cause {
-    pub(crate) fn advice(self) -> &'static str {
-        match self {
-            Self::Log => {
-                "the log's disks or the network are not keeping up: check them, or write less"
-            }
-            Self::OwnStore => {
-                "checkpoints are not keeping up: give the primary more memory or a faster disk"
-            }
-            Self::Replay => {
-                "the backups' replay is behind: give them more replay threads, or check their links"
-            }
-            Self::BackupsStores => {
-                "the backups' checkpoints are not keeping up: give them more memory or faster disks"
-            }
-        }
-    }
+    pub(crate) store: Backpressure,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Pressure {
     /// From 0 to 1.
     level: f64,
-    cause: Cause,
+    throttle: Throttle,
 }
 
 impl Pressure {
     /// 0 up to `easy`, and 1 from `limit` on.
-    fn between(value: f64, easy: f64, limit: f64, cause: Cause) -> Self {
-        Self { level: ((value - easy) / (limit - easy)).clamp(0.0, 1.0), cause }
+    fn between(value: f64, easy: f64, limit: f64, throttle: Throttle) -> Self {
+        Self { level: ((value - easy) / (limit - easy)).clamp(0.0, 1.0), throttle }
     }
 
-    fn of_lag(lag: Duration) -> Self {
+    fn of_lag(lag: Duration, backup: Name) -> Self {
         let [lag, easy, limit] = [lag, EASY_LAG, MAX_LAG].map(|time| time.as_secs_f64());
-        Self::between(lag, easy, limit, Cause::Replay)
+        Self::between(lag, easy, limit, Throttle::Replay(backup))
+    }
+
+    /// Of a backup's store, or of the primary's own.
+    fn of_store(store: Backpressure, backup: Option<Name>) -> Self {
+        let throttle = Throttle::Store(backup, store.bottleneck.unwrap_or_default());
+        Self { level: store.level, throttle }
     }
 
     fn max(self, other: Self) -> Self {
@@ -105,10 +87,9 @@ impl Pressure {
 pub(crate) struct Admission {
     rate: CommitRate,
     history: ReplayHistory,
-    /// As of the last review: the median backup's, and the worst among those that serve reads.
+    /// The median backup's, as of the last review.
     majority: Pressure,
-    straggler: Pressure,
-    allowance: Allowance,
+    stragglers: Stragglers,
     /// What the last tick went by.
     pressure: Pressure,
     /// The part of a closed tick that is carried over, below 1.
@@ -124,26 +105,32 @@ impl Admission {
     pub(crate) fn review(&mut self, now: Time, committed: Position, backups: &[Backup]) {
         self.history.record(now, committed, backups);
         let lags: Vec<_> = backups.iter().map(|backup| self.history.lag_of(backup)).collect();
-        let mut pressures = Vec::new();
-        self.straggler = Pressure::default();
-        for (backup, lag) in backups.iter().zip(&lags).filter(|(_, lag)| !lag.is_stopped()) {
-            let mut pressure = Pressure::of_lag(lag.expected);
-            // A backup that is catching up has its store at the limit, whatever is admitted.
-            if lag.serves_reads() {
-                let store = Pressure { level: backup.store_pressure, cause: Cause::BackupsStores };
-                pressure = pressure.max(store);
-                self.straggler = self.straggler.max(pressure);
+        let (mut pressures, mut needs) = (Vec::new(), Vec::new());
+        for (backup, lag) in backups.iter().zip(&lags) {
+            let replay = Pressure::of_lag(lag.expected, backup.name);
+            let store = Pressure::of_store(backup.store, Some(backup.name));
+            if !lag.is_stopped() {
+                // A backup that is catching up has its store at the limit, whatever is admitted.
+                pressures.push(if lag.serves_reads() { store.max(replay) } else { replay });
             }
-            pressures.push(pressure);
+            // Fewer writes do nothing for a full disk, nor for a replay that stands still by itself.
+            let pressure = match backup.store.bottleneck {
+                Some(Bottleneck::DiskFull) => Pressure::default(),
+                _ if lag.is_moving => store.max(replay),
+                _ => store,
+            };
+            needs.push((backup.name, Need { pressure, serves_reads: lag.serves_reads() }));
         }
+        self.stragglers.review(needs.into_iter());
         pressures.sort_by(|a, b| a.level.total_cmp(&b.level));
         let median = pressures.get(pressures.len().saturating_sub(1) / 2).copied();
         // Some backup must be close behind in any case, or a failover would take long. This begins
         // only where the median's pressure ends, since going by the present lag makes the rate swing.
-        let least_lag = lags.iter().map(|lag| lag.present).min().unwrap_or_default();
-        self.majority = median
-            .unwrap_or_default()
-            .max(Pressure::of_lag(least_lag.saturating_sub(MAX_LAG - EASY_LAG)));
+        let closest = backups.iter().zip(&lags).min_by_key(|(_, lag)| lag.present);
+        let closest = closest.map(|(backup, lag)| {
+            Pressure::of_lag(lag.present.saturating_sub(MAX_LAG - EASY_LAG), backup.name)
+        });
+        self.majority = median.unwrap_or_default().max(closest.unwrap_or_default());
     }
 
     pub(crate) fn note_seal(&mut self, bytes: usize) {
@@ -152,19 +139,21 @@ impl Admission {
 
     pub(crate) fn note_commit(&mut self, bytes: usize) {
         self.rate.note_commit(bytes);
+        self.stragglers.note_commit(bytes);
     }
 
     /// Opens or closes the gate until the next [tick](abreast_replication::Timing::TICK).
     /// `queued_bytes` of log are waiting for their commit.
-    pub(crate) fn tick(&mut self, now: Time, queued_bytes: usize, store_pressure: f64) {
+    pub(crate) fn tick(&mut self, queued_bytes: usize, store: Backpressure) {
         let window = self.rate.window_bytes();
-        let needed = Pressure::between(queued_bytes as f64, window * 2.0 / 3.0, window, Cause::Log)
-            .max(Pressure { level: store_pressure, cause: Cause::OwnStore })
-            .max(self.majority);
-        let level = self.straggler.level.min(self.allowance.tick(now, needed.level));
-        self.pressure = needed.max(Pressure { level, ..self.straggler });
+        let needed =
+            Pressure::between(queued_bytes as f64, window * 2.0 / 3.0, window, Throttle::Log)
+                .max(Pressure::of_store(store, None))
+                .max(self.majority);
+        let straggler = self.stragglers.tick(needed.level);
+        self.pressure = needed.max(straggler);
         // What is given up for a straggler must not lower the rate, or its share would compound.
-        self.rate.tick(level > needed.level);
+        self.rate.tick(straggler::sets_the_rate(straggler.level, needed.level));
         self.owed += self.pressure.level;
         let is_closed = self.owed >= 1.0;
         self.owed -= f64::from(is_closed);
@@ -180,7 +169,7 @@ impl Admission {
     }
 
     /// Why some writes are held back at present, if they are.
-    pub(crate) fn cause(&self) -> Option<Cause> {
-        (self.pressure.level > 0.0).then_some(self.pressure.cause)
+    pub(crate) fn throttle(&self) -> Option<Throttle> {
+        (self.pressure.level > 0.0).then_some(self.pressure.throttle)
     }
 }

@@ -27,7 +27,7 @@ const MOST_GROWTH: u32 = 2;
 pub(super) struct Lag {
     pub(super) present: Duration,
     pub(super) expected: Duration,
-    is_moving: bool,
+    pub(super) is_moving: bool,
 }
 
 impl Lag {

@@ -1,55 +1,159 @@
-//! How far the slowest backup may hold the primary back.
+//! How far one backup may hold the primary back.
 //!
-//! Equal backups are never quite equal, and at the median's full pace the slowest would drift behind
-//! until it refused reads. So a *straggler* that still serves reads may take a little off that pace.
-//! A backup that needs more falls behind, refuses reads, and no longer counts.
+//! A *straggler* is a backup that needs writes held back more than the primary and the median backup
+//! do. Among equal backups any may be one for a while, since their stores merge at different times,
+//! and waiting for it keeps it serving reads. A backup on a far slower machine looks the same at first,
+//! but waiting for it would slow the cluster for good. Only time tells them apart, so each backup has a
+//! *credit*, which is a token bucket of seconds of writes:
 //!
-//! The majority's pace shows only while nobody else holds the primary back. So, as in TCP's BBR,
-//! a short *probe* of that pace alternates with a long stretch that relies on it. A probe begins only
-//! when the majority is pressed, so a straggler gets nothing from a primary that is below its ceiling.
+//! - It **earns** [`SHARE`] of a second each second while it serves reads and keeps up. It starts with
+//!   nothing, and gets no help until it has earned a [`DEPOSIT`]. So a backup that has never kept up
+//!   with the present load, or has just come back, slows nobody.
+//! - It **pays** for the writes that are lost while it straggles: the share by which the rate is below
+//!   the *pace*, which is the rate while no backup alone held it down.
+//!
+//! So a backup that can do three quarters of the pace is carried. A slower one is waited for until it
+//! has cost [`BURST`] seconds of writes, and then falls behind alone.
+//!
+//! The pace cannot be seen while a straggler sets the rate, and the load may have risen meanwhile. So
+//! after [`PROBE_AFTER`] seconds its help is suspended until other nodes are pressed, which *probes* the
+//! pace as TCP's BBR does. A backup that is nearly as fast as they are loses little ground by that.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use abreast_replication::Time;
+use abreast_replication::{Name, Timing};
 
-/// The share of the majority's pace that a straggler may take.
-const SHARE: f64 = 0.15;
-const PROBE_TICKS: u32 = 300;
-/// How long the result of a probe is used.
-pub(super) const GRANT_LASTS: Duration = Duration::from_secs(20);
+use super::Pressure;
+use super::commit_rate::{HEADROOM, LEAST_RATE};
 
+const TICK_SECONDS: f64 = Timing::TICK.as_secs_f64();
+/// The share of the pace that a backup may take for good.
+const SHARE: f64 = 0.25;
+/// The credit that a backup needs before it may spend any. It takes ten seconds to earn.
+const DEPOSIT: f64 = 2.5;
+/// The most credit that it can have.
+pub(super) const BURST: f64 = 5.0;
+/// A straggler never stops writes. An open tick admits twice the pace, so this leaves a quarter of it.
+const MAX_LEVEL: f64 = 0.875;
+/// A probe begins once a backup has set the rate for this many seconds, and ends once the others have
+/// been pressed for that many.
+const PROBE_AFTER: f64 = 60.0;
+const PROBE_SECONDS: f64 = 2.0;
+/// The rate is averaged over this many seconds, which is about as long as a lag takes to build up.
+const RATE_SECONDS: f64 = 0.5;
+/// The pace is averaged over longer, since stores absorb far more than they can sustain for a while.
+const PACE_SECONDS: f64 = 10.0;
+/// Credit keeps its worth up to twice the pace of about this many past seconds.
+const PROVEN_SECONDS: f64 = 30.0;
+
+/// What one backup asks for.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) enum Allowance {
-    #[default]
-    None,
-    Probing {
-        ticks: u32,
-        sum: f64,
-    },
-    Granted {
-        level: f64,
-        until: Time,
-    },
+pub(super) struct Need {
+    pub(super) pressure: Pressure,
+    pub(super) serves_reads: bool,
 }
 
-impl Allowance {
-    /// The highest level of pressure that a straggler gets in this tick, in which the primary and the
-    /// majority need the level `needed`.
-    pub(super) fn tick(&mut self, now: Time, needed: f64) -> f64 {
-        // A stall says nothing of the usual pace.
-        let sample = if needed < 1.0 { needed } else { 0.0 };
-        *self = match *self {
-            Self::None if sample > 0.0 => Self::Probing { ticks: 0, sum: 0.0 },
-            Self::Probing { ticks: PROBE_TICKS, sum } => {
-                let usual = sum / f64::from(PROBE_TICKS);
-                // A primary that is hardly held back has hardly anything to spare.
-                let spare = usual.min(SHARE * (1.0 - usual));
-                Self::Granted { level: usual + spare, until: now + GRANT_LASTS }
-            }
-            Self::Probing { ticks, sum } => Self::Probing { ticks: ticks + 1, sum: sum + sample },
-            Self::Granted { until, .. } if now >= until => Self::None,
-            unchanged => unchanged,
-        };
-        if let Self::Granted { level, .. } = *self { level } else { 0.0 }
+#[derive(Clone, Copy, Debug, Default)]
+struct Account {
+    need: Need,
+    /// In seconds of writes, from 0 to [`BURST`].
+    credit: f64,
+    /// From when the credit reaches [`DEPOSIT`] until it is used up.
+    may_spend: bool,
+    /// Rises to 1 while it sets the rate, and falls back during the probe that follows.
+    doubt: f64,
+    is_probed: bool,
+}
+
+impl Account {
+    /// Its pressure, if it can pay for that.
+    fn granted(&self) -> Pressure {
+        let most = if self.may_spend && !self.is_probed { MAX_LEVEL } else { 0.0 };
+        Pressure { level: self.need.pressure.level.min(most), ..self.need.pressure }
     }
+
+    fn devalue(&mut self, factor: f64) {
+        self.credit *= factor;
+        self.may_spend &= factor == 1.0 || self.credit >= DEPOSIT;
+    }
+
+    /// `needed` is the others' level, and `lost` the share of the pace that is not being committed.
+    fn tick(&mut self, needed: f64, lost: f64) {
+        let (asked, granted) = (self.need.pressure.level, self.granted().level);
+        let is_alone = asked > 0.0 && needed == 0.0;
+        // Closing a share of the ticks loses at most that share of the writes. Closing most of them
+        // costs something even if it loses none, since writes then wait.
+        let beyond_quota = |level: f64| (1.0 - HEADROOM * (1.0 - level)).max(0.0);
+        let least = beyond_quota(granted) - beyond_quota(needed);
+        let paid = if granted > needed { lost.min(granted).max(least) } else { 0.0 };
+        let earned = match self.need.serves_reads {
+            true if is_alone && granted == 0.0 => 0.0,
+            true => SHARE,
+            // A backup that stays behind must earn its deposit again.
+            false => -SHARE,
+        };
+        self.credit = (self.credit + (earned - paid) * TICK_SECONDS).clamp(0.0, BURST);
+        self.may_spend = self.credit >= DEPOSIT || self.may_spend && self.credit > 0.0;
+
+        if granted > SHARE && sets_the_rate(granted, needed) {
+            self.doubt = (self.doubt + TICK_SECONDS / PROBE_AFTER).min(1.0);
+        } else if !is_alone {
+            self.doubt = (self.doubt - TICK_SECONDS / PROBE_SECONDS).max(0.0);
+        }
+        self.is_probed = self.doubt == 1.0 || self.is_probed && self.doubt > 0.0;
+    }
+}
+
+/// The credit of each backup that is in touch.
+#[derive(Debug, Default)]
+pub(super) struct Stragglers {
+    accounts: BTreeMap<Name, Account>,
+    /// Committed in this tick.
+    bytes: f64,
+    /// In bytes a second: the recent rate, and the same while no backup alone held it down.
+    rate: f64,
+    pace: f64,
+    /// The highest rate that the backups' credit is good for.
+    proven: f64,
+}
+
+impl Stragglers {
+    /// A backup that is left out loses its credit.
+    pub(super) fn review(&mut self, needs: impl Iterator<Item = (Name, Need)>) {
+        let account = |name| self.accounts.get(&name).copied().unwrap_or_default();
+        self.accounts =
+            needs.map(|(name, need)| (name, Account { need, ..account(name) })).collect();
+    }
+
+    pub(super) fn note_commit(&mut self, bytes: usize) {
+        self.bytes += bytes as f64;
+    }
+
+    /// The highest pressure that a backup can pay for in the next tick, in which the primary and the
+    /// median backup need the level `needed`.
+    pub(super) fn tick(&mut self, needed: f64) -> Pressure {
+        let granted = self.accounts.values().map(Account::granted);
+        let granted = granted.fold(Pressure::default(), Pressure::max);
+        let sample = std::mem::take(&mut self.bytes) / TICK_SECONDS;
+        self.rate += (sample - self.rate) * TICK_SECONDS / RATE_SECONDS;
+        if granted.level == 0.0 || needed > 0.0 {
+            self.pace += (self.rate - self.pace) * TICK_SECONDS / PACE_SECONDS;
+        }
+        // Credit that was earned under a light load is worth less under a heavy one.
+        let drift = (2.0 * self.pace - self.proven) * TICK_SECONDS / PROVEN_SECONDS;
+        let proven = (self.proven + drift).max(LEAST_RATE);
+        self.proven = proven.max(self.rate);
+        let lost = if self.rate < self.pace { 1.0 - self.rate / self.pace } else { 0.0 };
+        for account in self.accounts.values_mut() {
+            account.devalue(proven / self.proven);
+            account.tick(needed, lost);
+        }
+        granted
+    }
+}
+
+/// Whether a straggler that is granted a `level` is what limits the rate. While the others need
+/// nearly as much, they are working flat out, and waiting for it loses next to nothing.
+pub(super) fn sets_the_rate(level: f64, needed: f64) -> bool {
+    level - needed > needed.min(SHARE * (1.0 - needed))
 }

@@ -1,0 +1,171 @@
+//! A primary and three backups, as queues of records.
+//!
+//! Each backup replays the log into a store, which saves it at a speed of its own. What is not yet
+//! saved is its backlog. That is reported as pressure, and in the end holds replay to the store's speed.
+
+use abreast_replication::Timing;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::super::*;
+
+/// Records a second that a sound backup replays.
+const SPEED: f64 = 100_000.0;
+pub(super) const TICKS_A_SECOND: usize = 100;
+const TICKS_A_REPORT: usize = 5;
+const RECORD_BYTES: f64 = 250.0;
+const PROMISED_LAG: f64 = 1.95;
+/// The records in a checkpoint. As in the real store, one is always being written. Pressure rises
+/// between one and two more, and replay waits at three.
+const CHECKPOINT: f64 = 2.0 * SPEED;
+
+pub(super) fn store(level: f64) -> Backpressure {
+    let bottleneck = (level > 0.0).then_some(Bottleneck::Checkpoints);
+    Backpressure { level, bottleneck, slows_replay: false }
+}
+
+pub(super) struct Model {
+    pub(super) admission: Admission,
+    pub(super) rng: StdRng,
+    /// Records a second: what clients offer, the most that the primary can do, and each backup's replay.
+    pub(super) offered: f64,
+    primary: f64,
+    pub(super) speeds: [f64; 3],
+    /// The same for each backup's store.
+    pub(super) store_speeds: [f64; 3],
+    /// A backup that is paused or cut off. Its last report stands for a second, and then it is left out.
+    pub(super) silent: Option<usize>,
+    silent_ticks: usize,
+    /// Each backup's speed is off by up to this share, drawn anew twice a second.
+    noise: f64,
+    luck: [f64; 3],
+    waiting: f64,
+    /// The committed position at each tick so far.
+    committed: Vec<f64>,
+    readable: [f64; 3],
+    unsaved: [f64; 3],
+    /// They reach the primary one review late.
+    reports: Vec<Backup>,
+}
+
+/// What a stretch of time was like.
+#[derive(Debug, Default)]
+pub(super) struct Outcome {
+    /// Records admitted in each second, as a share of [`SPEED`].
+    pub(super) rates: Vec<f64>,
+    pub(super) closed_ticks: usize,
+    pub(super) worst_lags: [f64; 3],
+}
+
+impl Outcome {
+    pub(super) fn rate(&self) -> f64 {
+        self.rates.iter().sum::<f64>() / self.rates.len() as f64
+    }
+
+    /// How many seconds' worth of writes it fell short of `rate`.
+    pub(super) fn lost(&self, rate: f64) -> f64 {
+        self.rates.iter().map(|got| (1.0 - got / rate).max(0.0)).sum()
+    }
+
+    pub(super) fn refusing(&self) -> [bool; 3] {
+        self.worst_lags.map(|lag| lag >= PROMISED_LAG)
+    }
+}
+
+impl Model {
+    /// All rates are shares of [`SPEED`].
+    pub(super) fn new(offered: f64, primary: f64, speeds: [f64; 3]) -> Self {
+        Self {
+            admission: Admission::default(),
+            rng: StdRng::seed_from_u64(1),
+            offered,
+            primary,
+            speeds,
+            store_speeds: [f64::INFINITY; 3],
+            silent: None,
+            silent_ticks: 0,
+            noise: 0.0,
+            luck: [1.0; 3],
+            waiting: 0.0,
+            committed: vec![0.0],
+            readable: [0.0; 3],
+            unsaved: [0.0; 3],
+            reports: Vec::new(),
+        }
+    }
+
+    pub(super) fn with_noise(self, noise: f64) -> Self {
+        Self { noise, ..self }
+    }
+
+    fn end(&self) -> f64 {
+        self.committed[self.committed.len() - 1]
+    }
+
+    fn lag(&self, backup: usize) -> Duration {
+        let replayed = self.committed.partition_point(|end| *end <= self.readable[backup]);
+        Timing::TICK * (self.committed.len() - replayed) as u32
+    }
+
+    pub(super) fn report(&self, backup: usize) -> Backup {
+        let name = format!("n{backup}").parse().unwrap();
+        let readable = Position(self.readable[backup] as u64);
+        let store = store((self.unsaved[backup] / CHECKPOINT - 1.0).clamp(0.0, 1.0));
+        Backup { name, readable, lag: Some(self.lag(backup)), store }
+    }
+
+    fn next_report(&self, backup: usize) -> Option<Backup> {
+        let report = self.report(backup);
+        if self.silent != Some(backup) {
+            return Some(report);
+        }
+        let last = self.reports.iter().find(|last| last.name == report.name);
+        last.copied().filter(|_| self.silent_ticks < TICKS_A_SECOND)
+    }
+
+    /// Says whether the gate was open.
+    fn tick(&mut self) -> bool {
+        let (ticks, a_tick) = (self.committed.len(), SPEED / TICKS_A_SECOND as f64);
+        let now = Timing::TICK * ticks as u32;
+        if ticks % (TICKS_A_SECOND / 2) == 0 {
+            self.luck = [(); 3].map(|()| 1.0 + self.noise * self.rng.random_range(-1.0..1.0));
+        }
+        if ticks % TICKS_A_REPORT == 0 {
+            self.admission.review(now, Position(self.end() as u64), &self.reports);
+            self.reports = (0..3).filter_map(|backup| self.next_report(backup)).collect();
+        }
+        self.silent_ticks = self.silent.map_or(0, |_| self.silent_ticks + 1);
+        self.admission.tick(0, store(0.0));
+        self.waiting += self.offered * a_tick;
+        let room = self.admission.room(0) as f64 / RECORD_BYTES;
+        let admitted = self.waiting.min(self.primary * a_tick).min(room);
+        self.admission.note_seal((admitted * RECORD_BYTES) as usize);
+        self.admission.note_commit((admitted * RECORD_BYTES) as usize);
+        self.waiting -= admitted;
+        self.committed.push(self.end() + admitted);
+        for backup in (0..3).filter(|backup| self.silent != Some(*backup)) {
+            let a_tick = self.luck[backup] * a_tick;
+            let unsaved = (self.unsaved[backup] - self.store_speeds[backup] * a_tick).max(0.0);
+            let replayed = (self.speeds[backup] * a_tick).min(3.0 * CHECKPOINT - unsaved);
+            let readable = self.end().min(self.readable[backup] + replayed);
+            self.unsaved[backup] = unsaved + readable - self.readable[backup];
+            self.readable[backup] = readable;
+        }
+        room > 0.0
+    }
+
+    pub(super) fn run(&mut self, seconds: usize) -> Outcome {
+        let mut outcome = Outcome::default();
+        for _ in 0..seconds {
+            let before = self.end();
+            for _ in 0..TICKS_A_SECOND {
+                outcome.closed_ticks += usize::from(!self.tick());
+                for (backup, worst) in outcome.worst_lags.iter_mut().enumerate() {
+                    *worst = worst.max(self.lag(backup).as_secs_f64());
+                }
+            }
+            outcome.rates.push((self.end() - before) / SPEED);
+        }
+        outcome
+    }
+}
