@@ -111,7 +111,7 @@ impl Dataset {
         let owners = (life / WRITES_AN_OWNER).clamp(1, shape.users.into());
         assert!(shape.old_members.max(shape.viral_members) <= Shape::MAX_MEMBERS);
         let mut data = Self { shape, owners, vocabulary: Vocabulary::new(), old: Sizes::default() };
-        data.old = Sizes::new(&data.shape, data.album_of_rank(data.shape.albums - 1, 0));
+        data.old = Sizes::new(&data.shape, data.viral_album(0));
         data
     }
 
@@ -165,6 +165,11 @@ impl Dataset {
     pub(super) fn album_of_rank(&self, rank: u32, now_ms: u64) -> u32 {
         let era = self.shape.heat_moves_ms.map_or(0, |period| now_ms / period);
         (((mix(era) >> 32) + u64::from(rank) * STRIDE) % u64::from(self.shape.albums)) as u32
+    }
+
+    /// The album that goes viral, if one does.
+    pub(super) fn viral_album(&self, now_ms: u64) -> u32 {
+        self.album_of_rank(self.shape.albums - 1, now_ms)
     }
 
     /// The `nth` user to like an album: a different one for each `nth`, and never a lurker.
