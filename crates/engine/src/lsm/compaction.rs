@@ -193,7 +193,8 @@ impl<'a> Job<'a> {
             }
             // More threads than the pacer keeps busy would only take cores from clients in bursts.
             let is_held_back = self.paused > began.elapsed() / 2;
-            wanted = if is_held_back { helpers.count.saturating_sub(1) } else { helpers.count + 1 };
+            wanted =
+                if is_held_back { helpers.count.saturating_sub(1) } else { 2 * helpers.count + 1 };
             rest = later;
         }
         self.install(outputs.finish()?);
