@@ -130,17 +130,18 @@ impl Shared {
             return Some(0);
         }
         // The table is also the cache, so it grows past its room only when nothing is left to evict.
-        let in_table =
-            |excess: u64| (self.room.load(Relaxed) + excess).saturating_sub(self.memory.bytes());
+        let (room, used) = (self.room.load(Relaxed), self.memory.bytes());
         let unsaved = self.queue.unsaved_bytes();
         // One checkpoint of a larger primary can be as much as several of this node's.
         let is_overlong = unsaved > self.options.usual_unsaved_bytes() && self.queue.due() > 0;
         let for_checkpoints = (self.queue.has_piled_up() || is_overlong && !is_stuck).then(|| {
             let in_log = self.options.most_unsaved_bytes().saturating_sub(unsaved);
-            in_log.min(in_table(self.most_excess().max(SMALL_ROOM)))
+            // On a full disk a wipe must get in, so the table may take back what it has given up.
+            let least = if is_stuck { self.budget } else { room } + SMALL_ROOM;
+            in_log.min((room + self.most_excess()).max(least).saturating_sub(used))
         });
-        let for_eviction =
-            (self.excess_percent.load(Relaxed) > 0).then(|| in_table(self.most_excess()));
+        let for_eviction = (self.excess_percent.load(Relaxed) > 0)
+            .then(|| (room + self.most_excess()).saturating_sub(used));
         for_checkpoints.into_iter().chain(for_eviction).min()
     }
 }

@@ -176,23 +176,24 @@ impl Shared {
         governor.delay(now, bucket, backlog, bytes)
     }
 
-    /// Waits until the governor allows `bytes` more of `backlog`.
+    /// Waits until the governor allows `bytes` more of `backlog`, and says whether it had to.
     pub(crate) fn pace(
         &self,
         bucket: &Mutex<Bucket>,
         backlog: Backlog,
         bytes: u64,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         /// Shorter waits are put off until they add up.
         const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
         /// A longer one is cut up, so that it does not hold up closing.
         const LONGEST_SLEEP: Duration = Duration::from_millis(100);
         let mut delay = self.delay(&mut bucket.lock(), backlog, bytes);
+        let waits = delay >= SHORTEST_SLEEP;
         while delay >= SHORTEST_SLEEP {
             self.pause(delay.min(LONGEST_SLEEP))?;
             delay = delay.saturating_sub(LONGEST_SLEEP);
         }
-        self.check_open()
+        self.check_open().map(|()| waits)
     }
 
     pub(crate) fn backlog(&self) -> f64 {

@@ -62,6 +62,7 @@ pub(crate) struct Shared {
     /// The governor's times count from this.
     pub(crate) opened: Instant,
     pub(crate) compaction_bucket: Mutex<Bucket>,
+    pub(crate) compaction_demand: crate::checkpoint::compaction::Demand,
     /// How far memory is over its budget while the evictor is at work on it, in percent of what it may be.
     pub(crate) excess_percent: AtomicU8,
     /// Memory is further over its budget than readers can take it, and eviction has not mended that.

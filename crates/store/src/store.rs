@@ -87,6 +87,7 @@ impl Store {
             governor: Mutex::default(),
             opened: Instant::now(),
             compaction_bucket: Mutex::default(),
+            compaction_demand: Default::default(),
             excess_percent: 0.into(),
             is_short_of_memory: false.into(),
             is_memory_full: false.into(),

@@ -1,6 +1,7 @@
 //! The threads that the store lends to its engine for compaction.
 
 use std::ops::ControlFlow;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,32 @@ pub(crate) fn threads(memory: u64) -> usize {
     (cores / CORES_A_THREAD).min((memory / MEMORY_A_THREAD) as usize).max(LEAST_THREADS)
 }
 
+/// Whether compaction needs one more thread. Each merge under way takes room on the disk for its
+/// output, so more of them begin only while the governor does not hold back those that have.
+#[derive(Default)]
+pub(crate) struct Demand {
+    /// What has been merged since a merge was last held back, or a further thread was called.
+    unhindered_bytes: AtomicU64,
+}
+
+impl Demand {
+    /// At this, the governor would have made merges wait if they went faster than it wants.
+    const ENOUGH_BYTES: u64 = 8 << 20;
+
+    fn note_step(&self, bytes: u64, was_held_back: bool) {
+        match was_held_back {
+            true => self.unhindered_bytes.store(0, Relaxed),
+            false => _ = self.unhindered_bytes.fetch_add(bytes, Relaxed),
+        }
+    }
+
+    /// Says yes to one caller at a time.
+    fn take(&self) -> bool {
+        let take = |bytes| (bytes >= Self::ENOUGH_BYTES).then_some(0);
+        self.unhindered_bytes.fetch_update(Relaxed, Relaxed, take).is_ok()
+    }
+}
+
 /// Keeps what others need to know of the engine, and must not ask it for.
 pub(crate) fn note_stats(store: &Shared, stats: &Stats) {
     store.disk_bytes.store(stats.disk_bytes, Relaxed);
@@ -35,7 +62,7 @@ pub(crate) fn note_stats(store: &Shared, stats: &Stats) {
 }
 
 /// Compacts until the store closes. A disk that is short of room has enough for one compaction at a
-/// time, so then only the first thread works.
+/// time, so then only the first thread works. Threads beyond the least number work on [`Demand`].
 pub(crate) fn run(store: &Shared, engine: &dyn Engine, thread: usize) -> Result<(), Error> {
     loop {
         let is_short = store.is_short_of_room.load(Relaxed);
@@ -45,7 +72,8 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine, thread: usize) -> Result<
             backlog(store, engine, &mut debt),
             bytes,
         ) {
-            Ok(()) => {
+            Ok(was_held_back) => {
+                store.compaction_demand.note_step(bytes, was_held_back);
                 store.underway.note_writing();
                 if store.awaits_compaction.load(Relaxed) {
                     store.queue.note_merged(bytes);
@@ -54,8 +82,12 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine, thread: usize) -> Result<
             }
             Err(_) => ControlFlow::Break(()),
         };
-        let outcome =
-            if is_short && thread > 0 { Ok(false) } else { engine.compact(is_short, &mut pacer) };
+        let may_work = match thread {
+            0 => true,
+            1..LEAST_THREADS => !is_short,
+            _ => !is_short && store.compaction_demand.take(),
+        };
+        let outcome = if may_work { engine.compact(is_short, &mut pacer) } else { Ok(false) };
         let is_full = matches!(outcome, Err(abreast_engine::Error::NoSpace));
         store.compaction_is_out_of_space[thread].store(is_full, Relaxed);
         store.was_refused.fetch_or(is_full, Relaxed);

@@ -37,6 +37,8 @@ struct Outcome {
     /// The most that was merged while one checkpoint waited, and what was merged in all.
     longest_wait_bytes: u64,
     merged_bytes: u64,
+    /// How often a further thread would have been called.
+    calls_for_threads: u64,
 }
 
 struct Simulation<'a> {
@@ -45,6 +47,7 @@ struct Simulation<'a> {
     rng: StdRng,
     governor: Governor,
     bucket: Bucket,
+    demand: Demand,
     now: Duration,
     checkpoints: u64,
     waited_bytes: u64,
@@ -72,7 +75,7 @@ impl Simulation<'_> {
         };
         let backend = Lsm::with_tuning(SimDisk::new(1).vfs(), tuning);
         let engine = backend.open("/store".as_ref(), Arc::new(key_hash)).unwrap();
-        let (governor, bucket, checkpoints, waited_bytes, outcome) = Default::default();
+        let (governor, bucket, demand, checkpoints, waited_bytes, outcome) = Default::default();
         let (engine, rng, now) = (&*engine, StdRng::seed_from_u64(1), START);
         let mut it = Simulation {
             load,
@@ -80,6 +83,7 @@ impl Simulation<'_> {
             rng,
             governor,
             bucket,
+            demand,
             now,
             checkpoints,
             waited_bytes,
@@ -98,6 +102,8 @@ impl Simulation<'_> {
         let backlog = backlog_of(&self.engine.stats(), CHECKPOINT_BYTES, false);
         let delay = self.governor.delay(self.now, &mut self.bucket, backlog, bytes);
         self.outcome.merged_bytes += bytes;
+        self.demand.note_step(bytes, !delay.is_zero());
+        self.outcome.calls_for_threads += u64::from(self.demand.take());
         if self.is_checkpoint_due() && self.engine.stats().is_stalled {
             self.waited_bytes += bytes;
             self.outcome.longest_wait_bytes =
@@ -153,6 +159,7 @@ fn no_partition_is_passed_over_while_the_governor_keeps_merges_waiting() {
     for (hot_partition, hot_percent) in [(31, 2), (0, 95)] {
         let outcome = Simulation::run(Load { hot_partition, hot_percent, merge_rate: 1000 * MB });
         assert!(outcome.most_runs <= 36 && outcome.longest_wait_bytes == 0, "{outcome:?}");
+        assert_eq!(outcome.calls_for_threads, 0);
         assert!(outcome.merged_bytes < 2 * CHECKPOINTS * WRITTEN_BYTES, "{outcome:?}");
     }
 }
@@ -162,7 +169,7 @@ fn no_partition_is_passed_over_while_the_governor_keeps_merges_waiting() {
 fn in_overload_checkpoints_wait_a_little_each_and_none_for_a_long_merge() {
     for (hot_partition, hot_percent) in [(0, 20), (0, 95)] {
         let outcome = Simulation::run(Load { hot_partition, hot_percent, merge_rate: 25 * MB });
-        assert!(outcome.most_runs < 60, "{outcome:?}");
+        assert!(outcome.most_runs < 60 && outcome.calls_for_threads > 20, "{outcome:?}");
         assert!((1..10 * WRITTEN_BYTES).contains(&outcome.longest_wait_bytes), "{outcome:?}");
         assert!(outcome.merged_bytes < 2 * CHECKPOINTS * WRITTEN_BYTES, "{outcome:?}");
     }
