@@ -86,6 +86,12 @@ pub fn step() -> Result<(), OverBudget> {
     tracker::check()
 }
 
+/// As [`step`], after work that may have taken long enough for the clock to be worth reading.
+pub fn long_step() -> Result<(), OverBudget> {
+    METER.with(|meter| meter.steps.set(STEPS_A_LOOK - 1));
+    step()
+}
+
 impl Meter {
     #[cold]
     fn look(&self) -> Result<(), OverBudget> {

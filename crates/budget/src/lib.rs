@@ -44,7 +44,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use parking_lot::Mutex;
 
 pub use account::Account;
-pub use cpu::{give_way_if_slow, limit_cpu, step, thread_cpu_time};
+pub use cpu::{give_way_if_slow, limit_cpu, long_step, step, thread_cpu_time};
 pub use crowding::ThreadWait;
 pub use eviction::{EvictionTimer, Verdict};
 pub use tracker::{Charge, admit, check, reserve};

@@ -9,7 +9,7 @@ use crate::key_spec::KeySpec;
 use crate::layout::{Hint, Key, stored_key};
 use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use crate::request::{Args, keep_hash};
-use crate::server_command::ServerCommand;
+use crate::server_command::{ScriptCommand, ServerCommand};
 
 pub(crate) type Handler = fn(&mut dyn View, &Args, &mut Reply) -> Outcome;
 
@@ -68,12 +68,34 @@ impl Command {
         }
     }
 
+    /// Which it is, if it is one of the server's commands that run on the data, and may write.
+    #[inline]
+    pub fn script(&self) -> Option<ScriptCommand> {
+        match self.action {
+            Action::Server(ServerCommand::Script(id)) => Some(id),
+            _ => None,
+        }
+    }
+
+    /// Whether it needs the data, so that it runs at a position.
+    #[inline]
+    pub fn uses_data(&self) -> bool {
+        self.access != Access::Server || self.script().is_some()
+    }
+
+    /// Whether it is a write, or may turn out to be one.
+    #[inline]
+    pub fn may_write(&self) -> bool {
+        self.access == Access::Write || self.script().is_some()
+    }
+
     /// The least that a user must be permitted in order to run it.
     #[inline]
     pub fn permission(&self) -> Permission {
         match self.access {
             _ if self.has(Flags::ADMIN) => Permission::Admin,
             _ if self.has(Flags::NO_AUTH) => Permission::SignIn,
+            _ if self.has(Flags::WRITERS_ONLY) => Permission::Write,
             Access::Write => Permission::Write,
             Access::Read | Access::Server => Permission::Read,
         }

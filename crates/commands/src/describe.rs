@@ -59,6 +59,15 @@ pub fn describe(args: &[&[u8]], reply: &mut Reply) {
     }
 }
 
+/// Answers the `HELP` of the command that `args` name, from its subcommands' summaries.
+pub fn help(args: &[&[u8]], reply: &mut Reply) {
+    let subcommands = Command::find(args[0]).map_or(&[][..], |command| command.subcommands);
+    reply.array(subcommands.len());
+    for Command { name, summary, .. } in subcommands {
+        reply.simple(&format!("{}: {summary}", name.to_uppercase().replace('|', " ")));
+    }
+}
+
 /// Finds a command, or a subcommand such as `client|id`.
 fn by_full_name(name: &[u8]) -> Option<&'static Command> {
     let mut parts = name.splitn(2, |byte| *byte == b'|');

@@ -29,6 +29,8 @@ bitflags::bitflags! {
         const STREAMED = 1 << 9;
         /// Its reply is the number of keys, which a slow block fills in as it commits.
         const COUNTS_KEYS = 1 << 10;
+        /// The server answers it, but only for a user who may write.
+        const WRITERS_ONLY = 1 << 11;
     }
 }
 

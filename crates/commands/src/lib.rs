@@ -27,7 +27,7 @@ mod table;
 pub use args::{Words, keyword};
 pub use command::{Access, Command, unknown_command, unknown_subcommand, wrong_arity};
 pub use context::{Context, Database};
-pub use describe::describe;
+pub use describe::{describe, help};
 pub use events::{
     Audience, MAX_CHANNEL_BYTES, Message, NEW_REPLICA, SWITCH_MASTER, is_sentinel_channel,
 };
@@ -36,4 +36,4 @@ pub use glob::{Glob, KeptGlob};
 pub use layout::{Key, deadline, key_name, likely_deadline, stored_key};
 pub use reference::reference_page;
 pub use request::{Args, Unlisted};
-pub use server_command::{ClientCommand, ServerCommand, Subscription};
+pub use server_command::{ClientCommand, ScriptCommand, ScriptKind, ServerCommand, Subscription};

@@ -18,9 +18,12 @@ pub enum ServerCommand {
     Echo,
     Exec,
     Hello,
+    /// Lists a command's subcommands.
+    Help,
     Info,
     /// `CLIENT KILL`.
     KillClients,
+    KillScript(ScriptKind),
     Multi,
     /// A command that is accepted and has no effect here.
     Nothing,
@@ -29,6 +32,7 @@ pub enum ServerCommand {
     Quit,
     Reset,
     Role,
+    Script(ScriptCommand),
     Select,
     Sentinel,
     ListChannels(Subscription),
@@ -67,4 +71,39 @@ pub enum Subscription {
     Patterns,
     /// Shard channels, by name.
     Shards,
+}
+
+/// The commands for scripts and functions that run on the data, as a data command does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "most are named after their command")]
+pub enum ScriptCommand {
+    /// `FCALL` or `FCALL_RO`.
+    Call {
+        read_only: bool,
+    },
+    Eval {
+        read_only: bool,
+    },
+    EvalSha {
+        read_only: bool,
+    },
+    FunctionDelete,
+    FunctionDump,
+    FunctionFlush,
+    FunctionList,
+    FunctionLoad,
+    FunctionRestore,
+    FunctionStats,
+    ScriptExists,
+    ScriptFlush,
+    ScriptLoad,
+}
+
+/// How Lua code was started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScriptKind {
+    /// By `EVAL` or its kin.
+    Script,
+    /// By `FCALL` or `FCALL_RO`.
+    Function,
 }

@@ -3,6 +3,7 @@
 
 use abreast_budget::OverBudget;
 use abreast_cluster::Unavailable;
+use abreast_view::Abort;
 
 pub(crate) const READ_ONLY: &str = "READONLY You can't write against a read only replica.";
 pub(crate) const LOADING: &str = "LOADING this node is catching up";
@@ -34,6 +35,13 @@ pub(crate) fn over_budget(why: OverBudget) -> &'static str {
         OverBudget::Cpu => "ERR too much work for one request: do a part at a time",
         OverBudget::Crowded => "TRYAGAIN this read is slow, and other clients are waiting for it",
         OverBudget::Node => "TRYAGAIN this node has no memory for so large a request now",
+    }
+}
+
+pub(crate) fn aborted(why: Abort) -> &'static str {
+    match why {
+        Abort::Killed => "ERR Script killed by user with SCRIPT KILL or FUNCTION KILL",
+        Abort::LoadTimeout => "ERR Error registering functions: ERR FUNCTION LOAD timeout",
     }
 }
 

@@ -11,6 +11,7 @@ mod errors;
 mod exec;
 mod net;
 mod pubsub;
+mod scripting;
 mod session;
 
 use std::io::{self, Write};
@@ -82,6 +83,7 @@ struct Server {
     users: Users,
     lobby: Option<Lobby>,
     clients: Registry,
+    scripting: scripting::Scripting,
 }
 
 /// A server that has been started.
@@ -124,6 +126,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         max_cpu: options.max_cpu,
         users: options.users,
         clients: Registry::default(),
+        scripting: scripting::Scripting::default(),
     });
     let threads = options.threads.max(1);
     let workers = (0..threads).map(|_| Worker::spawn(server.clone(), threads));

@@ -48,10 +48,12 @@ const BYTES_A_SWEEP: usize = 32 << 10;
 pub struct IndexShard(pub(crate) usize);
 
 impl IndexShard {
-    /// The shard whose entries are the members of `key`, if that is a reserved key.
+    /// The shard whose entries are the members of `key`, if that is a reserved key. Those
+    /// with higher numbers are [system tables](abreast_view::SYSTEM_TABLES).
     #[inline]
     pub(crate) fn of_reserved_key(key: &[u8]) -> Option<Self> {
-        is_reserved(key).then(|| Self(usize::from(u16::from_be_bytes([key[1], key[2]])) % SHARDS))
+        let number = is_reserved(key).then(|| usize::from(u16::from_be_bytes([key[1], key[2]])));
+        number.filter(|&number| number < SHARDS).map(Self)
     }
 
     /// The reserved key, which a transaction must have in its scope in order to sweep this shard.

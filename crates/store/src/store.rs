@@ -258,6 +258,11 @@ impl Store {
         self.shared.reservations.reserve(&self.shared.memory, sequencer, None, true)
     }
 
+    /// Waits until a reservation that [is lost](Reservation::is_lost) has its keys again.
+    pub fn regain(&self, sequencer: &Sequencer, lost: &Reservation<'_>) -> Result<(), Interrupted> {
+        lost.grant(&self.shared.memory, sequencer)
+    }
+
     /// Must be called when this node becomes primary, before its first transaction. Until its sweeps
     /// show otherwise, any shard may then have keys that have expired.
     pub fn reset_expiry_bounds(&self) {

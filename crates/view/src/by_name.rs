@@ -13,6 +13,11 @@ pub trait ByName: View {
         Ok(admitted.map(|()| exists)?)
     }
 
+    /// As [`View::declare`].
+    fn declare_name(&mut self, key: &[u8]) -> Result<(), Interrupted> {
+        self.declare(HashedKey::new(self.hash_secret(), key))
+    }
+
     /// As [`View::read_members`].
     fn scan(
         &mut self,

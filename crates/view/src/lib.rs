@@ -35,6 +35,14 @@ pub fn is_reserved(key: &[u8]) -> bool {
     matches!(key, [RESERVED_PREFIX, _, _])
 }
 
+/// The system table of function libraries.
+pub const FUNCTIONS: &[u8] = &[RESERVED_PREFIX, 0x10, 0];
+/// The system table of scripts that were loaded by `SCRIPT LOAD`.
+pub const SCRIPTS: &[u8] = &[RESERVED_PREFIX, 0x10, 1];
+/// Reserved keys, numbered from 4,096, whose members are replicated like any others. They have no
+/// header, so they are neither listed nor counted. `FLUSHALL` writes them again, so they must be small.
+pub const SYSTEM_TABLES: [&[u8]; 2] = [FUNCTIONS, SCRIPTS];
+
 /// All that the store has to know in order to delete a key when it expires, without reading it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Expiry {
@@ -60,8 +68,21 @@ pub enum Interrupted {
     Locked,
     /// It was refused memory, and [`abreast_budget::check`] says why.
     OverBudget,
+    /// A script that was run as a read has come to a write.
+    MustWrite,
+    /// A script was ended, and is not to be run again.
+    Aborted(Abort),
     /// The store or the log has closed, or failed.
     Closed,
+}
+
+/// Why a script was ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Abort {
+    /// By `SCRIPT KILL` or `FUNCTION KILL`.
+    Killed,
+    /// It is a library that took too long to register its functions.
+    LoadTimeout,
 }
 
 impl From<OverBudget> for Interrupted {
@@ -156,6 +177,11 @@ pub trait View {
 
     /// The counts that [`add_to_totals`](Self::add_to_totals) keeps.
     fn totals(&self) -> Totals;
+
+    /// Lets it touch a key that was not declared beforehand.
+    fn declare(&mut self, _key: HashedKey<'_>) -> Result<(), Interrupted> {
+        Ok(())
+    }
 
     /// Whether the methods below may be called. They panic on a view that only reads.
     fn is_writable(&self) -> bool;

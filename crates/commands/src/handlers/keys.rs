@@ -1,7 +1,11 @@
 //! Keys of any kind, and the keyspace as a whole.
 
+use std::ops::Bound::Unbounded;
+use std::ops::ControlFlow;
+
+use abreast_budget::Charge;
 use abreast_resp::Reply;
-use abreast_view::View;
+use abreast_view::{ByName, Direction, SYSTEM_TABLES, View};
 
 use super::answer;
 use crate::args::{integer, keyword, value};
@@ -96,7 +100,19 @@ pub(crate) fn flushall(view: &mut dyn View, args: &Args, reply: &mut Reply) -> O
         [_, mode] if matches!(&keyword(mode)[..], b"sync" | b"async") => {}
         _ => return Err(SYNTAX),
     }
+    let (mut kept, mut charge) = (Vec::new(), Charge::default());
+    for table in SYSTEM_TABLES {
+        view.declare_name(table)?;
+        view.scan(table, (Unbounded, Unbounded), Direction::Forward, &mut |field, value| {
+            if charge.add(field.len() + value.len()).is_err() {
+                return ControlFlow::Break(());
+            }
+            kept.push((table, field.to_vec(), value.to_vec()));
+            ControlFlow::Continue(())
+        })?;
+    }
     view.clear_all();
+    kept.iter().for_each(|(table, field, value)| view.put(table, field, value));
     reply.ok();
     Ok(())
 }

@@ -10,6 +10,7 @@ mod hashes;
 mod keyspace;
 mod lists;
 mod pubsub;
+mod scripting;
 mod sets;
 mod sorted_sets;
 mod strings;
@@ -41,6 +42,7 @@ pub(crate) static GROUPS: &[Group] = &[
     keyspace::GROUP,
     pubsub::GROUP,
     transactions::GROUP,
+    scripting::GROUP,
     connection::GROUP,
 ];
 

@@ -51,7 +51,7 @@ impl Client {
     }
 
     fn is_on_wrong_port(&self, command: &Command) -> bool {
-        self.port == Port::Sentinel && command.access != Access::Server
+        self.port == Port::Sentinel && command.uses_data()
     }
 
     /// The error for a command that it [may](Self::may) not run.

@@ -11,7 +11,9 @@ pub(crate) mod wait;
 
 use std::time::Duration;
 
-use abreast_commands::{Command, ServerCommand, Subscription, describe, keyword, wrong_arity};
+use abreast_commands::{
+    Command, ServerCommand, Subscription, describe, help, keyword, wrong_arity,
+};
 use abreast_resp::{Protocol, Reply, parse_integer};
 
 use crate::client::{Client, Draft, changed};
@@ -79,6 +81,8 @@ impl Client {
                 reply.integer(self.server.broker.names(Subscription::Patterns).len() as i64)
             }
             (ServerCommand::Describe, _) => describe(args, reply),
+            (ServerCommand::Help, _) => help(args, reply),
+            (ServerCommand::KillScript(kind), _) => self.server.scripting.running.kill(kind, reply),
             (ServerCommand::ConfigGet, _) => info::config(&self.server, args, reply),
             (ServerCommand::Info, sections) => reply.verbatim(&info::text(&self.server, sections)),
             (ServerCommand::Role, _) => {

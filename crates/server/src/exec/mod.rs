@@ -19,7 +19,7 @@ use abreast_budget::OverBudget;
 use abreast_cluster::{ClockDoubt, ClockTrust, Moment, Service, Unavailable};
 use abreast_log::{Draft, Position, Refusal, Sequencer};
 use abreast_resp::Reply;
-use abreast_store::{IoMode, LockSet, Misses, Store, Transaction, Versioned};
+use abreast_store::{IoMode, LockSet, Misses, Store, Transaction, Undeclared, Versioned};
 use abreast_view::Interrupted;
 
 use crate::errors;
@@ -47,8 +47,12 @@ pub(crate) trait Job {
     /// What the caller is to change outside the store, once an attempt has succeeded.
     type Effect;
 
-    /// Whether it has a command that may write.
+    /// Whether it has a command that may write. A script may find that out only as it runs.
     fn writes(&self) -> bool;
+    /// It has been [interrupted](Interrupted::MustWrite) at its first write, and [writes](Self::writes) from now on.
+    fn start_writing(&self) {
+        unreachable!("only a script finds that out");
+    }
     /// Whether all of those only delete.
     fn only_deletes(&self) -> bool {
         false
@@ -61,9 +65,9 @@ pub(crate) trait Job {
     fn only_wipes(&self) -> bool {
         false
     }
-    /// The keys that it may touch.
+    /// The keys that it names. It may [declare](abreast_view::View::declare) more as it runs.
     fn lock_set(&self, store: &Store) -> LockSet;
-    /// Shows `visit` each key of its lock set. A slow write is validated by these alone.
+    /// Shows `visit` each key of its lock set. A slow write is validated by these, and those that it declares.
     fn keys(&self, visit: &mut dyn FnMut(&[u8]));
     /// Does the work and writes one reply.
     fn run(
@@ -108,6 +112,8 @@ pub(crate) enum Outcome<E> {
     Locked,
     /// It needs a thread of its own.
     TooSlow,
+    /// It was run as a read, and has found that it [writes](Job::writes).
+    MustWrite,
 }
 
 impl<E> Outcome<E> {
@@ -178,6 +184,8 @@ pub(crate) fn execute<J: Job>(
                 store.ask_for(&job.lock_set(store));
                 return Outcome::Locked;
             }
+            Err(Interrupted::MustWrite) => return Outcome::MustWrite,
+            Err(Interrupted::Aborted(why)) => return Outcome::Refused(errors::aborted(why)),
             Err(_) => {}
         }
     }
@@ -323,14 +331,17 @@ pub(crate) fn transact<J: Job>(
     if io_mode == IoMode::Blocking {
         return optimistic::transact(job, store, sequencer, now_ms, limits, reply);
     }
-    let start = reply.mark();
+    let (start, mut undeclared) = (reply.mark(), Undeclared::default());
     let mut attempt = |in_stages: bool| {
         reply.rewind(start);
-        let lock_set =
-            if in_stages { job.lock_set(store).in_stages() } else { job.lock_set(store) };
+        let lock_set = undeclared.widen(job.lock_set(store));
+        let lock_set = if in_stages { lock_set.in_stages() } else { lock_set };
         let mut transaction = store.begin(sequencer, lock_set, now_ms(), io_mode)?;
         transaction.count_from(limits.clock.count_from_ms());
-        let effect = match job.run_in_stages(&mut transaction, reply) {
+        transaction.swap_undeclared(&mut undeclared);
+        let ran = job.run_in_stages(&mut transaction, reply);
+        transaction.swap_undeclared(&mut undeclared);
+        let effect = match ran {
             Err(Interrupted::WouldBlock) => {
                 return Ok(Outcome::WouldBlock(transaction.into_misses()));
             }

@@ -5,6 +5,9 @@
 //! back their writers alone, and runs on their newest versions. No write or checkpoint can spoil that
 //! run. So no command is ever run under a lock here.
 //!
+//! A script's undeclared keys count as its keys. If it comes to new ones on that second run, it widens
+//! its reservation. It may have to give way to an older one for that, and then runs once more.
+//!
 //! Checking and encoding a million writes takes long too. So such a run reserves its keys when it is
 //! over, does both with no locks, and locks only to take its position and to install.
 //!
@@ -20,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use abreast_log::Sequencer;
 use abreast_resp::Reply;
-use abreast_store::{IoMode, Reservation, Store};
+use abreast_store::{IoMode, Reservation, Store, Undeclared};
 use abreast_view::{Interrupted, View};
 
 use super::{Job, Limits, Outcome, commit};
@@ -46,18 +49,25 @@ pub(super) fn transact<J: Job>(
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     let (start, lock_set) = (reply.mark(), job.lock_set(store));
-    let keys = |visit: &mut dyn FnMut(&[u8])| job.keys(visit);
+    let (mut undeclared, mut runs) = (Undeclared::default(), 0);
     let (mut reservation, mut needs_everything, mut outdated) = (None::<Reservation>, false, 0);
     // How long the last run took, and the last that came so far took to lock and encode.
     let (mut running, mut committing) = (Duration::ZERO, Duration::ZERO);
-    for run in 0..MOST_RUNS {
+    while runs < MOST_RUNS {
         reply.rewind(start);
-        if run > 0 && reservation.as_ref().is_none_or(|it| it.is_everything() != needs_everything) {
-            drop(reservation.take());
-            reservation = Some(match needs_everything {
-                true => store.reserve_everything(sequencer)?,
-                false => store.reserve(sequencer, keys)?,
-            });
+        match &reservation {
+            // That run does not count, since only older jobs can have cost it.
+            Some(lost) if lost.is_lost() && !needs_everything => store.regain(sequencer, lost)?,
+            Some(kept) if kept.is_everything() == needs_everything => runs += 1,
+            None if runs == 0 => runs += 1,
+            _ => {
+                drop(reservation.take());
+                runs += 1;
+                reservation = Some(match needs_everything {
+                    true => store.reserve_everything(sequencer)?,
+                    false => store.reserve(sequencer, all_keys(job, &undeclared))?,
+                });
+            }
         }
         let late_reservation;
         let mut transaction = store.dry_run(sequencer, now_ms(), IoMode::Blocking)?;
@@ -77,13 +87,16 @@ pub(super) fn transact<J: Job>(
             let time_ms = aim_ms.map(|ms| ms.saturating_sub(early.as_millis() as u64));
             time_ms.is_none_or(|time_ms| wait_for_clock(&now_ms, time_ms, give_up))
         };
+        transaction.swap_undeclared(&mut undeclared);
         let ran = job.run(&mut transaction, reply);
+        transaction.swap_undeclared(&mut undeclared);
+        let keys = all_keys(job, &undeclared);
         needs_everything |= transaction.depends_on_all_keys();
         let effect = match ran {
             Err(Interrupted::SnapshotTooOld | Interrupted::Retry) => continue,
             ran => ran?,
         };
-        if transaction.is_bulky() || names_very_many(job) {
+        if transaction.is_bulky() || are_very_many(keys) {
             if reservation.is_none() {
                 late_reservation = store.reserve(sequencer, keys)?;
                 if !transaction.rely_on_if_unchanged(&late_reservation, keys) {
@@ -96,7 +109,7 @@ pub(super) fn transact<J: Job>(
         wait_for(allow(committing));
         let is_outdated = transaction.valid_before_ms().is_some_and(|ms| ms <= now_ms());
         let locking = Instant::now();
-        if !transaction.lock_if_unchanged(lock_set.clone(), keys)? {
+        if !transaction.lock_if_unchanged(undeclared.widen(lock_set.clone()), keys)? {
             outdated += u32::from(is_outdated);
             continue;
         }
@@ -124,9 +137,19 @@ pub(super) fn transact<J: Job>(
     Ok(Outcome::Refused(errors::INTERRUPTED))
 }
 
-fn names_very_many(job: &impl Job) -> bool {
+type Visit<'a> = &'a mut dyn FnMut(&[u8]);
+
+/// Shows its argument each key that `job` names, or has been found to need.
+fn all_keys(job: &impl Job, undeclared: &Undeclared) -> impl Fn(Visit<'_>) + Copy {
+    |visit| {
+        job.keys(visit);
+        undeclared.keys(visit);
+    }
+}
+
+fn are_very_many(keys: impl Fn(Visit<'_>)) -> bool {
     let mut count = 0;
-    job.keys(&mut |_| count += 1);
+    keys(&mut |_| count += 1);
     count >= VERY_MANY_KEYS
 }
 

@@ -325,6 +325,10 @@ impl Runner<'_> {
             (Outcome::ClockUnchecked, _) => {
                 return await_check(check, self.service, how.arrival, &mut reply);
             }
+            (Outcome::MustWrite, _) => {
+                job.start_writing();
+                return self.run(job, load, how);
+            }
             (Outcome::Waking, _) => return Err(Pause::Overload),
             (Outcome::OverBudget(why), _) => {
                 reply.error(wait_or_refuse(self.account, why)?);

@@ -10,14 +10,17 @@ use abreast_log::Position;
 use abreast_store::IoMode;
 
 use super::{Handled, Multi, QUICK_ARGS, QUICK_BYTES, Session};
+use crate::client::Client;
 use crate::client::memory;
 use crate::client::request::Request;
 use crate::commands::{admin, auth, sentinel};
 use crate::errors;
+use crate::exec::Job;
 use crate::exec::jobs::Single;
 use crate::exec::runner::{
     Load, Pause, QUICK_CPU, RequestFlags, Runner, limit_work, wait_or_refuse,
 };
+use crate::scripting::ScriptRequest;
 
 impl Session {
     pub(super) fn handle(
@@ -68,6 +71,7 @@ impl Session {
                 self.watched.clear();
                 self.ok()
             }
+            ServerCommand::Script(_) => self.run_script(command, request, args, flags),
             ServerCommand::At => self.at(request, args, flags),
             ServerCommand::Wait => self.wait(&args[1..]),
             ServerCommand::Reset => {
@@ -182,6 +186,22 @@ impl Session {
         Ok(())
     }
 
+    fn run_script(
+        &mut self,
+        command: &'static Command,
+        request: &Request<'_>,
+        args: &[&[u8]],
+        flags: RequestFlags,
+    ) -> Handled {
+        let (on_primary, context) = (self.is_on_primary(), self.client.context());
+        let (runner, client) = self.runner_and_client();
+        let job = ScriptRequest::new(command, request.args(args, &context), client, on_primary);
+        let ran = runner.run(&job, load_of(request), flags)?;
+        let writes = job.writes();
+        self.note_data_command(ran.map(|(position, ())| position), writes);
+        Ok(())
+    }
+
     pub(super) fn note_data_command(&mut self, position: Option<Position>, writes: bool) {
         self.client.written = position.filter(|_| writes).unwrap_or(self.client.written);
         self.client.position = position.or(self.client.position);
@@ -189,10 +209,15 @@ impl Session {
     }
 
     pub(super) fn runner(&mut self) -> Runner<'_> {
+        self.runner_and_client().0
+    }
+
+    fn runner_and_client(&mut self) -> (Runner<'_>, &Client) {
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let max_cpu = self.client.server.max_cpu;
         let (account, held_back) = (&mut self.account, &mut self.held_back);
-        Runner { service, output: &mut self.output, protocol, account, held_back, max_cpu }
+        let output = &mut self.output;
+        (Runner { service, output, protocol, account, held_back, max_cpu }, &self.client)
     }
 }
 

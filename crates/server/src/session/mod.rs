@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use abreast_budget::Account;
 use abreast_cluster::{Moment, Service};
-use abreast_commands::{Access, Command, Subscription};
+use abreast_commands::{Command, Subscription};
 use abreast_resp::Reply;
 use abreast_store::IoMode;
 
@@ -248,7 +248,7 @@ impl Session {
     pub(crate) fn may_write(&self, input: &Input) -> bool {
         let request = input.peek().map(|request| request.inside_at().unwrap_or(request));
         let command = request.and_then(|request| request.command);
-        self.queue.writes() || command.is_some_and(|command| command.access == Access::Write)
+        self.queue.may_write() || command.is_some_and(Command::may_write)
     }
 
     /// Whether the node serves as a backup, and the client may have come for the primary.

@@ -24,7 +24,7 @@ impl Session {
         let (inner, request) = (&args[3..], outer.inside_at().expect("its arity was checked"));
         let is_exec = request.command.and_then(Command::server) == Some(ServerCommand::Exec);
         let ends_block = self.multi != Multi::No && is_exec;
-        let writes = match request.command.map(|command| command.access) {
+        let writes = match request.command {
             _ if ends_block => self.queue.writes(),
             _ if self.multi != Multi::No => {
                 self.multi = Multi::Spoiled;
@@ -32,12 +32,14 @@ impl Session {
             }
             _ if is_exec => return self.handle(&request, inner, flags),
             None => return self.handle(&request, inner, flags),
-            Some(Access::Server) => return self.error("ERR AT is only for data commands"),
+            Some(command) if !command.uses_data() => {
+                return self.error("ERR AT is only for data commands");
+            }
             // It is refused at once, rather than after the wait.
-            _ if !self.client.may_touch_data(&request) => {
+            Some(command) if !command.accepts(request.count()) || !self.client.may(command) => {
                 return self.handle(&request, inner, flags);
             }
-            Some(access) => access == Access::Write,
+            Some(command) => command.access == Access::Write,
         };
         let number = |arg| parse_integer(arg).and_then(|number| u64::try_from(number).ok());
         let error = match (number(args[1]).map(Position), number(args[2])) {

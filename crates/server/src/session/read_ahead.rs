@@ -52,6 +52,16 @@ impl Session {
                 {
                     request.with_args(|args| dry_runs.add_keys(args[1..].iter().copied(), context));
                 }
+                Some(script)
+                    if script.script().is_some()
+                        && script.accepts(request.count())
+                        && self.client.may(script) =>
+                {
+                    request.in_context(context, |args| {
+                        script
+                            .key_names(args, |_, key| dry_runs.add_keys([key].into_iter(), context))
+                    });
+                }
                 _ => {}
             }
         }

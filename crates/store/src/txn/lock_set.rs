@@ -188,6 +188,24 @@ impl<'a> Locks<'a> {
         Ok(())
     }
 
+    /// Adds a shard that was not declared. It is out of order too, so this may give up, and says whether it did not.
+    pub(crate) fn widen(&mut self, memory: &'a Memory, index: usize) -> bool {
+        let (place, shard) =
+            (self.0.partition_point(|it| usize::from(it.index) < index), memory.write_soon(index));
+        let is_locked = shard.is_some();
+        self.0.insert(place, Claim { index: index as u16, heat: Heat::Cold, shard });
+        is_locked
+    }
+
+    /// Whether it has this shard, or will lock it in a later stage.
+    pub(crate) fn includes(&self, index: usize) -> bool {
+        self.0.binary_search_by_key(&index, |claim| claim.index.into()).is_ok()
+    }
+
+    pub(crate) fn is_everything(&self) -> bool {
+        self.0.len() == SHARDS
+    }
+
     pub(crate) fn holds_all(&self) -> bool {
         self.0.iter().all(|claim| claim.shard.is_some())
     }

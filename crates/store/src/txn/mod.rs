@@ -8,4 +8,5 @@ pub(crate) mod reservations;
 pub(crate) mod snapshot;
 mod table;
 pub(crate) mod transaction;
+pub(crate) mod undeclared;
 pub(crate) mod writes;

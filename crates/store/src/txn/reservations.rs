@@ -8,7 +8,12 @@
 //!
 //! Reservations that overlap are granted in the order of asking, so none starves. Nobody waits for one
 //! while holding another, or a lock.
+//!
+//! A script may [widen](Reservation::widen) its reservation while it runs. Conflicts are then settled by
+//! *wait-die*: the older claim waits for the younger to let go, and the younger gives up its run and
+//! waits for the older. It keeps its age, so in the end it is the oldest, and nothing makes it give up.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,7 +21,7 @@ use std::time::Duration;
 use abreast_log::Sequencer;
 use abreast_view::Interrupted;
 use arc_swap::ArcSwap;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
 use crate::IoMode;
 use crate::key::{SHARDS, shard_of};
@@ -39,6 +44,10 @@ pub struct Reservation<'a> {
 struct Claim {
     /// The hashes of its keys, in order. With none, it has every key.
     hashes: Option<Vec<u64>>,
+    /// The keys that it has been widened by.
+    added: RwLock<HashSet<u64>>,
+    /// The key that it is waiting to add. That holds back later claims, and no writers.
+    wanted: Mutex<Option<u64>>,
     /// Until then it holds back only later reservations.
     is_granted: AtomicBool,
     has_ended: Mutex<bool>,
@@ -49,9 +58,11 @@ struct Claim {
 pub(crate) struct Reservations {
     /// Whether `claims` has any. It is all that most writes read.
     any: AtomicBool,
-    /// Those that are granted or waiting. No two that are granted have a key in common.
+    /// Those that are granted or waiting, oldest first. No two that are granted have a key in common.
     claims: ArcSwap<Vec<Arc<Claim>>>,
+    /// Held to change `claims`, or what one of them has or is granted.
     changing: Mutex<()>,
+    changed: Condvar,
 }
 
 impl Reservation<'_> {
@@ -59,13 +70,103 @@ impl Reservation<'_> {
     pub fn is_everything(&self) -> bool {
         self.is_everything
     }
+
+    /// Whether it has given way to an older one, and must be [regained](crate::Store::regain).
+    pub fn is_lost(&self) -> bool {
+        !self.claim.is_granted.load(Relaxed)
+    }
+
+    /// Adds a key. If an older claim has that, this one is [lost](Self::is_lost).
+    pub(crate) fn widen(
+        &self,
+        memory: &Memory,
+        sequencer: &Sequencer,
+        hash: u64,
+    ) -> Result<(), Interrupted> {
+        let (all, own) = (self.all, &*self.claim);
+        if own.has_any_of(Some([hash].into_iter())) {
+            return Ok(());
+        }
+        let mut changing = all.changing.lock();
+        *own.wanted.lock() = Some(hash);
+        let is_lost = loop {
+            let claims = all.claims.load_full();
+            let (older, younger) = around(&claims, own);
+            let has_it = |other: &Claim| other.has_any_of(Some([hash].into_iter()));
+            if older.iter().any(|other| has_it(other) || *other.wanted.lock() == Some(hash)) {
+                break true;
+            }
+            if !younger.iter().any(|other| other.is_granted.load(Relaxed) && has_it(other)) {
+                break false;
+            }
+            all.await_change(&mut changing, sequencer)?;
+        };
+        own.is_granted.store(!is_lost, Relaxed);
+        own.added.write().insert(hash);
+        *own.wanted.lock() = None;
+        drop(changing);
+        if is_lost {
+            all.changed.notify_all();
+            return Err(Interrupted::Retry);
+        }
+        drop(memory.read_at(shard_of(hash), IoMode::Blocking));
+        Ok(())
+    }
+
+    /// Waits until no claim that is older, or granted, shares a key with it that either has added. Then
+    /// it is granted. Older claims that listed one of its listed keys must have ended.
+    pub(crate) fn grant(&self, memory: &Memory, sequencer: &Sequencer) -> Result<(), Interrupted> {
+        let (all, own) = (self.all, &*self.claim);
+        let mut changing = all.changing.lock();
+        loop {
+            let claims = all.claims.load_full();
+            let (older, younger) = around(&claims, own);
+            let granted = younger.iter().filter(|other| other.is_granted.load(Relaxed));
+            let wants_one = |other: &Claim| {
+                other.wanted.lock().is_some_and(|hash| own.has_any_of(Some([hash].into_iter())))
+            };
+            let shares = |other: &Claim| own.has_added_by(other) || other.has_added_by(own);
+            if !older.iter().any(|it| wants_one(it))
+                && !older.iter().chain(granted).any(|it| shares(it))
+            {
+                break;
+            }
+            all.await_change(&mut changing, sequencer)?;
+        }
+        own.is_granted.store(true, Relaxed);
+        drop(changing);
+        let pass = |shard| drop(memory.read_at(shard, IoMode::Blocking));
+        match &own.hashes {
+            Some(hashes) => (hashes.chunk_by(|a, b| shard_of(*a) == shard_of(*b)))
+                .for_each(|run| pass(shard_of(run[0]))),
+            None => (0..SHARDS).for_each(pass),
+        }
+        own.added.read().iter().for_each(|&hash| pass(shard_of(hash)));
+        Ok(())
+    }
+}
+
+/// The claims that are older than `own`, and those that are younger.
+fn around<'a>(claims: &'a [Arc<Claim>], own: &Claim) -> (&'a [Arc<Claim>], &'a [Arc<Claim>]) {
+    let place = claims.iter().position(|claim| std::ptr::eq(&**claim, own));
+    let place = place.expect("a claim is listed until it is dropped");
+    (&claims[..place], &claims[place + 1..])
 }
 
 impl Claim {
     /// With no `hashes`, the question is of every key.
     fn has_any_of(&self, hashes: Option<impl Iterator<Item = u64>>) -> bool {
         let both = self.hashes.as_ref().zip(hashes);
-        both.is_none_or(|(own, mut hashes)| hashes.any(|hash| own.binary_search(&hash).is_ok()))
+        both.is_none_or(|(own, mut hashes)| {
+            let added = self.added.read();
+            hashes.any(|hash| own.binary_search(&hash).is_ok() || added.contains(&hash))
+        })
+    }
+
+    /// Whether it has a key that `other` has added.
+    fn has_added_by(&self, other: &Self) -> bool {
+        let added = other.added.read();
+        !added.is_empty() && self.has_any_of(Some(added.iter().copied()))
     }
 }
 
@@ -95,8 +196,8 @@ impl Reservations {
         is_everything: bool,
     ) -> Result<Reservation<'_>, Interrupted> {
         hashes.iter_mut().for_each(|hashes| hashes.sort_unstable());
-        let (is_granted, has_ended, ended) = Default::default();
-        let claim = Arc::new(Claim { hashes, is_granted, has_ended, ended });
+        let (added, wanted, is_granted, has_ended, ended) = Default::default();
+        let claim = Arc::new(Claim { hashes, added, wanted, is_granted, has_ended, ended });
         let earlier = self.change(|claims| claims.push(Arc::clone(&claim)));
         let reservation = Reservation { all: self, claim, is_everything };
         let hashes = || reservation.claim.hashes.as_ref().map(|hashes| hashes.iter().copied());
@@ -109,13 +210,7 @@ impl Reservations {
                 other.ended.wait_for(&mut has_ended, CLOSED_POLL);
             }
         }
-        reservation.claim.is_granted.store(true, Relaxed);
-        let pass = |shard| drop(memory.read_at(shard, IoMode::Blocking));
-        match &reservation.claim.hashes {
-            Some(hashes) => (hashes.chunk_by(|a, b| shard_of(*a) == shard_of(*b)))
-                .for_each(|run| pass(shard_of(run[0]))),
-            None => (0..SHARDS).for_each(pass),
-        }
+        reservation.grant(memory, sequencer)?;
         Ok(reservation)
     }
 
@@ -134,6 +229,15 @@ impl Reservations {
             })
     }
 
+    fn await_change(
+        &self,
+        changing: &mut MutexGuard<'_, ()>,
+        sequencer: &Sequencer,
+    ) -> Result<(), Interrupted> {
+        self.changed.wait_for(changing, CLOSED_POLL);
+        if sequencer.is_closed() { Err(Interrupted::Closed) } else { Ok(()) }
+    }
+
     /// Returns the claims as they were.
     fn change(&self, change: impl FnOnce(&mut Vec<Arc<Claim>>)) -> Arc<Vec<Arc<Claim>>> {
         let _changing = self.changing.lock();
@@ -149,6 +253,7 @@ impl Drop for Reservation<'_> {
         self.all.change(|claims| claims.retain(|claim| !Arc::ptr_eq(claim, &self.claim)));
         *self.claim.has_ended.lock() = true;
         self.claim.ended.notify_all();
+        self.all.changed.notify_all();
     }
 }
 

@@ -11,6 +11,7 @@ use super::{Queue, Watched, declare, wipes};
 use crate::client::{Client, Settings, changed};
 use crate::commands::sentinel;
 use crate::exec::Job;
+use crate::scripting::ScriptRequest;
 
 /// `EXEC`: the whole queue, as one record or on one prefix.
 pub(crate) struct Block<'a> {
@@ -30,9 +31,12 @@ impl Job for Block<'_> {
         self.queue.writes()
     }
 
+    fn start_writing(&self) {
+        self.queue.writes.set(true);
+    }
+
     fn only_deletes(&self) -> bool {
-        self.queue
-            .all(|command| command.has(Flags::ONLY_DELETES) || command.access != Access::Write)
+        self.queue.all(|command| command.has(Flags::ONLY_DELETES) || !command.may_write())
     }
 
     fn economize(&self) -> bool {
@@ -41,7 +45,7 @@ impl Job for Block<'_> {
     }
 
     fn only_wipes(&self) -> bool {
-        self.queue.all(|command| wipes(command) || command.access != Access::Write)
+        self.queue.all(|command| wipes(command) || !command.may_write())
     }
 
     fn lock_set(&self, store: &Store) -> LockSet {
@@ -111,6 +115,10 @@ impl Block<'_> {
         early.places.resize(self.queue.count(), None);
         let commands = self.queue.unpacked().zip(&mut early.places);
         for ((command, request), place) in commands.filter(|(_, place)| place.is_none()) {
+            // A script may touch any key, so nothing may pass it.
+            if command.script().is_some() {
+                break;
+            }
             let (start, mut locked, mut unlocked) = (reply.mark(), false, false);
             request.in_context(self.context, |args| {
                 command.keys(args, |key| match transaction.has_locked(key.hashed()) {
@@ -151,6 +159,10 @@ impl Block<'_> {
                 return Ok(());
             }
             request.in_context(self.context, |args| match command.access {
+                Access::Server if command.script().is_some() => {
+                    let script = ScriptRequest::new(command, *args, self.client, self.on_primary);
+                    script.in_block(self.writes()).run(view, reply)
+                }
                 Access::Server if command.server() == Some(ServerCommand::Role) => {
                     let Client { server, port, .. } = self.client;
                     sentinel::role(&server.node.status(), *port, !self.on_primary, reply);

@@ -168,7 +168,9 @@ pub(crate) struct Queue {
     commands: Vec<Queued>,
     /// Those that come after `commands`.
     packed: Packed,
-    writes: bool,
+    /// A block with a script may find that out only as it runs.
+    pub(super) writes: Cell<bool>,
+    has_script: bool,
     /// An attempt has been too large, perhaps for what a command wrote before it could know.
     pub(super) is_frugal: Cell<bool>,
 }
@@ -188,7 +190,8 @@ impl Queue {
     }
 
     pub(crate) fn push(&mut self, command: &'static Command, request: &Request<'_>) {
-        self.writes |= command.access == Access::Write;
+        *self.writes.get_mut() |= command.access == Access::Write;
+        self.has_script |= command.script().is_some();
         if self.packs(request) {
             return self.packed.push(request);
         }
@@ -219,7 +222,11 @@ impl Queue {
     }
 
     pub(crate) fn writes(&self) -> bool {
-        self.writes
+        self.writes.get()
+    }
+
+    pub(crate) fn may_write(&self) -> bool {
+        self.writes() || self.has_script
     }
 
     pub(crate) fn clear(&mut self) {
@@ -227,7 +234,7 @@ impl Queue {
         self.places.clear();
         self.hashes.clear();
         self.commands.clear();
-        (self.packed, self.writes, self.is_frugal) = Default::default();
+        (self.packed, self.writes, self.has_script, self.is_frugal) = Default::default();
         self.trim(KEEP_BYTES);
     }
 

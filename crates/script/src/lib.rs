@@ -1,0 +1,75 @@
+//! Redis's Lua scripts and functions, in a sandbox.
+//!
+//! A script calls commands through its [`Host`], and this crate knows nothing else of the data. A run
+//! may be interrupted at any point and started again, so nothing that a script does outlasts its run.
+//! Its memory and CPU time are those of the [request](abreast_budget) that runs it.
+//!
+//! Each thread has one interpreter, which keeps the scripts that it has compiled. `vm` is a safe
+//! interface to Lua's C API, `sandbox` builds the globals, and `libs` has what scripts can call.
+
+mod cache;
+mod convert;
+pub mod dump;
+mod interpreter;
+mod library;
+mod libs;
+mod run;
+mod sandbox;
+mod script;
+mod vm;
+
+use abreast_resp::Reply;
+use abreast_view::Interrupted;
+
+pub use cache::Cache;
+pub use interpreter::{Arguments, call_function, compile, eval, list_functions};
+pub use library::{Function, MAX_NAME_BYTES, library_name};
+pub use script::{Flags, MAX_SOURCE_BYTES, Script, Sha};
+
+/// The version of Redis that scripts are told they run on.
+pub const REDIS_VERSION: [u8; 3] = [7, 0, 15];
+
+/// What a script runs on.
+pub trait Host {
+    /// Runs a command for the script, or refuses it, and writes one reply. `args` is not empty.
+    /// An interruption ends the script, which cannot catch it.
+    fn call(&mut self, args: &[&[u8]], reply: &mut Reply<'_>) -> Result<(), Interrupted>;
+
+    /// Whether the user may run a command. None if there is no such command.
+    fn may_call(&self, args: &[&[u8]]) -> Option<bool>;
+
+    /// Is called every so often while a script runs for long, and may end it.
+    fn poll(&mut self) -> Result<(), Interrupted>;
+}
+
+/// Why a script or a library was not accepted.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The client gets this error.
+    Error(String),
+    /// The attempt was interrupted.
+    Interrupted(Interrupted),
+}
+
+impl From<Interrupted> for Failure {
+    fn from(why: Interrupted) -> Self {
+        Self::Interrupted(why)
+    }
+}
+
+impl From<&str> for Failure {
+    fn from(error: &str) -> Self {
+        Self::Error(error.into())
+    }
+}
+
+impl From<String> for Failure {
+    fn from(error: String) -> Self {
+        Self::Error(error)
+    }
+}
+
+/// The start of a client's or a script's text, for a message.
+pub fn quoted(text: &[u8]) -> std::borrow::Cow<'_, str> {
+    String::from_utf8_lossy(&text[..text.len().min(1024)])
+}

@@ -1,0 +1,237 @@
+//! `FCALL` and `FUNCTION`.
+
+use abreast_budget::Charge;
+use abreast_commands::{Glob, Permission, ScriptKind, keyword};
+use abreast_resp::Reply;
+use abreast_script::{Script, Sha, dump, library_name, list_functions, quoted};
+use abreast_store::Versioned;
+use abreast_view::{ByName, FUNCTIONS, Interrupted};
+
+use super::host::Calls;
+use super::libraries::{self, Library};
+use super::{Outcome, ScriptRequest};
+
+/// Which of the libraries in the table make way for new ones.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Policy {
+    Append,
+    /// Those with the same names.
+    Replace,
+    /// All.
+    Flush,
+}
+
+impl ScriptRequest<'_> {
+    pub(super) fn call_function(
+        &self,
+        read_only: bool,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Outcome {
+        let (name, cache) = (self.args[1], &self.node().libraries);
+        let (flags, sha) = libraries::find_function(view, name)?;
+        let arguments = self.arguments("ERR Bad number of keys provided")?;
+        let library = match cache.get(sha) {
+            Some(library) => library,
+            None => cache.insert(Script::library(sha, &libraries::peek_source(view, sha)?)?),
+        };
+        let calls = Calls::new(self, view, &library, ScriptKind::Function);
+        let mut calls = calls.with_flags(Some(flags), read_only)?;
+        Ok(abreast_script::call_function(&library, name, arguments, &mut calls, reply)?)
+    }
+
+    pub(super) fn load_library(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Outcome {
+        let (source, options) = self.args[2..].split_last().expect("its arity was checked");
+        if let Some(option) = options.iter().find(|it| !it.eq_ignore_ascii_case(b"replace")) {
+            return Err(format!("ERR Unknown option given: {}", quoted(option)).into());
+        }
+        self.add(
+            &[source],
+            if options.is_empty() { Policy::Append } else { Policy::Replace },
+            view,
+        )?;
+        reply.bulk(library_name(source)?);
+        Ok(())
+    }
+
+    pub(super) fn restore_libraries(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Outcome {
+        let policy = match &self.args[3..] {
+            [] => Policy::Append,
+            [word] => match &keyword(word)[..] {
+                b"append" => Policy::Append,
+                b"replace" => Policy::Replace,
+                b"flush" => Policy::Flush,
+                _ => {
+                    let error = "ERR Wrong restore policy given, value should be either FLUSH, APPEND or REPLACE.";
+                    return Err(error.into());
+                }
+            },
+            _ => return Err(self.wrong_arguments()),
+        };
+        if policy == Policy::Flush && self.client.permission() < Permission::Admin {
+            return Err(
+                "NOPERM this user has no permissions to run the 'function|flush' command".into()
+            );
+        }
+        let mut charge = Charge::default();
+        let sources = dump::parse(self.args[2], &mut charge)?;
+        self.add(&Vec::from_iter(sources.iter().map(Vec::as_slice)), policy, view)?;
+        reply.ok();
+        Ok(())
+    }
+
+    fn wrong_arguments(&self) -> abreast_script::Failure {
+        let name = quoted(self.args[1]);
+        format!(
+            "ERR unknown subcommand or wrong number of arguments for '{name}'. Try FUNCTION HELP."
+        )
+        .into()
+    }
+
+    /// Adds all of these libraries, or none.
+    fn add(&self, sources: &[&[u8]], policy: Policy, view: &mut dyn Versioned) -> Outcome {
+        self.require_write()?;
+        let (mut new, mut charge) = (Vec::new(), Charge::default());
+        for source in sources {
+            let (name, code) = (library_name(source)?, Script::library(Sha::of(source), source)?);
+            let mut calls = Calls::new(self, view, &code, ScriptKind::Function);
+            let library = Library::new(name, &code, list_functions(&code, &mut calls)?);
+            charge.add(library.bytes()).map_err(Interrupted::from)?;
+            new.push(library);
+        }
+        libraries::check_together(new.iter())?;
+        let is_replaced = |old: &Library| match policy {
+            Policy::Append => false,
+            Policy::Replace => new.iter().any(|it| it.name == old.name),
+            Policy::Flush => true,
+        };
+        let (replaced, kept): (Vec<_>, Vec<_>) =
+            libraries::all(view, &mut charge)?.into_iter().partition(is_replaced);
+        libraries::check_together(kept.iter().chain(&new))?;
+        replaced.iter().for_each(|library| library.delete(view));
+        new.iter().zip(sources).for_each(|(library, source)| library.put(view, source));
+        Ok(())
+    }
+
+    pub(super) fn delete_library(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Outcome {
+        self.require_write()?;
+        let all = libraries::all(view, &mut Charge::default())?;
+        all.iter().find(|it| it.name == self.args[2]).ok_or("ERR Library not found")?.delete(view);
+        reply.ok();
+        Ok(())
+    }
+
+    pub(super) fn flush_libraries(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Outcome {
+        if self.args.len() > 3 {
+            return Err(self.wrong_arguments());
+        }
+        if !self.has_only_flush_mode() {
+            return Err("ERR FUNCTION FLUSH only supports SYNC|ASYNC option".into());
+        }
+        self.require_write()?;
+        view.declare_name(FUNCTIONS)?;
+        view.clear_members(FUNCTIONS);
+        reply.ok();
+        Ok(())
+    }
+
+    pub(super) fn list_libraries(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Outcome {
+        let (mut options, mut with_code, mut pattern) = (self.args[2..].iter(), false, None);
+        while let Some(option) = options.next() {
+            match &keyword(option)[..] {
+                b"withcode" if !with_code => with_code = true,
+                b"libraryname" if pattern.is_none() => {
+                    pattern =
+                        Some(*options.next().ok_or("ERR library name argument was not given")?);
+                }
+                _ => return Err(format!("ERR Unknown argument {}", quoted(option)).into()),
+            }
+        }
+        let (pattern, mut charge) = (pattern.unwrap_or(b"*"), Charge::default());
+        charge.add(pattern.len()).map_err(Interrupted::from)?;
+        let glob = Glob::new(&pattern.to_ascii_lowercase()).map_err(Interrupted::from)?;
+        let mut all = libraries::all(view, &mut charge)?;
+        all.retain(|library| glob.matches(&library.name.to_ascii_lowercase()) == Ok(true));
+        reply.array(all.len());
+        for library in all {
+            reply.map(3 + usize::from(with_code));
+            let start: [&[u8]; 5] =
+                [b"library_name", &library.name, b"engine", b"LUA", b"functions"];
+            start.iter().for_each(|text| reply.bulk(text));
+            reply.array(library.functions.len());
+            for function in &library.functions {
+                reply.map(3);
+                [b"name", &function.name[..], b"description"].iter().for_each(|it| reply.bulk(it));
+                reply.bulk_or_null(function.description.as_ref());
+                reply.bulk("flags");
+                reply.set(function.flags.names().count());
+                function.flags.names().for_each(|name| reply.simple(name));
+            }
+            if with_code {
+                reply.bulk("library_code");
+                reply.bulk(library.source(view)?);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn function_stats(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Outcome {
+        let all = libraries::all(view, &mut Charge::default())?;
+        reply.map(2);
+        reply.bulk("running_script");
+        match self.node().running.busiest(ScriptKind::Function) {
+            None => reply.null(),
+            Some(entry) => {
+                reply.map(3);
+                [b"name", &entry.words[1][..], b"command"].iter().for_each(|it| reply.bulk(it));
+                // The arguments are another user's.
+                let is_admin = self.client.permission() == Permission::Admin;
+                let words = if is_admin { &entry.words[..] } else { &entry.words[..2] };
+                reply.array(words.len());
+                words.iter().for_each(|word| reply.bulk(word));
+                reply.bulk("duration_ms");
+                reply.integer(entry.since.elapsed().as_millis() as i64);
+            }
+        }
+        reply.bulk("engines");
+        reply.map(1);
+        reply.bulk("LUA");
+        reply.map(2);
+        reply.bulk("libraries_count");
+        reply.integer(all.len() as i64);
+        reply.bulk("functions_count");
+        reply.integer(all.iter().map(|library| library.functions.len() as i64).sum());
+        Ok(())
+    }
+}
+
+pub(super) fn dump(view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Outcome {
+    let (mut payload, mut charge) = (Vec::new(), Charge::default());
+    for library in libraries::all(view, &mut charge)? {
+        charge.reserve(&mut payload, library.bytes()).map_err(Interrupted::from)?;
+        dump::append(&mut payload, &library.source(view)?);
+    }
+    dump::finish(&mut payload);
+    reply.bulk(payload);
+    Ok(())
+}

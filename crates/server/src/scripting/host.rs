@@ -1,0 +1,129 @@
+//! Runs the commands that a script calls.
+
+use std::sync::Arc;
+
+use abreast_commands::{Access, Args, Command, Flags, ScriptKind};
+use abreast_resp::Reply;
+use abreast_script::{Host, Script};
+use abreast_store::Versioned;
+use abreast_view::{Abort, Interrupted};
+
+use super::running::Entry;
+use super::{Outcome, ScriptRequest};
+
+/// One run of a script, on one view.
+pub(super) struct Calls<'a> {
+    request: &'a ScriptRequest<'a>,
+    view: &'a mut dyn Versioned,
+    script: &'a Script,
+    kind: ScriptKind,
+    is_read_only: bool,
+    /// Those of the current command's keys.
+    hashes: Vec<u64>,
+    /// Its place among the running scripts, once it has run for a while.
+    entry: Option<Arc<Entry>>,
+}
+
+impl<'a> Calls<'a> {
+    pub(super) fn new(
+        request: &'a ScriptRequest<'a>,
+        view: &'a mut dyn Versioned,
+        script: &'a Script,
+        kind: ScriptKind,
+    ) -> Self {
+        Self { request, view, script, kind, is_read_only: true, hashes: Vec::new(), entry: None }
+    }
+
+    /// Lets the script write, unless its `flags` say otherwise or it was sent as `read_only`.
+    pub(super) fn with_flags(
+        mut self,
+        flags: Option<abreast_script::Flags>,
+        read_only: bool,
+    ) -> Outcome<Self> {
+        let declares_writes = flags.is_some_and(|flags| !flags.is_read_only());
+        if declares_writes && read_only {
+            return Err("ERR Can not execute a script with write flag using *_ro command.".into());
+        }
+        self.is_read_only = read_only || (flags.is_some() && !declares_writes);
+        let will_write = match self.request.on_primary {
+            true => !self.is_read_only && self.script.has_written() && self.request.can_write(),
+            false => declares_writes,
+        };
+        if will_write {
+            self.request.require_write()?;
+        }
+        Ok(self)
+    }
+
+    /// Why the script may not make this call.
+    fn refusal(&self, command: &Command, args: &[&[u8]]) -> Option<&'static str> {
+        if !command.accepts(args.len()) {
+            Some("ERR Wrong number of args calling Redis command from script")
+        } else if command.has(Flags::NO_SCRIPT) {
+            Some("ERR This Redis command is not allowed from script")
+        } else if !self.request.client.may(command) {
+            Some("ERR The user executing the script can't run this command or subcommand")
+        } else if self.is_read_only && command.access == Access::Write {
+            Some("ERR Write commands are not allowed from read-only scripts.")
+        } else {
+            None
+        }
+    }
+}
+
+fn find(args: &[&[u8]]) -> Option<&'static Command> {
+    Command::of(args.iter().copied()).filter(|command| !command.lacks_subcommand(args.len()))
+}
+
+impl Host for Calls<'_> {
+    fn call(&mut self, args: &[&[u8]], reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+        let Some(command) = find(args) else {
+            reply.error("ERR Unknown Redis command called from script");
+            return Ok(());
+        };
+        if let Some(error) = self.refusal(command, args) {
+            reply.error(error);
+            return Ok(());
+        }
+        if command.access == Access::Server {
+            // Those that a script may call leave the client's settings alone.
+            let client = self.request.client;
+            client.answer_on(&mut client.draft(), command, args, reply);
+            return Ok(());
+        }
+        if command.access == Access::Write {
+            self.script.note_write();
+            self.request.require_write()?;
+        }
+        if command.needs_whole_keyspace() {
+            self.view.declare_everything()?;
+        }
+        let (args, mut declared) = (Args::new(args, self.request.args.context()), Ok(()));
+        self.hashes.clear();
+        command.hash_keys(&args, &mut self.hashes, |key| {
+            declared = declared.and_then(|()| self.view.declare(key.hashed()));
+        });
+        declared?;
+        command.run(self.view, &args.with_hashes(&self.hashes), reply)
+    }
+
+    fn may_call(&self, args: &[&[u8]]) -> Option<bool> {
+        find(args).map(|command| self.request.client.may(command))
+    }
+
+    fn poll(&mut self) -> Result<(), Interrupted> {
+        let (running, args) = (&self.request.node().running, &self.request.args);
+        match self.entry.get_or_insert_with(|| running.add(self.kind, args)).is_killed() {
+            true => Err(Interrupted::Aborted(Abort::Killed)),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Drop for Calls<'_> {
+    fn drop(&mut self) {
+        if let Some(entry) = &self.entry {
+            self.request.node().running.remove(entry);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Scripts and functions: what [`abreast_script`] needs in order to run on the store.
+//!
+//! Nobody can tell beforehand whether a script will write. So it starts as a read, on a snapshot and on
+//! any node. At its first write it is [interrupted](Interrupted::MustWrite) and started again as a write,
+//! which a backup refuses. A script that has once tried to write starts as a write on the primary.
+
+mod functions;
+mod host;
+mod libraries;
+mod running;
+mod scripts;
+
+use std::cell::{Cell, OnceCell};
+use std::sync::Arc;
+
+use abreast_commands::{Args, Command, Permission, ScriptCommand, keyword};
+use abreast_resp::{Reply, parse_integer};
+use abreast_script::{Arguments, Cache, Failure, Script, Sha};
+use abreast_store::{LockSet, Store, Versioned};
+use abreast_view::Interrupted;
+
+use self::running::Running;
+use crate::client::Client;
+use crate::errors;
+use crate::exec::Job;
+
+type Outcome<T = ()> = Result<T, Failure>;
+
+/// Copies an object of a system table, [without locking the table](Versioned::peek).
+fn peek(
+    view: &mut dyn Versioned,
+    table: &[u8],
+    field: &[u8],
+    out: &mut Vec<u8>,
+) -> Result<bool, Interrupted> {
+    let exists = view.peek(table, field, &mut |value| value.clone_into(out))?;
+    abreast_budget::admit(out.len())?;
+    Ok(exists)
+}
+
+/// What a node keeps of scripts, outside the store.
+#[derive(Default)]
+pub(crate) struct Scripting {
+    scripts: Cache,
+    /// Copies of those in the store.
+    libraries: Cache,
+    pub(crate) running: Running,
+}
+
+/// One of the commands for scripts and functions, alone or in a block.
+pub(crate) struct ScriptRequest<'a> {
+    id: ScriptCommand,
+    command: &'static Command,
+    args: Args<'a>,
+    client: &'a Client,
+    on_primary: bool,
+    /// Whether its job is being run as a write.
+    writes: Cell<bool>,
+    /// The script that it is to run, once that has been found.
+    script: OnceCell<Arc<Script>>,
+}
+
+impl<'a> ScriptRequest<'a> {
+    /// `command` must be [a script's](Command::script), and accept `args`.
+    pub(crate) fn new(
+        command: &'static Command,
+        args: Args<'a>,
+        client: &'a Client,
+        on_primary: bool,
+    ) -> Self {
+        let id = command.script().expect("other commands have other jobs");
+        let (writes, script) = Default::default();
+        let request = Self { id, command, args, client, on_primary, writes, script };
+        // This is the usual way to run a script, so it is spared a first attempt as a read.
+        if id == (ScriptCommand::EvalSha { read_only: false })
+            && let Some(script) =
+                Sha::parse(args[1]).and_then(|sha| request.node().scripts.get(sha))
+        {
+            request.writes.set(script.has_written() && request.can_write());
+            request.script.get_or_init(|| script);
+        }
+        request
+    }
+
+    /// Makes it part of a block, which is being run as a write or not.
+    pub(crate) fn in_block(self, writes: bool) -> Self {
+        self.writes.set(writes);
+        self
+    }
+
+    fn node(&self) -> &'a Scripting {
+        &self.client.server.scripting
+    }
+
+    /// Whether this node and this user can write.
+    fn can_write(&self) -> bool {
+        self.on_primary && self.client.permission() >= Permission::Write
+    }
+
+    /// Has the job started again as a write, unless it is one.
+    fn require_write(&self) -> Result<(), Interrupted> {
+        if self.writes.get() { Ok(()) } else { Err(Interrupted::MustWrite) }
+    }
+
+    /// The keys and the other arguments of `EVAL` or `FCALL`.
+    fn arguments(&self, not_a_number: &str) -> Outcome<Arguments<'_>> {
+        let count = usize::try_from(parse_integer(self.args[2]).ok_or(not_a_number)?);
+        let count = count.map_err(|_| "ERR Number of keys can't be negative")?;
+        let (keys, others) = (self.args[3..].split_at_checked(count))
+            .ok_or("ERR Number of keys can't be greater than number of args")?;
+        Ok(Arguments { keys, others })
+    }
+
+    /// Whether the subcommand has no argument besides `SYNC` or `ASYNC`, which make no difference here.
+    fn has_only_flush_mode(&self) -> bool {
+        match &self.args[2..] {
+            [mode] => matches!(&keyword(mode)[..], b"sync" | b"async"),
+            others => others.is_empty(),
+        }
+    }
+
+    fn answer(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Outcome {
+        match self.id {
+            ScriptCommand::Eval { read_only } | ScriptCommand::EvalSha { read_only } => {
+                let arguments = self.arguments(errors::NOT_AN_INTEGER)?;
+                self.eval(arguments, read_only, view, reply)
+            }
+            ScriptCommand::Call { read_only } => self.call_function(read_only, view, reply),
+            ScriptCommand::FunctionDelete => self.delete_library(view, reply),
+            ScriptCommand::FunctionDump => functions::dump(view, reply),
+            ScriptCommand::FunctionFlush => self.flush_libraries(view, reply),
+            ScriptCommand::FunctionList => self.list_libraries(view, reply),
+            ScriptCommand::FunctionLoad => self.load_library(view, reply),
+            ScriptCommand::FunctionRestore => self.restore_libraries(view, reply),
+            ScriptCommand::FunctionStats => self.function_stats(view, reply),
+            ScriptCommand::ScriptExists => self.scripts_exist(view, reply),
+            ScriptCommand::ScriptFlush => self.flush_scripts(view, reply),
+            ScriptCommand::ScriptLoad => self.load_script(view, reply),
+        }
+    }
+}
+
+impl Job for ScriptRequest<'_> {
+    type Effect = ();
+
+    fn writes(&self) -> bool {
+        self.writes.get()
+    }
+
+    fn start_writing(&self) {
+        self.writes.set(true);
+    }
+
+    fn only_deletes(&self) -> bool {
+        use ScriptCommand::{FunctionDelete, FunctionFlush, ScriptFlush};
+        matches!(self.id, FunctionDelete | FunctionFlush | ScriptFlush)
+    }
+
+    fn lock_set(&self, store: &Store) -> LockSet {
+        let mut lock_set = store.lock_set();
+        self.command.keys(&self.args, |key| lock_set.add_hashed(key.hashed()));
+        lock_set
+    }
+
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.command.stored_keys(&self.args, visit);
+    }
+
+    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+        let start = reply.mark();
+        match self.answer(view, reply) {
+            Ok(()) => {}
+            Err(Failure::Interrupted(why)) => return Err(why),
+            Err(Failure::Error(text)) => {
+                reply.rewind(start);
+                reply.error(text);
+            }
+        }
+        Ok(abreast_budget::long_step()?)
+    }
+}

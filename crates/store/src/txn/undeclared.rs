@@ -1,0 +1,44 @@
+//! The keys that a transaction turns out to need, besides those that it named beforehand.
+
+use std::collections::BTreeSet;
+
+use abreast_budget::{Charge, OverBudget};
+
+use crate::LockSet;
+
+/// What a key takes in the set, besides its bytes.
+const ENTRY_BYTES: usize = 64;
+
+/// Keys that were [declared](abreast_view::View::declare) while a transaction ran. The next attempt at
+/// the same work should start with them.
+#[derive(Debug, Default)]
+pub struct Undeclared {
+    keys: BTreeSet<Box<[u8]>>,
+    pub(crate) everything: bool,
+    charge: Charge,
+}
+
+impl Undeclared {
+    pub(crate) fn add(&mut self, key: &[u8]) -> Result<(), OverBudget> {
+        if !self.keys.contains(key) {
+            self.charge.add(ENTRY_BYTES + key.len())?;
+            self.keys.insert(key.into());
+        }
+        Ok(())
+    }
+
+    /// Shows `visit` each key.
+    pub fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.keys.iter().for_each(|key| visit(key));
+    }
+
+    /// Returns `lock_set` with these keys too.
+    #[inline]
+    pub fn widen(&self, mut lock_set: LockSet) -> LockSet {
+        self.keys.iter().for_each(|key| lock_set.add(key));
+        if self.everything {
+            lock_set.add_everything();
+        }
+        lock_set
+    }
+}
