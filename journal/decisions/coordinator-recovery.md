@@ -53,6 +53,21 @@ The first election waits for every member, so it sees the newest copy anyway.
 
 The recipe took its epoch from the clock. A wrong clock would break that, so the command adds a million to the highest that it knows, and a node that knows a higher one amends it.
 
+## Under load
+
+One client added numbers to a set, one at a time, on three nodes and a real etcd 3.4, on a busy machine. Each fault came three times. None of 43,853 acknowledged writes was lost, and `verify` passed.
+
+| fault | longest gap in writes |
+| --- | --- |
+| etcd restored under a serving primary | 0.01 to 0.14 s |
+| the key deleted, and `abreast recover` under running nodes | 1.2 to 1.5 s |
+| all nodes killed, etcd restored, all started | 2.2 to 2.6 s, with the restore |
+
+## Two mistakes
+
+- The rule for foreign epochs first held for every value. A crash test has a value with a gap in its ids, as early builds could leave, and its sound log was set aside. The rule now covers only epochs from before a recovery.
+- A value recovered from a folder of 0.2 took that folder's format, 7, as its level, at which no node can start. The test for such folders had only deleted a new folder's copy. It was found with the real release, and `released_data.rs` now tries that.
+
 ## Not built: waiting for every member whenever a disk is lost
 
 That would also catch a rollback of etcd's own disks, if the lost disk is noticed. A prototype passed B85's `stale` case with it.

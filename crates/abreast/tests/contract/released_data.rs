@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use crate::common::{Cluster, cli, run};
+use crate::losses::{lose_value, recover};
 
 /// Where the recorded cluster's first node listened for its peers.
 const RECORDED_PEER_PORT: usize = 19100;
@@ -63,6 +64,16 @@ fn folders_open_after_a_crash_and_go_on() {
     assert_holds(&cluster, &recording);
     let label = fs::read_to_string(cluster.node_dir(0).join("node.json")).unwrap();
     assert!(!label.contains(r#""format":7,"#), "0.2 would still take this folder");
+}
+
+#[test]
+fn a_value_that_was_lost_before_the_upgrade_is_recovered_from_such_a_folder() {
+    let mut cluster = unpack();
+    lose_value(&cluster);
+    let members = [0, 1, 2].map(|it| cluster.member(it)).join(",");
+    recover(&cluster, 1, &["--members", &members]).success();
+    cluster.start_all();
+    assert_holds(&cluster, &cluster.dir().join("final"));
 }
 
 #[test]

@@ -36,7 +36,9 @@ impl Remains {
     pub(crate) fn read(vfs: &Arc<dyn Vfs>, dir: &Path) -> Result<Self, Error> {
         let label = Label::read(vfs, &dir.join(OWNER))?;
         let Label { owner, hash_secret, .. } = label.ok_or_else(|| Error::NoLabel(dir.into()))?;
-        let (cluster, name, level) = (owner.cluster, owner.name, FormatLevel(owner.format));
+        let (cluster, name) = (owner.cluster, owner.name);
+        // The folders of 0.2 are from before the first level.
+        let level = FormatLevel(owner.format).max(FormatLevel::default());
         let seen = SeenFile::read(vfs, dir, cluster).map(|file| file.seen).unwrap_or_default();
         Ok(Self { cluster, name, level, hash_secret, seen, config: read_copy(vfs, dir, cluster) })
     }

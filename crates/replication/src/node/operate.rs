@@ -346,7 +346,9 @@ impl Node {
             let usable =
                 live.iter().filter(|(_, report)| !report.stalled && !report.rebuilding).count();
             troubles.extend(self.blockage().or_else(|| self.coordinator_is_old(None)));
-            troubles.extend(self.config.recovery.map(|_| Trouble::Recovering));
+            let is_awaiting =
+                self.config.recovery.is_some() && live.len() < self.config.members.len();
+            troubles.extend(is_awaiting.then_some(Trouble::Recovering));
             let holds_up = |member: &&Member| {
                 let mut processes = live.iter().filter_map(|(_, report)| report.search_held_up_by);
                 // One that this node does not hear either is shown as unreachable.
