@@ -43,6 +43,15 @@ def copy(cl, source, target):
         os.replace(f"{cl.dir}/link-{name}", f"{cl.dir}/{target}/{name}")
 
 
+def hold_notes(cl):
+    """Returns a function that puts each node's `seen.json` back as it is now, as if the node had died before its next.
+    A hard link keeps the file's identity. Its old bytes in a newer file would mark the folder as a copy."""
+    paths = [(f"{cl.dir}/n{i}/seen.json", f"{cl.dir}/held-n{i}.json") for i in range(cl.n)]
+    for note, held in paths:
+        os.link(note, held)
+    return lambda: [os.replace(held, note) for note, held in paths]
+
+
 def save(cl, value, key="balance"):
     end = time.time() + 30
     while cl.conn(cl.primary())("SET", key, value) != "OK":

@@ -82,16 +82,15 @@ def shows():
     cl.ready()
     save(cl, "old", "album"), save(cl, "new")
     time.sleep(1.5)
-    notes = {path: open(path, "rb").read() for path in glob.glob(f"{cl.dir}/n?/seen.json") if is_last}
+    put_notes_back = hold_notes(cl)
     save(cl, VALUE, "album")
     if not is_last:
         save(cl, "newer"), save(cl, "new")
     while "three" in sys.argv and any(cl.conn(i)("STRLEN", "album") != len(VALUE) for i in NODES):
         time.sleep(0.005)
     stop(cl, *NODES)
-    for path, note in notes.items():  # The note races with the kill. With it the cluster waits for an operator, joined or not.
-        with open(path, "wb") as seen:
-            seen.write(note)
+    if is_last:  # The note races with the kill. With it the cluster waits for an operator, joined or not.
+        put_notes_back()
     if "tail" in sys.argv:
         damage(0, lose_sector), damage(1, flip(300 if is_control else 1100))
     elif "sectors" in sys.argv:

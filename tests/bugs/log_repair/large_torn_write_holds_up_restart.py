@@ -45,15 +45,15 @@ def kill():
 
 
 def cut():
-    notes = [open(f"{cl.dir}/n{i}/seen.json", "rb").read() for i in range(3)]
+    put_notes_back = hold_notes(cl)
     copy(cl, "coord", "old-coord")
     assert cl.conn(cl.primary())("SET", "video", VALUE) == "OK"
     while any(cl.conn(i)("STRLEN", "video") != len(VALUE) for i in range(3)):
         time.sleep(0.005)
     stop(cl, 0, 1, 2)
     copy(cl, "old-coord", "coord")
+    put_notes_back()
     for i in range(3):
-        open(f"{cl.dir}/n{i}/seen.json", "wb").write(notes[i])
         for path in logs(i):
             log = open(path, "rb").read()
             if VALUE[:32] in log and not is_control:

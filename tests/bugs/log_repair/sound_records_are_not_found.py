@@ -96,15 +96,14 @@ def torn(is_noted=True, before_start=lambda: None):
     if not is_noted:
         save(cl, "old")
         time.sleep(2.5)
-        notes = [open(f"{cl.dir}/n{i}/seen.json", "rb").read() for i in range(2)]
+        put_notes_back = hold_notes(cl)
     assert cl.conn(cl.primary())("MSET", "picture", marks[0], "balance", "new") == "OK"
     time.sleep(2.5)  # for the watermark
     stop(cl, 0, 1)
     for i in range(2 - is_control):
         flip(i, marks[0], lambda at: at + 100 + i)
-        if not is_noted:
-            with open(f"{cl.dir}/n{i}/seen.json", "wb") as seen:
-                seen.write(notes[i])
+    if not is_noted:
+        put_notes_back()
     before_start()
     start(cl, 0, 1)
 
