@@ -51,17 +51,21 @@ class Etcd:
         ]
         return [*own, f"--initial-cluster={members}"]
 
+    def launch(self, i: int, state: str) -> None:
+        client, peer = f"http://127.0.0.1:{CLIENT_PORT + i}", f"http://127.0.0.1:{PEER_PORT + i}"
+        urls = [f"--listen-client-urls={client}", f"--advertise-client-urls={client}", f"--listen-peer-urls={peer}"]
+        words = ["etcd", *self.identity(i), *urls, f"--initial-cluster-state={state}"]
+        self.processes[i] = subprocess.Popen(words, stderr=subprocess.DEVNULL)
+
     def start(self, *members: int, state: str = "new") -> None:
-        for i in members:
-            client = f"http://127.0.0.1:{CLIENT_PORT + i}"
-            urls = [
-                f"--listen-client-urls={client}",
-                f"--advertise-client-urls={client}",
-                f"--listen-peer-urls=http://127.0.0.1:{PEER_PORT + i}",
-            ]
-            words = ["etcd", *self.identity(i), *urls, f"--initial-cluster-state={state}"]
-            self.processes[i] = subprocess.Popen(words, stderr=subprocess.DEVNULL)
-        wait_until(lambda: self.ctl("endpoint", "health") is not None)
+        def is_healthy() -> bool:
+            # One that joins exits if the others have yet to hear of it.
+            for i in members:
+                if i not in self.processes or self.processes[i].poll() is not None:
+                    self.launch(i, state)
+            return self.ctl("endpoint", "health") is not None
+
+        wait_until(is_healthy)
 
     def kill(self, *members: int) -> None:
         for i in members:
@@ -74,15 +78,24 @@ class Etcd:
         )
         return done.stdout if done.returncode == 0 else None
 
-    def do(self, *words: str) -> None:
-        wait_until(lambda: self.ctl(*words) is not None)
+    def do(self, *words: str) -> str:
+        """Tries until it succeeds, so it is only for commands that can be repeated."""
+        end = time.time() + 60
+        while (output := self.ctl(*words)) is None:
+            assert time.time() < end, words
+            time.sleep(0.1)
+        return output
+
+    def change_members(self, i: int, is_member: bool, *words: str) -> None:
+        """A change that times out may have taken place, and etcd would refuse to repeat it."""
+        url = f"http://127.0.0.1:{PEER_PORT + i}"
+        wait_until(lambda: (url in self.do("member", "list")) == is_member or self.ctl("member", *words))
 
     def status(self, i: int) -> Any:
-        wait_until(lambda: self.ctl("endpoint", "health") is not None)
-        return json.loads(self.ctl("endpoint", "status", "-w", "json") or "")[i]["Status"]
+        return json.loads(self.do("endpoint", "status", "-w", "json"))[i]["Status"]
 
     def config(self) -> Any:
-        return json.loads(self.ctl("get", "/abreast/test", "--print-value-only") or "")["config"]
+        return json.loads(self.do("get", "/abreast/test", "--print-value-only"))["config"]
 
     def snapshot(self) -> None:
         self.do("snapshot", "save", f"{self.dir}/snapshot")
@@ -178,17 +191,18 @@ def ordinary() -> bool:
         etcd.processes[i].send_signal(signal.SIGCONT)
 
     def replace(i: int) -> None:
-        etcd.do("member", "remove", member_id(i))
+        leaving = member_id(i)
         etcd.kill(i)
+        etcd.change_members(i, False, "remove", leaving)
         shutil.rmtree(f"{etcd.dir}/e{i}")
-        etcd.do("member", "add", f"e{i}", f"--peer-urls=http://127.0.0.1:{PEER_PORT + i}")
+        etcd.change_members(i, True, "add", f"e{i}", f"--peer-urls=http://127.0.0.1:{PEER_PORT + i}")
         etcd.start(i, state="existing")
 
-    events: list[Callable[[int], None]] = [
+    events: list[Callable[[int], object]] = [
         lambda _: restart(),
         lambda i: etcd.do("move-leader", member_id(i)),
         lag,
-        lambda i: etcd.do("compact", str(etcd.status(i)["header"]["revision"])),
+        lambda i: wait_until(lambda: etcd.ctl("compact", str(etcd.status(i)["header"]["revision"]))),
         lambda _: etcd.do("defrag"),
         replace,
     ]
