@@ -91,4 +91,15 @@ A second, slow time line as in etcd's leases avoids the trip by being late, but 
 
 ## Cost
 
-A write that sets a time to live takes one round trip, as before. One that sets a time of day no longer does. Requests read one small record under a sequence lock, where they read seven atomics.
+A write that sets a time to live takes one round trip, as before. One that sets a time of day no longer does. Requests read one small record under a sequence lock, where they read several atomics.
+
+The table has the CPU time of all three nodes for each `SET`, in µs: the median of four runs by turns, and their range. It is from `redis-benchmark`, with the `quick` profile and data in memory.
+The machine was heavily loaded by other work, so only the last row shows a difference that is beyond the noise.
+
+| load | first clock | steady clocks |
+| --- | --- | --- |
+| `EX`, one client | 902 (627 to 1,245) | 941 (844 to 1,282) |
+| `EX`, 50 clients | 129 (104 to 176) | 130 (115 to 139) |
+| `EX`, 16 pipelines of 32 | 37 (33 to 43) | 34 (25 to 37) |
+| no deadline, 16 pipelines of 32 | 13 (12 to 15) | 14 (12 to 18) |
+| `EXAT`, one client | 937 (508 to 1,288) | 398 (118 to 466) |
