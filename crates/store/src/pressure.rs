@@ -8,7 +8,7 @@ use abreast_log::{Point, Position};
 use parking_lot::Mutex;
 
 use crate::cache::admission::Need;
-use crate::checkpoint::queue::{PRESSED, SMALL_ROOM};
+use crate::checkpoint::queue::{PRESSED, SMALL_ROOM, URGENT};
 use crate::{Backlog, Bucket, Error, Shared, Store, cache, checkpoint, options};
 
 impl Store {
@@ -194,6 +194,15 @@ impl Shared {
             delay = delay.saturating_sub(LONGEST_SLEEP);
         }
         self.check_open().map(|()| waits)
+    }
+
+    /// Whether checkpoints should go flat out, since memory is short, or writers will soon have to
+    /// wait, or replay or a full digest already does.
+    pub(crate) fn is_checkpoint_urgent(&self) -> bool {
+        self.backlog() >= URGENT
+            || self.is_short_of_memory()
+            || self.slows_replay()
+            || self.is_verify_due()
     }
 
     pub(crate) fn backlog(&self) -> f64 {

@@ -7,6 +7,7 @@ use abreast_view::prefetch::prefetch;
 use abreast_view::{HEADER, HashSecret};
 
 use crate::checkpoint::output::{Edit, Output};
+use crate::checkpoint::queue::Queue;
 use crate::integrity::digest::Digest;
 use crate::key::{Key, SHARDS};
 use crate::mvcc::collection::{Collection, Collections, Generation};
@@ -21,6 +22,8 @@ const COLLECTIONS_A_TURN: usize = 16;
 const BYTES_A_TURN: usize = 12 << 10;
 /// More than most turns copy. Room is made beforehand, since growing the buffer may take long.
 const ROOM: usize = 128 << 10;
+/// Writing one huge collection takes seconds, and must not look like a disk that has stopped.
+const OBJECTS_A_NOTE: usize = 16 << 10;
 
 /// The part of the log that a checkpoint covers.
 #[derive(Clone, Copy)]
@@ -89,9 +92,15 @@ impl Changes {
         let mut visit = Visit { listed: &listed, resume: None, unread: Vec::new() };
         while !visit.listed.is_empty() {
             self.bytes.reserve(ROOM);
-            memory.take_turn(shard, span.urgent, |shard| {
+            // A hot collection may take most of the checkpoint's time, so this is asked again.
+            let urgent = span.urgent || visit.resume.is_some() && store.is_checkpoint_urgent();
+            memory.take_fair_turn(shard, (urgent, urgent), |shard| {
                 self.copy_collections(&mut shard.collections, &mut visit, span, &prefix);
+                !visit.listed.is_empty() && self.bytes.capacity() - self.bytes.len() >= ROOM
             });
+            if visit.resume.is_some() {
+                store.queue.note_other_work();
+            }
             // Freeing a large collection takes a while, and nobody should wait for it.
             visit.unread.clear();
         }
@@ -198,6 +207,7 @@ impl Changes {
         &mut self,
         output: &mut Output<'_>,
         digest: &mut Digest,
+        queue: &Queue,
     ) -> Result<(), Error> {
         let split = |run: &Run| {
             let mut rest = &self.bytes[run.place.clone()];
@@ -213,7 +223,12 @@ impl Changes {
                 digest.add_clear(&self.secret, key);
                 output.add(key, [Edit::ClearMembers].into_iter())?;
             }
-            let objects = std::iter::from_fn(|| pair::take(&mut pairs));
+            let objects = (1..).map_while(|count: usize| {
+                if count.is_multiple_of(OBJECTS_A_NOTE) {
+                    queue.note_other_work();
+                }
+                pair::take(&mut pairs)
+            });
             let objects = objects
                 .inspect(|&(field, value)| digest.add_object(&self.secret, key, field, value));
             output.add(key, objects.map(|(field, value)| Edit::Object(field, value)))?;

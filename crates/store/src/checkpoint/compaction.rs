@@ -76,7 +76,7 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine, thread: usize) -> Result<
                 store.compaction_demand.note_step(bytes, was_held_back);
                 store.underway.note_writing();
                 if store.awaits_compaction.load(Relaxed) {
-                    store.queue.note_merged(bytes);
+                    store.queue.note_other_work();
                 }
                 ControlFlow::Continue(())
             }

@@ -45,8 +45,8 @@ pub(crate) struct Queue {
     copied: AtomicU64,
     /// What the engine has.
     saved: AtomicU64,
-    /// What compaction has read while checkpoints waited for it. That is progress too.
-    merged: AtomicU64,
+    /// Counts progress that `copied` does not show: within one shard, or of a merge that is awaited.
+    other_work: AtomicU64,
 }
 
 impl Queue {
@@ -70,8 +70,8 @@ impl Queue {
         self.copied.fetch_add(bytes, Relaxed);
     }
 
-    pub(crate) fn note_merged(&self, bytes: u64) {
-        self.merged.fetch_add(bytes, Relaxed);
+    pub(crate) fn note_other_work(&self) {
+        self.other_work.fetch_add(1, Relaxed);
     }
 
     /// Removes `count` checkpoints, the last of which ends at `place`.
@@ -87,7 +87,7 @@ impl Queue {
 
     pub(crate) fn progress(&self) -> Option<u64> {
         (self.due() > 0)
-            .then(|| self.copied.load(Relaxed) + self.saved() + self.merged.load(Relaxed))
+            .then(|| self.copied.load(Relaxed) + self.saved() + self.other_work.load(Relaxed))
     }
 
     pub(crate) fn published(&self) -> u64 {
