@@ -20,6 +20,9 @@ Cuts come from the inputs' indexes, as a hash and a separator, so choosing them 
 
 Helpers are started for each round, and their number doubles while the pacer sleeps for less than half of a round. A paced merge therefore has none, and takes no cores from clients in bursts.
 
+Each slice reads about two blocks of every input again. That is 4% for ordinary blocks, but by calculation 60% for twenty runs of members of 16 KB. The first version divided those too, and
+[B45](../bugs/045-deletions-use-up-reserve.md)'s script, which needs quick merges of such members on a full disk, failed in one run of two. Merges of large objects now stay on one thread.
+
 ## Its own gain
 
 One collection in 12 runs, on real files. The machine had three times as many busy threads as cores, so the merge's own thread's CPU time is the better measure of how long it would take. One run each.

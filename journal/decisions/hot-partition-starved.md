@@ -63,7 +63,7 @@ In overload, compaction has about half the speed that it needs, and nothing hold
 - **The toll is what bounds a wait in overload.** Narrow merges alone do not: checkpoints take each place as it comes free, so the same growing run is rewritten every three checkpoints. It is bLSM's gear, counted in bytes.
 - **Smaller tiers and merges** gain little here. They are for a store that is opened with 64 runs, whose first checkpoint waits for at most 17 runs' worth and not 64, and for a merge that lasts hundreds of checkpoints. `engine/tests/engine/crowding.rs` has both.
 
-On the same two real nodes, the fullest partition had 28 runs at most. That run shared its cores, and reached only about 35 checkpoints, where the old build's hot partition had 35 runs and was still rising.
+On the same two real nodes, the fullest partition had at most 30 runs in 25 million writes, where the old build's had passed 50. That run shared its cores, so its rate says nothing.
 
 Not built:
 
@@ -78,8 +78,16 @@ Not built:
 Compaction had three threads on any machine. It now has one for every four cores, but those beyond three begin a merge only after 8 MiB have been merged without the governor making anybody wait.
 Otherwise eight paced merges would each hold a partly written output, where the disk's accounting keeps room for one. Their gain was not measured by itself.
 
-## Replay workers that waited for shard locks
+## A hot shard starves its checkpoint too
+
+Twice, 24 connections that each added 1,000 random members at a time to one set made a primary give way. It had four or five checkpoints due and no compaction debt, and its backups had at most one. Two causes were found by reading:
+
+- A checkpoint copied 16 pages for each turn at a shard's lock, while each writer's turn dirtied up to 1,000. The evictor did the same. Now work that is behind goes on for as long as it has waited for the lock, up to 10 ms.
+- It reported progress only between shards, so one huge collection looked like a disk that had stopped. Now each turn counts, and every 16,384 objects written.
+
+`store/tests/store/hot_shard.rs` has two writers hold the shard for 5 ms each, while 100,000 members are checkpointed. That took 1,297 to 1,403 of their turns, and now takes 52 to 63. A checkpoint that is on time still takes one step a turn, so the hot key's latency does not pay for this.
+The failure itself did not show again on a busy machine, at 100,000 to 300,000 members a second, with or without the change.
 
 On nodes of 1 GiB after a bulk load, a debugger once found all four replay workers waiting for shard locks, after it had paused the node. Every batch touches nearly every shard, so one holder is enough for that.
 A build that reported each hold of over 20 ms of CPU, 10,000 steps or 0.5 s ran `--old-store 20000000 --viral-members 3000000` flat out on two nodes of 1 GiB. The backup reported none, and refused no read.
-So no long holder is known, and the sighting is not explained. That node had seven checkpoints due, which on `c0f0f06` stopped replay by itself.
+So no long holder is known, and that sighting is not explained. The node had seven checkpoints due, which on `c0f0f06` stopped replay by itself.

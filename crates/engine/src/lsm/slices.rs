@@ -28,6 +28,9 @@ use crate::{Hasher, Result};
 
 /// A merge of fewer slices than this is not divided.
 const LEAST_SLICES: u64 = 32;
+/// Each slice reads about two blocks of each input again. A merge for which that comes to more is not
+/// divided: its objects are large, and one thread copies those quickly.
+const MOST_SEEK_BYTES: u64 = 128 << 10;
 /// How many places in each input are considered for one cut.
 const PLACES_A_SLICE: u64 = 4;
 
@@ -58,13 +61,20 @@ pub(super) struct Progress {
     pub(super) unread: u64,
 }
 
-/// The slices of `inputs`, in order. `first_hash` is the first of their partition.
-pub(super) fn cut(inputs: &[Arc<Run>], first_hash: u64, tuning: &Tuning) -> Vec<Slice> {
+fn is_worth_dividing(inputs: &[Arc<Run>], tuning: &Tuning) -> bool {
     let total: u64 = inputs.iter().map(|run| run.about.index_offset).sum();
+    let mean_blocks = inputs.iter().map(|run| run.about.index_offset / run.index.len() as u64);
     // Only one thread at a time may hold such an object.
     let is_bulky = inputs.iter().any(|run| run.index.largest_bytes >= BULKY_BYTES as u64);
-    let is_divided =
-        tuning.merge_threads > 1 && total / LEAST_SLICES >= tuning.slice_bytes && !is_bulky;
+    tuning.merge_threads > 1
+        && total / LEAST_SLICES >= tuning.slice_bytes
+        && 2 * mean_blocks.sum::<u64>() <= MOST_SEEK_BYTES
+        && !is_bulky
+}
+
+/// The slices of `inputs`, in order. `first_hash` is the first of their partition.
+pub(super) fn cut(inputs: &[Arc<Run>], first_hash: u64, tuning: &Tuning) -> Vec<Slice> {
+    let is_divided = is_worth_dividing(inputs, tuning);
     let stride = tuning.slice_bytes / PLACES_A_SLICE / inputs.len() as u64;
     let mut places =
         Vec::from_iter(inputs.iter().filter(|_| is_divided).flat_map(|run| places_in(run, stride)));

@@ -78,3 +78,21 @@ fn a_merge_that_its_pacer_holds_back_does_without_helpers() {
     let share = share_of_helpers(&*engine, Duration::from_millis(30));
     assert!(share < 0.25, "{share}");
 }
+
+/// A disk that is short of room gets it back only as fast as such merges go.
+#[test]
+fn a_merge_of_large_objects_reads_each_once() {
+    let (engine, rng) = (placed::open(&SimDisk::new(1), tuning(4)), &mut seeded());
+    for run in 0..RUNS {
+        checkpoint(&*engine, 0..1, || {
+            members((0..100).map(|it| it * RUNS + run), Some(16_000), rng)
+        });
+    }
+    let (before, mut read) = (engine.stats().disk_bytes, 0);
+    let mut pacer = |bytes| {
+        read += bytes;
+        ControlFlow::Continue(())
+    };
+    assert!(engine.compact(false, &mut pacer).unwrap());
+    assert!((before * 9 / 10..=before).contains(&read), "{read} of {before}");
+}

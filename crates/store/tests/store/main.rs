@@ -8,6 +8,7 @@ mod deep;
 mod expiry;
 mod failing_engine;
 mod hashing;
+mod hot_shard;
 mod memory;
 mod model;
 mod piled_up;
