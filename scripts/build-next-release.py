@@ -17,7 +17,7 @@ SOURCES = ["Cargo.toml", "Cargo.lock", ".cargo/*", "crates/**/*"]
 GROWING_STRUCTS = {
     "crates/replication/src/config.rs": "Config",
     "crates/replication/src/status.rs": "Report",
-    "crates/cluster/src/peers/mod.rs": "Gossip",
+    "crates/cluster/src/peers/notes.rs": "Gossip",
 }
 
 

@@ -194,7 +194,7 @@
 | [B189](189-successor-refuses-deadlines.md) | a distant primary's successor refuses deadlines, though all clocks are right | mended | [1](../../tests/bugs/clock/successor_refuses_deadlines.py) |
 | [B190](190-first-readings-count-as-prompt.md) | a starting node's first readings count as prompt, and a lock ends early | mended | [1](../../tests/bugs/clock/first_readings_count_as_prompt.py) |
 | [B191](191-trust-of-rebuilt-node.md) | `trust` of a freshly rebuilt node cleared a wrong one | mended | [1](../../tests/bugs/digests/trust_of_rebuilt_node_clears_all.py) |
-| [B192](192-deaf-backup-refuses-deadlines.md) | one clock that is ahead and a one-way cut refuse all deadlines | **open** | [1](../../tests/bugs/clock/deaf_backup_refuses_deadlines.py) |
+| [B192](192-deaf-backup-refuses-deadlines.md) | one clock that is ahead and a one-way cut refuse all deadlines | mended | [1](../../tests/bugs/clock/deaf_backup_refuses_deadlines.py) |
 | [B193](193-paring-beside-damage.md) | paring turned harmless damage into a store that could not be read | mended |  |
 | [B194](194-torn-search-misses-kept-copy.md) | a search for a torn write missed the copy of a node that had restored its log | mended | [1](../../tests/bugs/log_repair/hole_hides_last_group.py) |
 | [B195](195-hole-hides-last-group.md) | a hole further back made a node give up its bad last group | mended | [1](../../tests/bugs/log_repair/hole_hides_last_group.py) |
@@ -211,22 +211,22 @@
 | [B206](206-headless-log-drops-new-epoch.md) | a log without its segment's header gave up the first write of a new epoch | mended | [1](../../tests/bugs/log_repair/headless_log_drops_new_epoch.py) |
 | [B207](207-large-torn-write-holds-up-restart.md) | a crash during one large write holds up the restart | mended | [1](../../tests/bugs/log_repair/large_torn_write_holds_up_restart.py) |
 | [B208](208-node-redis-watcher-hangs.md) | node-redis's advised watcher hung on a frozen primary | mended | [1](../../tests/bugs/clients/node_redis_watcher_meets_frozen_primary.py) |
-| [B209](209-slow-link-lengthens-lock.md) | behind a slow link a time to live can last 0.5 s too long (open) | **open** | [1](../../tests/bugs/clock/slow_link_lengthens_lock.py) |
+| [B209](209-slow-link-lengthens-lock.md) | behind a slow link a time to live can last 0.5 s too long | mended | [1](../../tests/bugs/clock/slow_link_lengthens_lock.py) |
 | [B210](210-doubt-lands-after-trust.md) | a node's doubt of itself landed after `trust` had named it | mended | [1](../../tests/bugs/digests/trust_stops_healthy_cluster.py) |
 | [B211](211-trust-stops-healthy-cluster.md) | `trust` stopped a cluster in which no data differed | **open** | [1](../../tests/bugs/digests/trust_stops_healthy_cluster.py) [2](../../tests/bugs/digests/trust_with_full_coordinator.py) [3](../../tests/bugs/digests/trust_skips_its_trial.py) |
-| [B212](212-restarted-node-keeps-wrong-clock.md) | a restarted node keeps its wrong clock behind a slow link | **open** | [1](../../tests/bugs/clock/restarted_node_keeps_wrong_clock.py) |
-| [B213](213-slow-backup-lets-fast-clock-lead.md) | one slow backup lets a clock that is ahead pull the cluster's clock | **open** | [1](../../tests/bugs/clock/slow_backup_lets_fast_clock_lead.py) [2](../../tests/bugs/clock/first_readings_count_as_prompt.py) |
+| [B212](212-restarted-node-keeps-wrong-clock.md) | a restarted node keeps its wrong clock behind a slow link | mended | [1](../../tests/bugs/clock/restarted_node_keeps_wrong_clock.py) |
+| [B213](213-slow-backup-lets-fast-clock-lead.md) | one slow backup lets a clock that is ahead pull the cluster's clock | mended | [1](../../tests/bugs/clock/slow_backup_lets_fast_clock_lead.py) [2](../../tests/bugs/clock/first_readings_count_as_prompt.py) |
 | [B214](214-slow-way-out-runs-clock-ahead.md) | with right clocks, a slow way out runs the clock ahead | mended | [1](../../tests/bugs/clock/slow_way_out_runs_clock_ahead.py) |
 | [B215](215-deletions-wait-for-unfit-merge.md) | deletions waited for a merge that could not fit | mended |  |
-| [B216](216-fast-primary-leads.md) | a primary whose clocks run fast leads by 0.5 s | **open** | [1](../../tests/bugs/clock/fast_primary_leads.py) |
+| [B216](216-fast-primary-leads.md) | a primary whose clocks run fast leads by 0.5 s | mended | [1](../../tests/bugs/clock/fast_primary_leads.py) |
 | [B217](217-loss-that-the-value-does-not-know.md) | `accept-loss` named too late a position after a loss that the value did not know | mended |  |
 | [B218](218-merged-loss-is-ignored.md) | merging the oldest losses could name a later position | mended |  |
 | [B219](219-shortcut-loses-join.md) | copies that only seem cut short are not joined | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
 | [B220](220-bad-line-not-joined.md) | a bad data line in one log, and a bit in the other, are not joined | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
 | [B221](221-join-depends-on-first-copy.md) | a join of three copies depends on which sorts first | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
 | [B222](222-going-back-stops-writes.md) | after a node has gone back to its store, there is no primary until it has a copy (open) | **open** | [1](../../tests/bugs/log_repair/search_strands_sound_store.py) |
-| [B223](223-lost-backup-refuses-deadlines.md) | with right clocks, the loss of a backup has deadlines refused for seconds (open) | **open** | [1](../../tests/bugs/clock/lost_backup_refuses_deadlines.py) |
-| [B224](224-two-distant-nodes-refuse-deadlines.md) | a primary that is elected while two nodes are very late refuses all deadlines (open) | **open** | [1](../../tests/bugs/clock/two_distant_nodes_refuse_deadlines.py) |
+| [B223](223-lost-backup-refuses-deadlines.md) | with right clocks, the loss of a backup has deadlines refused for seconds | mended | [1](../../tests/bugs/clock/lost_backup_refuses_deadlines.py) |
+| [B224](224-two-distant-nodes-refuse-deadlines.md) | a primary that is elected while two nodes are very late refuses all deadlines | mended | [1](../../tests/bugs/clock/two_distant_nodes_refuse_deadlines.py) |
 | [B225](225-bad-line-and-bursts.md) | a bad line in one log and two bursts in the other were not joined | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
 | [B226](226-removal-leaves-one-store.md) | `member remove` could leave one sound store | mended | [1](../../tests/bugs/data_loss/member_remove_leaves_one_store.py) |
 | [B227](227-accept-loss-elects-empty-node.md) | `accept-loss` could elect an empty node although another had data | mended | [1](../../tests/bugs/data_loss/accept_loss_elects_empty_node.py) |
@@ -253,4 +253,6 @@
 | [B248](248-many-epochs-stop-search.md) | a log of 19,000 epochs stopped the search for damaged records | mended | [1](../../tests/bugs/failover/many_epochs_stop_search.py) |
 | [B249](249-cursor-overflows-clients-integer.md) | SCAN's cursors did not fit a signed integer | mended | [1](../../tests/bugs/clients/cursor_overflows_clients_integer.py) |
 | [B250](250-copy-leaves-data-behind.md) | the copy script reports success and leaves data behind | mended | [1](../../tests/bugs/clients/copy_leaves_data_behind.py) |
+| [B251](251-lone-pair-refuses-deadlines.md) | two lone nodes whose clocks disagree refuse deadlines (open) | **open** | [1](../../tests/bugs/clock/lone_pair_refuses_deadlines.py) |
+| [B252](252-hidden-lead-lengthens-lock.md) | a clock's lead that a slow link hides lengthens a time to live (open) | **open** | [1](../../tests/bugs/clock/hidden_lead_lengthens_lock.py) |
 | [B253](253-subscription-stays-silent.md) | a subscription is accepted that can never get a message | mended | [1](../../tests/bugs/clients/subscription_stays_silent.py) |

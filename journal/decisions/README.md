@@ -18,6 +18,8 @@
 - [A disk that tests can crash](crash-tests.md)
 - [The log on disk](disk-log.md)
 - [A reserve that is really held](disk-reserve.md)
+- [Large merges are divided among threads](divided-merges.md)
+- [Only the driver takes the driver's lock](driver-lock.md)
 - [Driving replication](driver.md)
 - [Testing the engine](engine-tests.md)
 - [RocksDB, once the data outgrows memory](engine.md)
@@ -65,6 +67,7 @@
 - [Shipping: fewer bytes, and fewer copies](shipping.md)
 - [A backup on a disk that is short of operations](slow-disk.md)
 - [A primary on a slow disk](slow-primary.md)
+- [Steady clocks: three rules for the cluster's time](steady-clocks.md)
 - [Where the objects live](storage.md)
 - [Two fault tests that had been eased](strict-tests.md)
 - [Tests that failed now and then](tests-that-raced.md)

@@ -1,7 +1,8 @@
 //! One node of a cluster: `abreast-replication`'s state machine on real sockets, threads and disks.
 //!
-//! The state machine sits behind one lock, in `driver`. Whichever thread has news takes the lock,
-//! tells the machine, and carries out what it answers. Nothing waits for a disk or a socket under
+//! The state machine sits behind one lock, in `driver`. Whichever thread has news has the driver
+//! tell the machine, and carry out what it answers, on that same thread.
+//! Nothing waits for a disk or a socket under
 //! that lock. So a write changes threads only where it changes machines, or goes two ways at once:
 //!
 //! ```text
@@ -27,8 +28,8 @@
 //! | auditor | `node::audit` | works out from the log whose digest is right, where they differ |
 //! | herald | `node::maintenance`, `node::handover` | tells the others its digests, and compares disks, whatever its own is doing |
 //!
-//! The driver starts the threads that make calls, and they report to it through `runtime::shared`. Those
-//! five modules know each other. Every other is either used by them or uses them, and not both.
+//! Every thread reaches the driver through `runtime::shared`, and only `driver::lock` takes its lock. The
+//! driver imports none of the threads: `node` gives it the functions that start those which make calls.
 //!
 //! Locks are taken in this order: `Shared::swapping`, the log's writer or the turn to seal, the driver, any other.
 //! The server sees none of this. It asks the [`Node`] for the present [`Service`].

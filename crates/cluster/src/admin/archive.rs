@@ -216,10 +216,11 @@ fn read_chunk(file: &dyn File, offset: u64) -> io::Result<Vec<u8>> {
 pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
     for _ in 0..ATTEMPTS {
         // A store that a rebuild brings has no digest of a point that it did not replay.
-        let first = Arc::downgrade(&shared.driver.lock().store);
+        let first = Arc::downgrade(&shared.store());
         let is_same_store = || {
-            let driver = shared.driver.lock();
-            first.as_ptr() == Arc::as_ptr(&driver.store) && !driver.machine.is_being_rebuilt()
+            shared.inspect(|driver| {
+                first.as_ptr() == Arc::as_ptr(&driver.store) && !driver.machine.is_being_rebuilt()
+            })
         };
         let point = requests::mark_verify_point(shared).await?;
         let exporter = Arc::clone(shared);
@@ -240,7 +241,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
             // The digest has read every byte, and so may have found a file that is to be rewritten.
             if files.iter().any(ExportedFile::is_damaged) {
                 drop(files);
-                let store = Arc::clone(&shared.driver.lock().store);
+                let store = shared.store();
                 wait_until_mended(&store).await.map_err(Error::from)?;
                 continue;
             }
@@ -257,7 +258,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
 /// A level at least as new as all that has been logged. During an upgrade the log may bring newer
 /// formats before the config does, so the old level counts only if a swap shows that it is current.
 async fn level_in_use(shared: &Arc<Shared>) -> FormatLevel {
-    let known = || shared.driver.lock().machine.config().level;
+    let known = || shared.machine(|it| it.config().level);
     let newest = SupportedLevels::THIS_BUILD.newest;
     let is_old = known() < newest && requests::command(shared, Command::TrySwap).await.is_ok();
     if is_old { known() } else { newest }
@@ -266,10 +267,10 @@ async fn level_in_use(shared: &Arc<Shared>) -> FormatLevel {
 /// Exports the first checkpoint that it sees at `position` or beyond.
 fn export(shared: &Shared, position: Position) -> Result<Export, BackupError> {
     // A rebuild may put another in its place meanwhile.
-    let store = || Arc::clone(&shared.driver.lock().store);
+    let store = || shared.store();
     let deadline = clock::now() + CHECKPOINT_LIMIT;
     // The old one goes on replaying until then, and is not worth a backup.
-    let is_replaced = || shared.driver.lock().machine.is_being_rebuilt();
+    let is_replaced = || shared.machine(|it| it.is_being_rebuilt());
     while is_replaced() || store().checkpointed().position < position {
         if clock::now() > deadline || !shared.is_running() {
             return Err(BackupError::NoCheckpoint);

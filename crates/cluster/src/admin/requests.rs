@@ -88,7 +88,7 @@ pub(crate) async fn ask_primary(
 pub(crate) async fn primary(shared: &Shared) -> Result<Name, RequestError> {
     let deadline = clock::now() + 2 * shared.options.tuning.timing.silence;
     loop {
-        let primary = shared.driver.lock().machine.primary();
+        let primary = shared.machine(|it| it.primary());
         if primary.is_some() || clock::now() > deadline {
             return primary.ok_or(RequestError::NoPrimary);
         }
@@ -105,7 +105,7 @@ pub(crate) async fn ask(
     if name == shared.name {
         return Ok(perform(shared, request).await?);
     }
-    let contact = shared.driver.lock().peers.contact(name);
+    let contact = shared.with_peers(|it| it.contact(name));
     let exchange = async {
         let mut link = contact.call(shared, Purpose::Request).await?;
         link.sender.send(&request).await?;
@@ -139,7 +139,7 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
             while shared.is_running() && !withdraw(shared) {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
-            let doubt = shared.driver.lock().machine.doubt();
+            let doubt = shared.machine(|it| it.doubt());
             let record = move |shared: &Arc<Shared>| {
                 shared.events.digests.lock().abide_by(ruling);
                 // Until now it was passed over, and may have raised another.
@@ -252,7 +252,7 @@ async fn await_commit(shared: &Shared, service: &Service, record: LogId) -> Repl
 /// Marks a member's store as wrong. The primary's can be only while every backup is suspect and a
 /// `verify` has shown them alike, and that is then the same as trusting them.
 pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), RequestError> {
-    let status = shared.driver.lock().machine.status();
+    let status = shared.machine(|it| it.status());
     status.members.iter().find(|m| m.name == name).ok_or(CommandError::NotMember(name))?;
     let another = |wanted| {
         healths(&status.members).find(|(other, health)| *other != name && *health == wanted)
@@ -436,7 +436,7 @@ async fn await_comparison(shared: &Shared, trusted: Name) -> (Status, Vec<Name>)
     // It is taken once, or a running scrub would outrun every member.
     let point = last_digest(shared);
     loop {
-        let status = shared.driver.lock().machine.status();
+        let status = shared.machine(|it| it.status());
         let uncompared = uncompared(shared, &status, trusted, point);
         if uncompared.is_empty() || clock::now() >= deadline {
             return (status, uncompared);
@@ -538,15 +538,14 @@ fn steps_towards(shared: &Shared, name: Name, position: Position) -> Option<u64>
 }
 
 fn digests_underway(shared: &Shared, name: Name) -> BTreeMap<Position, u64> {
-    let driver = shared.driver.lock();
-    match name == shared.name {
+    shared.inspect(|driver| match name == shared.name {
         true => driver.store.digests_underway(),
         false => driver.peers.gossip(name).digests_underway,
-    }
+    })
 }
 
 fn members(shared: &Shared) -> Vec<MemberStatus> {
-    shared.driver.lock().machine.status().members
+    shared.machine(|it| it.status()).members
 }
 
 /// What a member's report says of its way to a point.

@@ -1,16 +1,14 @@
 //! The cluster as one node sees it, for people and for Sentinel's clients.
 
-use std::sync::Arc;
-
 use abreast_log::{Epoch, Position};
 use abreast_replay::Holdup;
-use abreast_replication::{Footing, FormatLevel, Member, Report, Role, StoreHealth, Trouble};
+use abreast_replication::{FormatLevel, Member, Role, StoreHealth, Trouble};
 use abreast_store::{Backpressure, Bottleneck};
 use serde::{Deserialize, Serialize};
 
 use crate::backup::log_receiver;
-use crate::driver::Driver;
-use crate::peers::Gossip;
+use crate::driver::{Driver, lacks_store};
+use crate::peers::notes::Gossip;
 use crate::primary::admission::{Cause, Throttle};
 use crate::runtime::shared::Shared;
 use crate::{DigestCheck, Failover, ScrubProgress, clock};
@@ -122,18 +120,20 @@ pub struct Holding {
 impl Holding {
     /// One for each backup that has been heard from lately.
     pub(crate) fn gather(shared: &Shared) -> Vec<Self> {
-        let driver = shared.driver.lock();
-        let seen = driver.machine.status();
-        // While the role changes hands, every member may have last said that it is a backup.
-        let leader = seen.config.as_ref().and_then(|config| config.leader).unwrap_or(seen.name);
-        let members = seen.members.iter().filter(|it| it.reachable && it.name != leader);
-        let holdings = members.filter_map(|member| {
-            let report = member.report.filter(|it| it.role == Role::Backup && !it.rebuilding)?;
-            // The end of the log that it reports may be a tail that is yet to be cut.
-            let durable = driver.machine.confirmed(member.name).max(report.committed);
-            Some(Self { durable, readable: report.readable })
-        });
-        holdings.collect()
+        shared.inspect(|driver| {
+            let seen = driver.machine.status();
+            // While the role changes hands, every member may have last said that it is a backup.
+            let leader = seen.config.as_ref().and_then(|config| config.leader).unwrap_or(seen.name);
+            let members = seen.members.iter().filter(|it| it.reachable && it.name != leader);
+            let holdings = members.filter_map(|member| {
+                let report =
+                    member.report.filter(|it| it.role == Role::Backup && !it.rebuilding)?;
+                // The end of the log that it reports may be a tail that is yet to be cut.
+                let durable = driver.machine.confirmed(member.name).max(report.committed);
+                Some(Self { durable, readable: report.readable })
+            });
+            holdings.collect()
+        })
     }
 }
 
@@ -141,7 +141,7 @@ impl Gossip {
     /// It may wait for replay, so the caller must not hold the driver's lock.
     pub(crate) fn own(shared: &Shared) -> Self {
         let (room, snag) = (*shared.room.lock(), *shared.snag.lock());
-        let store = Arc::clone(&shared.driver.lock().store);
+        let store = shared.store();
         Self {
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
             room,
@@ -177,32 +177,33 @@ impl Status {
     pub(crate) fn gather(shared: &Shared) -> Self {
         let log_bytes = shared.tail.log.bytes_after(Position::ZERO);
         let own = Gossip::own(shared);
-        let driver = shared.driver.lock();
-        let mut seen = driver.machine.status();
-        // Those members may be serving, and no loss is accepted while they run.
-        if !driver.peers.incompatible().is_empty() {
-            seen.troubles.retain(|trouble| !matches!(trouble, Trouble::Waiting { .. }));
-        }
-        let members = seen.config.iter().flat_map(|config| &config.members);
-        let members: Vec<_> =
-            members.map(|member| describe(shared, &driver, &seen, member, &own)).collect();
-        let troubles = [troubles(&driver, &seen, &own), clock_troubles(&members)].concat();
-        let throttle = driver.leadership.as_ref().and_then(|leadership| leadership.throttle());
-        Self {
-            name: shared.name.to_string(),
-            epoch: seen.config.as_ref().map(|config| config.epoch).unwrap_or_default(),
-            primary: seen.primary.map(|name| name.to_string()),
-            leader: seen.config.as_ref().and_then(|c| c.leader).map(|name| name.to_string()),
-            lacks_coordinator: seen.troubles.contains(&Trouble::NoCoordinator),
-            members,
-            failovers: driver.failovers.recent.iter().cloned().collect(),
-            troubles,
-            loss_after: seen.troubles.iter().find_map(Trouble::loss_after),
-            throttled: throttle.map(|throttle| throttle.to_string()),
-            throttled_by: throttle.map(Throttle::cause),
-            log_bytes,
-            format_level: driver.machine.config().level,
-        }
+        shared.inspect(|driver| {
+            let mut seen = driver.machine.status();
+            // Those members may be serving, and no loss is accepted while they run.
+            if !driver.peers.incompatible().is_empty() {
+                seen.troubles.retain(|trouble| !matches!(trouble, Trouble::Waiting { .. }));
+            }
+            let members = seen.config.iter().flat_map(|config| &config.members);
+            let members: Vec<_> =
+                members.map(|member| describe(shared, driver, &seen, member, &own)).collect();
+            let troubles = [troubles(driver, &seen, &own), clock_troubles(&members)].concat();
+            let throttle = driver.leadership.as_ref().and_then(|leadership| leadership.throttle());
+            Self {
+                name: shared.name.to_string(),
+                epoch: seen.config.as_ref().map(|config| config.epoch).unwrap_or_default(),
+                primary: seen.primary.map(|name| name.to_string()),
+                leader: seen.config.as_ref().and_then(|c| c.leader).map(|name| name.to_string()),
+                lacks_coordinator: seen.troubles.contains(&Trouble::NoCoordinator),
+                members,
+                failovers: driver.failovers.recent.iter().cloned().collect(),
+                troubles,
+                loss_after: seen.troubles.iter().find_map(Trouble::loss_after),
+                throttled: throttle.map(|throttle| throttle.to_string()),
+                throttled_by: throttle.map(Throttle::cause),
+                log_bytes,
+                format_level: driver.machine.config().level,
+            }
+        })
     }
 }
 
@@ -234,10 +235,6 @@ fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Gossip) -
         troubles.extend(gossip.snag.map(|snag| snag.trouble(name, lacks_store(member.report))));
     }
     troubles
-}
-
-pub(crate) fn lacks_store(report: Option<Report>) -> bool {
-    report.is_some_and(|it| matches!(it.footing, Footing::LogOnly(_)))
 }
 
 fn describe(

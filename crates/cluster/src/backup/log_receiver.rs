@@ -15,7 +15,7 @@ use crate::clock;
 use crate::link::{Link, Sender};
 use crate::runtime::shared::Shared;
 use crate::transfer::RebuildBlocker;
-use crate::wal::flush;
+use crate::wal::{GROUP_BYTES, flush};
 
 /// Takes a stream of batches for as long as the state machine wants it.
 pub(crate) async fn receive(shared: &Arc<Shared>, from: Name, mut link: Link) -> io::Result<()> {
@@ -54,7 +54,7 @@ async fn save_batches(
 /// cannot, only deletions come, and it needs those.
 pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
     let is_out = shared.room.lock().is_out();
-    is_out && shared.driver.lock().others_rooms().filter(|room| !room.is_short()).count() >= 2
+    is_out && shared.inspect(|it| it.others_rooms().filter(|room| !room.is_short()).count()) >= 2
 }
 
 /// A copy is in vain if the log that follows it has been trimmed here. If that keeps happening, the
@@ -63,32 +63,35 @@ pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
 fn should_let_copy_catch_up(shared: &Shared) -> bool {
     let is_outrun = matches!(*shared.snag.lock(), Some(RebuildBlocker::Outrun(_)));
     let room = *shared.room.lock();
-    let driver = shared.driver.lock();
-    let is_outrun = is_outrun && driver.machine.is_being_rebuilt();
-    if !is_outrun && !matches!(driver.machine.footing(), Footing::LogOnly(_)) {
-        return false;
-    }
-    let members = driver.machine.status().members;
-    let has_too_much = |member: &MemberStatus| {
-        let copy_bytes = driver.peers.gossip(member.name).store_bytes;
-        member.report.is_some_and(|it| it.role == Role::Primary)
-            && copy_bytes.is_some_and(|bytes| room.lacks_for_copy(2 * bytes) > 0)
-    };
-    let is_well =
-        |it: Report| it.store != StoreHealth::Wrong && !(it.copying || it.rebuilding || it.stalled);
-    let stands_in = |member: &&MemberStatus| {
-        (member.name != shared.name && member.in_sync_set && member.reachable)
-            && member.report.is_some_and(is_well)
-            && !driver.peers.gossip(member.name).room.is_short()
-    };
-    (is_outrun || members.iter().any(has_too_much)) && members.iter().filter(stands_in).count() >= 2
+    shared.inspect(|driver| {
+        let is_outrun = is_outrun && driver.machine.is_being_rebuilt();
+        if !is_outrun && !matches!(driver.machine.footing(), Footing::LogOnly(_)) {
+            return false;
+        }
+        let members = driver.machine.status().members;
+        let has_too_much = |member: &MemberStatus| {
+            let copy_bytes = driver.peers.gossip(member.name).store_bytes;
+            member.report.is_some_and(|it| it.role == Role::Primary)
+                && copy_bytes.is_some_and(|bytes| room.lacks_for_copy(2 * bytes) > 0)
+        };
+        let is_well = |it: Report| {
+            it.store != StoreHealth::Wrong && !(it.copying || it.rebuilding || it.stalled)
+        };
+        let stands_in = |member: &&MemberStatus| {
+            (member.name != shared.name && member.in_sync_set && member.reachable)
+                && member.report.is_some_and(is_well)
+                && !driver.peers.gossip(member.name).room.is_short()
+        };
+        (is_outrun || members.iter().any(has_too_much))
+            && members.iter().filter(stands_in).count() >= 2
+    })
 }
 
 /// Waits for one batch, and takes all others that have arrived. What one read returns
 /// is not enough: a backup that synced so little at a time could fall behind for good.
 async fn next_group(inlet: &mut Inlet<'_>) -> io::Result<Vec<Batch>> {
     let (mut batches, mut size) = (Vec::new(), 0);
-    while size < flush::GROUP_BYTES {
+    while size < GROUP_BYTES {
         let batch = tokio::select! {
             biased;
             batch = inlet.next() => batch?,

@@ -1,6 +1,7 @@
 //! The cluster's [`Config`] and its [`HashSecret`] in the coordinator, as JSON that a person can read.
 
 mod client;
+pub(crate) mod evidence;
 pub(crate) mod recover;
 pub(crate) mod watermark;
 

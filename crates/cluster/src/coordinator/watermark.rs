@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_coordinator::{Coordinator, Unreachable, Watermark};
-use abreast_replication::{Config, Input, LogId, Seen, Trouble};
-use parking_lot::Mutex;
-use tokio::sync::watch;
+use abreast_replication::{Input, LogId, Seen};
 
 use crate::runtime::shared::Shared;
 use crate::runtime::worker::block_on;
@@ -15,27 +13,6 @@ use crate::runtime::worker::block_on;
 /// How long a node that stops waits for the coordinator.
 const LAST_WATERMARK_LIMIT: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
-/// What the state machine has last asked to have written. The next makes it needless.
-#[derive(Debug, Default)]
-pub(crate) struct Evidence {
-    pub(crate) watermark: watch::Sender<LogId>,
-    pub(crate) seen: watch::Sender<Option<Seen>>,
-    /// It is saved together with `seen`.
-    config: Mutex<Option<Arc<Config>>>,
-    saved_config: Mutex<Option<Arc<Config>>>,
-}
-
-impl Evidence {
-    pub(crate) fn note_config(&self, config: Config) {
-        let is_recovering = config.recovery.is_some();
-        let before = self.config.lock().replace(Arc::new(config));
-        if is_recovering && before.is_none() {
-            tracing::warn!("{}", Trouble::Recovering);
-        }
-        self.seen.send_modify(|_| {});
-    }
-}
 
 pub(crate) async fn keep_raising_watermark(shared: &Arc<Shared>) {
     let coordinator = Coordinator::new(shared.options.coordinator.clone());
@@ -72,10 +49,7 @@ pub(crate) async fn keep_remembering(shared: &Arc<Shared>) {
 
 /// Brings both up to date, once the node has stopped serving and those two tasks have ended.
 pub(crate) fn leave(shared: &Shared) {
-    let (watermark, seen) = {
-        let machine = &shared.driver.lock().machine;
-        (machine.watermark_due(), machine.seen())
-    };
+    let (watermark, seen) = shared.machine(|machine| (machine.watermark_due(), machine.seen()));
     if let Some(watermark) = watermark {
         let coordinator = Coordinator::new(shared.options.coordinator.clone());
         let raise = raise_watermark(shared, &coordinator, watermark);

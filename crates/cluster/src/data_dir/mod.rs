@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) use self::config_copy::Remains;
 use self::seen::SeenFile;
 use crate::digests::{Case, Coverage, Lineage, Verdict};
-use crate::recovery::log_repair::{Loss, WayBack};
+use crate::recovery::loss::{Loss, WayBack};
 use crate::space::ballast;
 use crate::{Error, balancer, clock};
 

@@ -23,7 +23,6 @@ use tokio::time::timeout;
 
 use super::transport::{Binding, PeerTls, Socket, Transport, binding};
 use super::{Link, put_frame, take_frame};
-use crate::peers::reverse_dial::Flow;
 
 /// Of the handshake and the frames alone. To change it would stop every cluster for its upgrade. What
 /// follows the handshake is governed by the cluster's [level](abreast_replication::FormatLevel).
@@ -96,6 +95,27 @@ impl Purpose {
             Self::Callback(flow) => return flow.purpose().patience(),
             Self::Checkpoint | Self::Search => 60,
         })
+    }
+}
+
+/// What can be called back for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Flow {
+    Control,
+    Log,
+    Checkpoint,
+    Search,
+}
+
+impl Flow {
+    /// That of the call which failed.
+    pub(crate) fn purpose(self) -> Purpose {
+        match self {
+            Self::Control => Purpose::Control,
+            Self::Log => Purpose::Log,
+            Self::Checkpoint => Purpose::Checkpoint,
+            Self::Search => Purpose::Search,
+        }
     }
 }
 

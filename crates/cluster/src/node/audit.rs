@@ -44,7 +44,7 @@ pub(crate) async fn keep_clearing_doubts(shared: &Arc<Shared>) {
     let (mut open, mut tried, mut pause) = (None, clock::now(), Duration::ZERO);
     loop {
         tokio::time::sleep(INTERVAL).await;
-        let doubt = shared.driver.lock().machine.doubt();
+        let doubt = shared.machine(|it| it.doubt());
         let Some(doubt) = doubt else {
             if shared.events.digests.lock().is_passed_over(shared.name) {
                 _ = requests::command(shared, Command::Doubt { names: vec![shared.name] }).await;
@@ -67,7 +67,7 @@ pub(crate) async fn keep_clearing_doubts(shared: &Arc<Shared>) {
 
 /// Whether it will replay a point that is marked now, and not be given a copy from beyond it.
 fn is_following(shared: &Shared) -> bool {
-    let status = shared.driver.lock().machine.status();
+    let status = shared.machine(|it| it.status());
     let own = status.members.iter().find(|it| it.name == shared.name).and_then(|it| it.report);
     status.primary.is_some()
         && own.is_some_and(|own| own.trusted && !own.rebuilding && own.store != StoreHealth::Wrong)
@@ -76,10 +76,8 @@ fn is_following(shared: &Shared) -> bool {
 async fn clear_doubt(shared: &Arc<Shared>, doubt: u64, ruling: Ruling, point: LogId) {
     tracing::warn!("`abreast trust` passed this node over: comparing its data with the others'");
     let verification = requests::gather_digests(shared, point).await;
-    let (status, doubt_now) = {
-        let driver = shared.driver.lock();
-        (driver.machine.status(), driver.machine.doubt())
-    };
+    let (status, doubt_now) =
+        shared.inspect(|driver| (driver.machine.status(), driver.machine.doubt()));
     let health = judge(&verification, &status, shared.name);
     if let Some(health) = health.filter(|_| doubt_now == Some(doubt)) {
         let record = move |shared: &Arc<Shared>| record(shared, health, ruling, point);
@@ -100,8 +98,8 @@ fn record(
         return Ok(false);
     }
     shared.events.digests.lock().abide_by(ruling);
-    let own = requests::healths(&shared.driver.lock().machine.status().members)
-        .find(|it| it.0 == shared.name);
+    let own =
+        requests::healths(&shared.machine(|it| it.status()).members).find(|it| it.0 == shared.name);
     if health == StoreHealth::Wrong {
         requests::overrule(shared, health, None)?;
     } else if own.is_some_and(|(_, health)| health != StoreHealth::Wrong) {

@@ -66,16 +66,17 @@ fn successors(driver: &Driver) -> Option<impl Iterator<Item = Name>> {
 }
 
 fn any_successor(shared: &Shared) -> Option<Name> {
-    successors(&shared.driver.lock())?.next()
+    shared.inspect(|driver| successors(driver)?.next())
 }
 
 /// If this primary is short of room, a backup that has some. It needs another, to save writes on.
 fn roomier_primary(shared: &Shared) -> Option<Name> {
     let own = *shared.room.lock();
-    let driver = shared.driver.lock();
-    let is_roomier = |name: &Name| own.is_tighter_than(driver.peers.gossip(*name).room);
-    let roomy: Vec<_> = successors(&driver)?.filter(is_roomier).collect();
-    (roomy.len() >= 2).then(|| roomy[0])
+    shared.inspect(|driver| {
+        let is_roomier = |name: &Name| own.is_tighter_than(driver.peers.gossip(*name).room);
+        let roomy: Vec<_> = successors(driver)?.filter(is_roomier).collect();
+        (roomy.len() >= 2).then(|| roomy[0])
+    })
 }
 
 /// The latency of syncs, here and on each backup that could take over, best replayed first.
@@ -89,9 +90,10 @@ impl Syncs {
     /// None unless this node is a primary that has been writing.
     fn gather(shared: &Shared) -> Option<Self> {
         let own = shared.disk.syncs.lock().latency(clock::now())?;
-        let driver = shared.driver.lock();
-        let timed = |name| Some((name, driver.peers.gossip(name).sync_latency?));
-        Some(Self { own, backups: successors(&driver)?.filter_map(timed).collect() })
+        shared.inspect(|driver| {
+            let timed = |name| Some((name, driver.peers.gossip(name).sync_latency?));
+            Some(Self { own, backups: successors(driver)?.filter_map(timed).collect() })
+        })
     }
 
     /// The backups whose disks seem far quicker. If there is only one, writes will still wait for a
@@ -116,15 +118,16 @@ fn is_quicker_store(own: [Option<Duration>; 3], other: [Option<Duration>; 3]) ->
 /// The backups that could take over, keep up, and have far quicker stores than this primary.
 /// There are none unless half of the backups would be quick afterwards, since they set the pace too.
 fn quicker_stores(shared: &Shared) -> Vec<Name> {
-    let driver = shared.driver.lock();
-    let own = driver.store.write_times().map(|times| Some(times?.median));
-    let is_quicker = |name: &Name| {
-        let gossip = driver.peers.gossip(*name);
-        !gossip.congested && is_quicker_store(own, gossip.store_times)
-    };
-    let backups: Vec<_> = successors(&driver).into_iter().flatten().collect();
-    let quicker: Vec<_> = backups.iter().copied().filter(is_quicker).collect();
-    if quicker.len() > backups.len().div_ceil(2) { quicker } else { Vec::new() }
+    shared.inspect(|driver| {
+        let own = driver.store.write_times().map(|times| Some(times?.median));
+        let is_quicker = |name: &Name| {
+            let gossip = driver.peers.gossip(*name);
+            !gossip.congested && is_quicker_store(own, gossip.store_times)
+        };
+        let backups: Vec<_> = successors(driver).into_iter().flatten().collect();
+        let quicker: Vec<_> = backups.iter().copied().filter(is_quicker).collect();
+        if quicker.len() > backups.len().div_ceil(2) { quicker } else { Vec::new() }
+    })
 }
 
 /// The latency of syncs that follow each other without a break, as a busy primary's do.
@@ -179,7 +182,7 @@ pub(crate) async fn keep_watch(shared: &Arc<Shared>) {
     let mut pressed_until = Time::ZERO;
     loop {
         tokio::time::sleep(INTERVAL).await;
-        if jumps.persists(clock::now(), std::mem::take(&mut shared.driver.lock().has_woken))
+        if jumps.persists(clock::now(), shared.take_wake())
             && let Some(to) = any_successor(shared)
         {
             tracing::warn!(%to, "this node's time of day keeps jumping; handing over");
@@ -187,7 +190,7 @@ pub(crate) async fn keep_watch(shared: &Arc<Shared>) {
                 jumps.note_handover(clock::now());
             }
         }
-        let are_calls_failing = shared.driver.lock().peers.are_calls_failing(HEARD_LATELY);
+        let are_calls_failing = shared.with_peers(|it| it.are_calls_failing(HEARD_LATELY));
         if calls.persists(clock::now(), are_calls_failing)
             && any_successor(shared).is_some()
             && !can_call_anybody(shared).await
@@ -212,7 +215,7 @@ pub(crate) async fn keep_watch(shared: &Arc<Shared>) {
             }
             tokio::time::sleep(PAUSE).await;
         }
-        if shared.driver.lock().store.pressure() > 0.0 {
+        if shared.store().pressure() > 0.0 {
             pressed_until = clock::now() + PRESSED_LATELY;
         }
         let quicker =
@@ -250,7 +253,7 @@ async fn hand_over_to_quicker(shared: &Arc<Shared>, syncs: &Syncs) -> bool {
 
 /// If it can, the fault is with those that it cannot call, and a successor would do no better.
 async fn can_call_anybody(shared: &Shared) -> bool {
-    let contacts = shared.driver.lock().peers.contacts();
+    let contacts = shared.with_peers(|it| it.contacts());
     for contact in contacts {
         if contact.call(shared, Purpose::Request).await.is_ok() {
             return true;

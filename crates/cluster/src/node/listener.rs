@@ -134,7 +134,7 @@ pub(crate) async fn listen(shared: &Arc<Shared>, listener: TcpListener) {
 
 async fn answer(shared: &Arc<Shared>, call: Call, latest: &Latest) -> io::Result<()> {
     let (from, purpose, link) = call.take().await?;
-    shared.driver.lock().peers.note_call_from(from);
+    shared.with_peers(|it| it.note_call_from(from));
     let (supersede, superseded) = oneshot::channel();
     if purpose != Purpose::Request {
         let mut latest = latest.lock();

@@ -12,7 +12,7 @@ use abreast_vfs::Vfs;
 use crate::admin::hold_log::HoldLog;
 use crate::backup::log_receiver;
 use crate::digests::Jury;
-use crate::peers::{Gossip, Note};
+use crate::peers::notes::{Gossip, Note};
 use crate::runtime::shared::Shared;
 use crate::space::accounting::DiskSpace;
 use crate::{clock, transfer};
@@ -32,7 +32,7 @@ pub(crate) async fn run(shared: &Arc<Shared>) {
 
 fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
     let _swapping = shared.swapping.lock();
-    let status = shared.driver.lock().machine.status();
+    let status = shared.machine(|it| it.status());
     watch_room(shared)?;
     compare_digests(shared, &status)?;
     if let Some(own) = report_of(&status, shared.name).filter(|own| own.trusted) {
@@ -55,11 +55,12 @@ fn watch_room(shared: &Arc<Shared>) -> io::Result<()> {
     if log_receiver::should_leave_log_to_others(shared) && transfer::receive::would_fit(shared) {
         shared.handle(Input::CopyWouldFit);
     }
-    let driver = shared.driver.lock();
-    driver
-        .leadership
-        .iter()
-        .for_each(|leadership| leadership.set_allowance(driver.allowance(shared)));
+    shared.inspect(|driver| {
+        driver
+            .leadership
+            .iter()
+            .for_each(|leadership| leadership.set_allowance(driver.allowance(shared)));
+    });
     Ok(())
 }
 
@@ -72,10 +73,9 @@ pub(crate) async fn keep_announcing(shared: &Arc<Shared>) {
     let mut hold_log = HoldLog::default();
     loop {
         announce(shared);
-        let (throttle, store) = {
-            let driver = shared.driver.lock();
+        let (throttle, store) = shared.inspect(|driver| {
             (driver.leadership.as_ref().and_then(|it| it.throttle()), driver.store.backpressure())
-        };
+        });
         hold_log.observe(clock::now(), throttle, store);
         tokio::time::sleep(INTERVAL).await;
     }
@@ -84,11 +84,8 @@ pub(crate) async fn keep_announcing(shared: &Arc<Shared>) {
 fn announce(shared: &Shared) {
     let digests = shared.events.digests.lock().announcement();
     let gossip = Box::new(Gossip::own(shared));
-    shared
-        .driver
-        .lock()
-        .peers
-        .broadcast(|| Note::DigestReport { gossip: gossip.clone(), digests: digests.clone() });
+    let note = || Note::DigestReport { gossip: gossip.clone(), digests: digests.clone() };
+    shared.with_peers(|peers| peers.broadcast(note));
 }
 
 fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
@@ -147,10 +144,8 @@ fn trim(shared: &Arc<Shared>, status: &Status, held: &mut Held) -> io::Result<()
     let last_heard =
         |m: &MemberStatus| m.report.map(|r| r.committed).or(held.get(&m.name).copied());
     *held = status.members.iter().map(|m| (m.name, last_heard(m).unwrap_or_default())).collect();
-    let (followed, checkpointed) = {
-        let driver = shared.driver.lock();
-        (driver.machine.trim_limit(), driver.store.checkpointed().position)
-    };
+    let (followed, checkpointed) = shared
+        .inspect(|driver| (driver.machine.trim_limit(), driver.store.checkpointed().position));
     let needed_after = held.values().copied().min().unwrap_or_default();
     let needed_after = needed_after.min(shared.events.digests.lock().audits_after());
     let needed_after = needed_after.min(shared.tail.cursors.needed_after());

@@ -24,11 +24,11 @@ use crate::clock;
 use crate::coordinator;
 use crate::coordinator::watermark;
 use crate::data_dir::DataDir;
-use crate::driver::{self, Driver};
+use crate::driver::{self, Driver, Senders};
 use crate::link::Identity;
 use crate::primary::group_commit;
 use crate::recovery::log_repair;
-use crate::recovery::log_repair::Loss;
+use crate::recovery::loss::Loss;
 use crate::recovery::store_retry;
 use crate::recovery::{Recovered, Recovery, judge_of};
 use crate::runtime::events::Events;
@@ -51,6 +51,12 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(20);
 /// Lets a failed node's last messages out, which make the failover quicker.
 const LAST_WORDS: Duration = Duration::from_millis(50);
+
+const SENDERS: Senders = Senders {
+    notes: crate::peers::start_sender,
+    log: crate::primary::log_sender::start,
+    checkpoint: crate::transfer::send::start,
+};
 
 /// One running member of a cluster. Dropping it stops it without handing over.
 pub struct Node {
@@ -131,7 +137,8 @@ impl Node {
             replayer: Replayer::new(Arc::clone(&tail), Arc::clone(&events), options.replay.clone()),
             events,
             tail,
-            driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator).into(),
+            driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator, SENDERS)
+                .into(),
             sealing: Default::default(),
             disk: Disk::new(writer),
             swapping: Mutex::new(()),
@@ -147,24 +154,7 @@ impl Node {
         DiskSpace::measure(&shared)?;
         shared.replayer.start(&shared.launcher, &store);
         drop(doorman);
-        let workers = vec![
-            shared.spawn("peer-port", async |shared| listener::listen(shared, listener).await),
-            shared.spawn("ticker", async |shared| tick_and_coordinate(shared, calls).await),
-            shared.spawn("sealer", async |shared| flush::run_sealer(shared)),
-            shared.spawn("deputy-sealer", group_commit::run_deputy),
-            shared.spawn("scribe", watermark::keep_remembering),
-            shared.spawn("chores", maintenance::run),
-            shared.spawn("restorer", log_repair::keep_searching),
-            shared.spawn("auditor", audit::keep_auditing),
-            shared.spawn("herald", async |shared| {
-                tokio::join!(
-                    maintenance::keep_announcing(shared),
-                    handover::keep_watch(shared),
-                    store_retry::keep_looking(shared),
-                    audit::keep_clearing_doubts(shared),
-                );
-            }),
-        ];
+        let workers = start_threads(&shared, listener, calls);
         Ok(Arc::new(Self { shared, workers: Some(workers).into(), balancers }))
     }
 
@@ -176,9 +166,9 @@ impl Node {
     /// As [`Store::note_memory_pressure`](abreast_store::Store::note_memory_pressure), for the
     /// store that the node has at present. While memory `is_full`, writes and replay wait.
     pub fn note_memory_pressure(&self, pressure: f64, is_full: bool) {
-        let driver = self.shared.driver.lock();
-        driver.store.note_memory_pressure(pressure);
-        driver.store.note_full_memory(is_full);
+        let store = self.shared.store();
+        store.note_memory_pressure(pressure);
+        store.note_full_memory(is_full);
     }
 
     /// The size of the largest batch that this process has handled, or of the largest block in its store.
@@ -266,7 +256,7 @@ impl Node {
     pub async fn finish_upgrade(&self) -> Result<FormatLevel, RequestError> {
         let request = Request::Command(Command::FinishUpgrade);
         requests::ask(&self.shared, self.shared.name, request).await?;
-        Ok(self.shared.driver.lock().machine.config().level)
+        Ok(self.shared.machine(|it| it.config().level))
     }
 
     /// Goes on with the best log that can be reached, when [`Status::troubles`] offers that.
@@ -326,12 +316,12 @@ impl Node {
             }
             shared.stopping.store(true, Ordering::SeqCst);
             shared.reserve.stop_waiting();
-            let senders = shared.driver.lock().stop(&shared);
+            let senders = shared.stop_driver();
             workers.into_iter().chain(senders).for_each(Worker::join);
             if hand_over {
                 watermark::leave(&shared);
             }
-            let store = Arc::clone(&shared.driver.lock().store);
+            let store = shared.store();
             shared.replayer.stop(&store);
             done.send(shared.folder.unlock())
         });
@@ -351,6 +341,31 @@ impl std::fmt::Debug for Node {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("Node").field("name", &self.shared.name).finish_non_exhaustive()
     }
+}
+
+fn start_threads(
+    shared: &Arc<Shared>,
+    listener: std::net::TcpListener,
+    calls: mpsc::UnboundedReceiver<coordinator::Call>,
+) -> Vec<Worker> {
+    vec![
+        shared.spawn("peer-port", async |shared| listener::listen(shared, listener).await),
+        shared.spawn("ticker", async |shared| tick_and_coordinate(shared, calls).await),
+        shared.spawn("sealer", async |shared| flush::run_sealer(shared)),
+        shared.spawn("deputy-sealer", group_commit::run_deputy),
+        shared.spawn("scribe", watermark::keep_remembering),
+        shared.spawn("chores", maintenance::run),
+        shared.spawn("restorer", log_repair::keep_searching),
+        shared.spawn("auditor", audit::keep_auditing),
+        shared.spawn("herald", async |shared| {
+            tokio::join!(
+                maintenance::keep_announcing(shared),
+                handover::keep_watch(shared),
+                store_retry::keep_looking(shared),
+                audit::keep_clearing_doubts(shared),
+            );
+        }),
+    ]
 }
 
 async fn tick_and_coordinate(

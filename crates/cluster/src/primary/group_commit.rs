@@ -7,24 +7,11 @@
 use std::sync::Arc;
 
 use abreast_log::Batch;
-use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::Notify;
+use parking_lot::MutexGuard;
 
 use crate::clock;
 use crate::primary::leadership::Leadership;
 use crate::runtime::shared::Shared;
-
-#[derive(Debug, Default)]
-pub(crate) struct Sealing {
-    turn: Mutex<()>,
-    wake_deputy: Notify,
-}
-
-impl Sealing {
-    pub(crate) fn call_deputy(&self) {
-        self.wake_deputy.notify_one();
-    }
-}
 
 /// The right to seal, which keeps batches in order and each point on the batch that it was meant for.
 /// It is taken before the driver's lock.
@@ -66,7 +53,7 @@ pub(crate) async fn run_deputy(shared: &Arc<Shared>) {
         shared.sealing.wake_deputy.notified().await;
         let turn = Turn::take(shared);
         let batches = turn.seal();
-        if shared.driver.lock().leadership.as_ref().is_some_and(Leadership::is_closing) {
+        if shared.inspect(|it| it.leadership.as_ref().is_some_and(Leadership::is_closing)) {
             turn.log(batches);
         }
     }

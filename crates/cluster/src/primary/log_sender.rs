@@ -9,9 +9,10 @@ use abreast_replication::{Input, StreamId};
 use tokio::sync::watch;
 
 use crate::backup::relay::routes::Route;
+use crate::link::Flow;
 use crate::link::{Link, Receiver};
-use crate::peers::Contact;
-use crate::peers::reverse_dial::{self, Flow};
+use crate::peers::reverse_dial;
+use crate::peers::table::Contact;
 use crate::primary::send_stream::{Line, Outflow};
 use crate::runtime::shared::Shared;
 use crate::runtime::worker::Worker;
@@ -96,7 +97,7 @@ fn give_up_reading(shared: &Arc<Shared>, after: Position, error: DiskError) -> i
 /// Gives up damaged log that only others need, and says whether what follows `after` went with it.
 fn shed_log(shared: &Arc<Shared>, after: Position) -> bool {
     let _swapping = shared.swapping.lock();
-    let checkpoint = shared.driver.lock().store.checkpointed();
+    let checkpoint = shared.store().checkpointed();
     let is_gone = shared.tail.log.pass_damage(after, checkpoint);
     shared.handle(Input::Trimmed(shared.tail.log.history().start.position));
     is_gone

@@ -11,24 +11,22 @@
 //! and damaged in both logs since. So it is looked for too, though the disk does not count as damaged.
 
 use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{
-    Batch, DiskError, Ending, Epoch, Finds, Mark, Outline, Position, Remnant, Writer,
-};
-use abreast_replication::{Config, Footing, Incarnation, Input, Name, Stamp, StoreHealth};
+use abreast_log::{Batch, Finds, Mark, Outline, Position, Remnant};
+use abreast_replication::{Footing, Incarnation, Input, Name, StoreHealth};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::data_dir::DataDir;
+use crate::link::Flow;
 use crate::link::Link;
-use crate::peers::reverse_dial::{self, Flow};
+use crate::peers::reverse_dial;
+use crate::recovery::loss::{Loss, Restoration, WayBack, set_aside};
 use crate::runtime::shared::Shared;
-use crate::wal::flush::GROUP_BYTES;
+use crate::wal::GROUP_BYTES;
 use crate::{Error, clock};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -45,251 +43,6 @@ const READING_PATIENCE: Duration = Duration::from_secs(3600);
 const SILENCE: Duration = Duration::from_secs(3);
 /// So many fit into a message. With more, the last takes in the rest.
 const MAX_GAPS: usize = 4096;
-
-/// What the log had before damage ended it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Loss {
-    outline: Outline,
-    extent: Extent,
-    /// What the next start is to do.
-    due: Option<Restoration>,
-}
-
-/// Whether the outline has all that the disk has lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Extent {
-    All,
-    /// All but a last group that passes for torn.
-    AllButTorn,
-    /// The end of the log could not be read. It is among the files that were set aside.
-    Unread,
-    Unknown,
-    /// Nothing is known to be lost. The outline ends before a last group that passes for torn.
-    Torn,
-}
-
-impl From<Ending> for Extent {
-    fn from(ending: Ending) -> Self {
-        match ending {
-            Ending::Clean => Self::All,
-            Ending::Stray => Self::AllButTorn,
-            Ending::Unread => Self::Unread,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Restoration {
-    /// Append what follows the log.
-    Extend,
-    /// Begin the log anew here. A record before that is in no log any more, but another node's store
-    /// and log reach this one, and can go on with the rest.
-    From(Mark),
-}
-
-/// How to undo [`Restoration::From`], if the other node is lost before it has sent a copy of its store.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct WayBack {
-    /// Of the log before it was begun anew.
-    outline: Outline,
-    is_due: bool,
-}
-
-impl WayBack {
-    /// Has the next start go back, and says whether there is a way.
-    pub(crate) fn choose(folder: &DataDir) -> Result<bool, Error> {
-        let Some(way) = folder.way_back()? else { return Ok(false) };
-        folder.set_way_back(Some(&Self { is_due: true, ..way }))?;
-        Ok(true)
-    }
-
-    /// Goes back if that is due. The log is set aside as if damage had struck it at the `checkpoint`, so
-    /// a restoration brings back what follows that, and a later search can find the rest again.
-    pub(crate) fn take(folder: &DataDir, config: &Config, checkpoint: Mark) -> Result<(), Error> {
-        let Some(way) = folder.way_back()?.filter(|way| way.is_due) else { return Ok(()) };
-        let mut loss = Loss::survey(folder, config, checkpoint.position, None)?;
-        loss.outline.learn(&way.outline);
-        loss.due = Some(Restoration::Extend);
-        folder.note_loss(&loss)?;
-        folder.keep_log()?;
-        Ok(folder.set_way_back(None)?)
-    }
-}
-
-impl Loss {
-    /// Reads the log, which is about to be ended at its damage. It is known to have `synced` a record.
-    pub(crate) fn survey(
-        folder: &DataDir,
-        config: &Config,
-        checkpoint: Position,
-        synced: Option<Mark>,
-    ) -> io::Result<Self> {
-        let floor = open_epoch(config).and_then(|epoch| {
-            let (position, epoch_id) = (config.floor.position, *config.epoch_ids.get(&epoch)?);
-            Some(Mark { position, epoch, epoch_id, ..Mark::default() })
-        });
-        let (mut outline, ending) =
-            Outline::read_knowing(&**folder.vfs(), &folder.log(), checkpoint, floor)?;
-        let is_short = synced.is_some_and(|synced| outline.extend_to(synced));
-        let extent = if is_short { Extent::Unread } else { ending.into() };
-        let mut loss = Self { outline, extent, due: None };
-        if folder.has_loss()? {
-            // As in an election, the log with the higher end has all that was committed in the other.
-            let earlier = folder.loss()?;
-            if loss.is_open_ended() || earlier.as_ref().is_none_or(Self::is_open_ended) {
-                loss.extent = Extent::Unknown;
-            }
-            if let Some(earlier) = earlier.filter(|it| it.outline.end() >= loss.outline.end()) {
-                loss.outline = earlier.outline;
-            }
-        } else if folder.has_torn_write()? {
-            // An earlier start has left that group behind, so the log's end no longer shows it.
-            loss.extent = Extent::Unknown;
-        }
-        Ok(loss)
-    }
-
-    /// Puts on record that `segment` has a bad last group after `end`, if that may have been confirmed.
-    pub(crate) fn note_torn(
-        folder: &DataDir,
-        config: &Config,
-        segment: &Path,
-        end: Mark,
-    ) -> io::Result<()> {
-        if open_epoch(config) != Some(end.epoch) || folder.has_loss()? {
-            return Ok(());
-        }
-        folder.forget_loss()?;
-        let aside = folder.note_loss(&Self::torn_after(end))?;
-        folder.vfs().hard_link(segment, &aside.join(segment.file_name().expect("it is a file")))?;
-        folder.vfs().sync_dir(&aside)
-    }
-
-    fn torn_after(end: Mark) -> Self {
-        Self { outline: Outline::of([end]), extent: Extent::Torn, due: None }
-    }
-
-    pub(crate) fn is_torn(&self) -> bool {
-        self.extent == Extent::Torn
-    }
-
-    /// See [`Start::torn`](abreast_replication::Start::torn).
-    pub(crate) fn is_open_ended(&self) -> bool {
-        self.extent != Extent::All
-    }
-
-    /// Adds what the files that were set aside show now.
-    fn look_again(&mut self, folder: &DataDir, after: Position) -> io::Result<()> {
-        if self.extent == Extent::Unread && folder.vfs().exists(&folder.damaged_log())? {
-            let (mut outline, ending) =
-                Outline::read(&**folder.vfs(), &folder.damaged_log(), after)?;
-            if outline.end() >= self.outline.end() {
-                outline.learn(&self.outline);
-                self.outline = outline;
-                self.extent = ending.into();
-            }
-        }
-        Ok(())
-    }
-
-    /// The records to bring back: none of a fork, or in whose place a later primary has written.
-    fn wanted(&self, config: &Config) -> Outline {
-        let mut outline = self.outline.clone();
-        if let Some(epoch) = open_epoch(config).filter(|_| self.is_open_ended()) {
-            outline.leave_open(epoch);
-        }
-        outline.end_before(|epoch, id| config.epoch_ids.get(&epoch).is_some_and(|own| *own != id));
-        outline.limit(|epoch| config.limit_of(epoch));
-        outline
-    }
-
-    /// See [`Start::had`](abreast_replication::Start::had).
-    pub(crate) fn had(&self) -> Vec<Stamp> {
-        self.outline.ends().filter(|_| !self.is_torn()).map(Stamp::from).collect()
-    }
-
-    fn is_undone_by(&self, end: Mark) -> bool {
-        let is_there = self.outline.holds(end) && self.outline.end() == (end.epoch, end.position);
-        match self.extent {
-            Extent::All => is_there,
-            Extent::AllButTorn => is_there || self.outline.clone().extend_to(end),
-            Extent::Unread | Extent::Unknown | Extent::Torn => false,
-        }
-    }
-
-    /// Has the next start append what it can, as a search does once it has found something.
-    #[cfg(test)]
-    pub(crate) fn due_from(self, start: Option<Mark>) -> Self {
-        Self { due: Some(start.map_or(Restoration::Extend, Restoration::From)), ..self }
-    }
-
-    pub(crate) fn is_due(&self) -> bool {
-        self.due.is_some()
-    }
-
-    /// Does what is due at a start. A crash leaves some of the records appended, and the rest due.
-    pub(crate) fn restore(
-        mut self,
-        folder: &DataDir,
-        config: &Config,
-        mut writer: Writer,
-        open: impl Fn() -> Result<Writer, DiskError>,
-    ) -> Result<(), Error> {
-        let wanted = self.wanted(config);
-        let start = match self.due.take() {
-            Some(Restoration::From(start)) if start.position > writer.end().position => start,
-            _ => writer.end(),
-        };
-        // A log that has gone another way since may have records that were confirmed.
-        if wanted.holds(start) && wanted.holds(writer.end()) {
-            let dirs = set_aside(folder, self.is_torn())?;
-            let finds = Finds::search(&**folder.vfs(), &dirs, &wanted, start.position)?;
-            let reach = finds.reach(start.position);
-            if start != writer.end() && reach > start.position {
-                let mut outline = self.outline.clone();
-                folder.way_back()?.iter().for_each(|earlier| outline.learn(&earlier.outline));
-                folder.set_way_back(Some(&WayBack { outline, is_due: false }))?;
-                drop(writer);
-                folder.keep_log()?;
-                writer = open()?;
-                writer.reset(start)?;
-            }
-            let (mut group, mut size, mut end) = (Vec::new(), 0, writer.end());
-            for batch in finds.read(&wanted, (start.position, reach)) {
-                let Some(batch) = Some(batch?).filter(|batch| batch.follows(end)) else { break };
-                (size, end) = (size + batch.bytes().len(), batch.end());
-                group.push(batch);
-                if size >= GROUP_BYTES {
-                    writer.append(&std::mem::take(&mut group))?;
-                    size = 0;
-                }
-            }
-            writer.append(&group)?;
-        }
-        let is_undone = self.is_undone_by(writer.end());
-        tracing::warn!(end = %writer.end().position, is_whole = is_undone, "the log is restored");
-        let rest = self.is_open_ended().then(|| Self::torn_after(writer.end()));
-        Ok(if is_undone { folder.undo_loss(rest) } else { folder.set_loss(&self) }?)
-    }
-}
-
-/// The epoch of the last primary, unless a loss has been accepted since. None of its records has been
-/// given up, so a log that ends in it may go on with any that follow.
-fn open_epoch(config: &Config) -> Option<Epoch> {
-    let epoch = config.floor.epoch;
-    (epoch > Epoch(0) && config.loss_since(epoch).is_none()).then_some(epoch)
-}
-
-/// What was set aside of the log, and may have the records that a search wants. A node that has
-/// caught up since its last damage has what it confirmed in its log, or in that log's torn end. So a
-/// search for a torn write leaves its older files alone, which may have bad sectors.
-pub(crate) fn set_aside(folder: &DataDir, is_for_torn: bool) -> io::Result<Vec<PathBuf>> {
-    if is_for_torn && !folder.has_loss()? && !folder.is_restored()? {
-        Ok(vec![folder.damaged_log()])
-    } else {
-        folder.old_logs()
-    }
-}
 
 /// A node's first answer to a search.
 #[derive(Debug, Serialize, Deserialize)]
@@ -329,7 +82,7 @@ pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
         if let Err(error) = consider_going_back(shared) {
             return shared.fail(error);
         }
-        let Some(due) = shared.driver.lock().machine.search() else { continue };
+        let Some(due) = shared.machine(|it| it.search()) else { continue };
         let began = clock::now();
         if !due.is_awaited && rest_until.is_some_and(|until| began < until) {
             continue;
@@ -361,7 +114,7 @@ pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
 
 /// The error ends the node, which then starts again from its store.
 fn consider_going_back(shared: &Shared) -> Result<(), Error> {
-    let is_due = || shared.is_running() && shared.driver.lock().machine.should_go_back();
+    let is_due = || shared.is_running() && shared.machine(|it| it.should_go_back());
     if !is_due() {
         return Ok(());
     }
@@ -383,7 +136,7 @@ async fn pause_unless_restarted(shared: &Shared, processes: &[(Name, Incarnation
 }
 
 fn process_of(shared: &Shared, name: Name) -> Option<Incarnation> {
-    shared.driver.lock().machine.config().member(name)?.incarnation
+    shared.machine(|it| it.config().member(name)?.incarnation)
 }
 
 async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<Outcome> {
@@ -394,7 +147,7 @@ async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<Outcome> {
     let mut peers = peers.to_vec();
     if loss.is_torn() {
         // What was confirmed is in the sync set, and needs no search as far as a log there reaches.
-        let mut members = shared.driver.lock().machine.status().members;
+        let mut members = shared.machine(|it| it.status()).members;
         members.retain(|member| member.in_sync_set && member.reachable);
         peers.retain(|name| members.iter().any(|member| member.name == *name));
         let ends = members.iter().filter_map(|member| member.report).map(|report| report.durable);
@@ -426,7 +179,7 @@ async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<Outcome> {
     };
     // A node that has caught up forgets its loss under this lock.
     let _swapping = shared.swapping.lock();
-    let is_needed = shared.is_running() && shared.driver.lock().machine.search().is_some();
+    let is_needed = shared.is_running() && shared.machine(|it| it.search()).is_some();
     if is_needed {
         folder.set_loss(&loss)?;
     }
@@ -471,7 +224,7 @@ impl<'a> Round<'a> {
         let folder = &shared.folder;
         let dirs = set_aside(folder, loss.is_torn())?;
         loop {
-            let wanted = loss.wanted(shared.driver.lock().machine.config());
+            let wanted = shared.machine(|it| loss.wanted(it.config()));
             let finds = match after < wanted.end().1 {
                 true => Finds::search(&**folder.vfs(), &dirs, &wanted, after)?,
                 false => Finds::default(),
@@ -554,7 +307,7 @@ impl<'a> Round<'a> {
         for _ in &outlines {
             outlines.iter().for_each(|outline| loss.outline.learn(outline));
         }
-        let wanted = loss.wanted(self.shared.driver.lock().machine.config());
+        let wanted = self.shared.machine(|it| loss.wanted(it.config()));
         let is_more = wanted.ends().any(|end| end.position > self.after && !self.wanted.holds(end));
         self.wanted = wanted;
         is_more
@@ -562,7 +315,7 @@ impl<'a> Round<'a> {
 
     /// Waits no longer for nodes that are gone, or for any once the search is needless.
     fn note_silence(&mut self) {
-        let due = self.shared.driver.lock().machine.search();
+        let due = self.shared.machine(|it| it.search());
         let is_due =
             |peer: &Name| due.iter().flat_map(|it| &it.peers).any(|(name, _)| name == peer);
         self.failed = self.pending.extract_if(.., |peer| !is_due(peer)).last().or(self.failed);
@@ -621,7 +374,7 @@ async fn ask(
     is_torn: bool,
     answers: &mpsc::Sender<(Name, Answer)>,
 ) -> io::Result<()> {
-    let contact = shared.driver.lock().peers.contact(peer);
+    let contact = shared.with_peers(|it| it.contact(peer));
     let (mut link, _loan) = reverse_dial::connect(shared, &contact, Flow::Search).await?;
     link.sender.send(&(after, is_torn)).await?;
     let offer = timeout(PATIENCE, link.receiver.receive_note()).await??;
@@ -647,7 +400,7 @@ pub(crate) async fn answer(shared: &Arc<Shared>, mut link: Link) -> io::Result<(
     let (folder, log) = (&shared.folder, &shared.tail.log);
     let (after, is_torn) = link.receiver.receive().await?;
     let outlines = [Some(log.outline(after)), folder.loss()?.map(|loss| loss.outline)];
-    let is_whole = shared.driver.lock().machine.footing() == Footing::Whole;
+    let is_whole = shared.machine(|it| it.footing()) == Footing::Whole;
     let is_sound = is_whole && folder.health().is_ok_and(|it| it == StoreHealth::Sound);
     let end = is_sound.then(|| log.history().end);
     link.sender.send(&Offer { outlines: outlines.into_iter().flatten().collect(), end }).await?;

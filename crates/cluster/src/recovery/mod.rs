@@ -12,6 +12,7 @@
 //! each start sees them afresh, so no crash can leave them looking sound.
 
 pub(crate) mod log_repair;
+pub(crate) mod loss;
 pub(crate) mod store_retry;
 
 use std::path::Path;
@@ -21,7 +22,7 @@ use abreast_replication::{Config, LogId, Name, Seen};
 
 use crate::Error;
 use crate::data_dir::DataDir;
-use crate::recovery::log_repair::{Loss, WayBack};
+use crate::recovery::loss::{Loss, WayBack};
 
 /// The start of a node on a folder that it has claimed.
 pub(crate) struct Recovery<'a> {

@@ -42,10 +42,11 @@ pub(crate) async fn keep_looking(shared: &Arc<Shared>) {
 
 /// Whether it has only a log, and knows of no primary that could send it a store.
 fn is_stranded(shared: &Shared) -> bool {
-    let driver = shared.driver.lock();
-    matches!(driver.machine.footing(), Footing::LogOnly(_))
-        && driver.store.checkpointed().position == Position::ZERO
-        && driver.machine.primary().is_none()
+    shared.inspect(|driver| {
+        matches!(driver.machine.footing(), Footing::LogOnly(_))
+            && driver.store.checkpointed().position == Position::ZERO
+            && driver.machine.primary().is_none()
+    })
 }
 
 /// Whether a store that ends at `mark` goes with the `log`. One that has writes of an earlier epoch

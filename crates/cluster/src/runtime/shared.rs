@@ -5,16 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use abreast_log::Position;
-use abreast_replication::{Envelope, Input, Name, StreamId};
+use abreast_replication::{Input, Name, StreamId};
 use abreast_view::HashSecret;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
 use crate::backup::replayer::Replayer;
-use crate::coordinator::watermark::Evidence;
+use crate::coordinator::evidence::Evidence;
 use crate::data_dir::DataDir;
-use crate::driver::Driver;
+use crate::driver::DriverLock;
 use crate::link::{Frame, Identity, Receiver};
-use crate::primary::group_commit::Sealing;
 use crate::runtime::events::Events;
 use crate::runtime::worker::{Launcher, Worker};
 use crate::space::accounting::DiskSpace;
@@ -22,7 +21,8 @@ use crate::space::ballast::Ballast;
 use crate::transfer::RebuildBlocker;
 use crate::wal::queue::Disk;
 use crate::wal::tail::Tail;
-use crate::{ClusterClock, Error, Options, clock};
+use crate::{ClusterClock, Error, Options};
+use tokio::sync::Notify;
 
 pub(crate) struct Shared {
     pub(crate) name: Name,
@@ -36,7 +36,7 @@ pub(crate) struct Shared {
     pub(crate) disk: Disk,
     pub(crate) tail: Arc<Tail>,
     pub(crate) replayer: Arc<Replayer>,
-    pub(crate) driver: Mutex<Driver>,
+    pub(crate) driver: DriverLock,
     pub(crate) sealing: Sealing,
     /// Held while the store is replaced, and by whatever must not meet that halfway.
     pub(crate) swapping: Mutex<()>,
@@ -52,49 +52,20 @@ pub(crate) struct Shared {
     pub(crate) stopping: AtomicBool,
 }
 
+/// See [`group_commit`](crate::primary::group_commit).
+#[derive(Debug, Default)]
+pub(crate) struct Sealing {
+    pub(crate) turn: Mutex<()>,
+    pub(crate) wake_deputy: Notify,
+}
+
+impl Sealing {
+    pub(crate) fn call_deputy(&self) {
+        self.wake_deputy.notify_one();
+    }
+}
+
 impl Shared {
-    /// Lets `work` use the driver, and then carries out the state machine's outputs.
-    pub(crate) fn drive<T>(self: &Arc<Self>, work: impl FnOnce(&mut Driver) -> T) -> T {
-        let mut driver = self.lock_driver();
-        let outcome = work(&mut driver);
-        self.carry_out(driver, None);
-        outcome
-    }
-
-    pub(crate) fn handle(self: &Arc<Self>, input: Input) {
-        self.handle_and_divert(input, None);
-    }
-
-    /// The same, but messages for `peer` are returned, for a caller who has a quicker way there.
-    pub(crate) fn handle_and_divert(
-        self: &Arc<Self>,
-        input: Input,
-        peer: Option<Name>,
-    ) -> Vec<Envelope> {
-        let mut driver = self.lock_driver();
-        driver.machine.handle(clock::now(), input);
-        self.carry_out(driver, peer)
-    }
-
-    /// The state machine must hear of a pause before anything that arrived during it.
-    fn lock_driver(&self) -> MutexGuard<'_, Driver> {
-        let mut driver = self.driver.lock();
-        self.clock.watch_for_pauses(|| driver.wake(self));
-        driver
-    }
-
-    fn carry_out(
-        self: &Arc<Self>,
-        mut driver: MutexGuard<'_, Driver>,
-        divert: Option<Name>,
-    ) -> Vec<Envelope> {
-        let diverted = driver.dispatch(self, divert);
-        let outflows = driver.take_news();
-        drop(driver);
-        outflows.iter().for_each(|outflow| outflow.push(&self.tail));
-        diverted
-    }
-
     /// Records a fatal error. The next tick makes the state machine step down and halt.
     pub(crate) fn fail(&self, error: Error) {
         self.events.fail(error);

@@ -5,18 +5,12 @@
 //! exact: a write that finds the disk full all the same draws on that, and is tried again. All of it
 //! ends by itself once there is room.
 
-use std::io;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+mod measure;
 
-use abreast_log::Position;
-use abreast_replication::{Footing, Name};
-use abreast_store::Store;
+use abreast_replication::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::runtime::shared::Shared;
 use crate::space::ballast::{Plan, SLICE};
-use crate::transfer::{RebuildBlocker, receive};
 
 /// The most log that is kept for a member that is following, or is being rebuilt.
 const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
@@ -26,13 +20,13 @@ pub(crate) const UNLIMITED: u64 = u64::MAX;
 /// How a node's disk stands, in bytes. One that has not been measured is not short.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DiskSpace {
-    /// What is free and not [claimed](Shared::claimed_bytes), or in this node's own reserve.
+    /// What is free and not [claimed](crate::runtime::shared::Shared::claimed_bytes), or in this node's own reserve.
     available: u64,
     /// The part of that which is in the reserve, where nothing else can take it.
     held: u64,
     /// What the node may write with no more log coming: its next checkpoints, and a compaction.
     owed: u64,
-    /// What a node with no store [keeps free](keep_for_copy). It stops writes, but not deletions.
+    /// What a node with no store [keeps free](measure). It stops writes, but not deletions.
     /// None on any other node, and until it has heard how large the primary's store is.
     for_copy: Option<u64>,
     /// The log that is kept only for other members, or to be written over. It is given up as the disk
@@ -56,52 +50,6 @@ pub(crate) struct DiskSpace {
 }
 
 impl DiskSpace {
-    /// Also has the reserve, the log and the store act on what it finds.
-    pub(crate) fn measure(shared: &Shared) -> io::Result<Self> {
-        let (options, log) = (&shared.options, &shared.tail.log);
-        let store = Arc::clone(&shared.driver.lock().store);
-        let pretended = options.free_bytes.as_ref().map(|free| free.load(Ordering::Relaxed));
-        if pretended.is_none() {
-            look_for_quota(shared, &store)?;
-        }
-        let unsaved = log.bytes_after(store.checkpointed().position);
-        let (compaction, segment) = (store.largest_merge_bytes(), options.tuning.segment_bytes);
-        let spare_files = log.spare_files() * segment;
-        let available = pretended.map_or_else(|| shared.reserve.available(), Ok)?;
-        let room = Self {
-            available: available.saturating_sub(shared.claimed_bytes.load(Ordering::Relaxed)),
-            owed: unsaved.max(store.unsaved_bytes()).min(options.memory) + compaction,
-            // The last segment is never trimmed.
-            kept: log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment) + spare_files,
-            spare_files,
-            segment,
-            disk: options.storage.vfs.disk_id(&options.dir).filter(|_| pretended.is_none()),
-            has_quota: shared.reserve.has_quota(),
-            ..Self::default()
-        };
-        let mut room = room.among(shared.driver.lock().reachable_rooms());
-        let mut is_at_work = store.is_out_of_space();
-        if room.is_short() {
-            let written = store.passing_bytes();
-            (room, is_at_work) =
-                (room.compacting(written.min(compaction)), is_at_work || written > 0);
-        }
-        if pretended.is_none() {
-            if room.is_short() && !store.is_out_of_space() {
-                room = room.outrun(store.merges_due());
-            }
-            let plan = room.plan(is_at_work, store.is_wipe_held_up());
-            shared.reserve.follow(room.lend(plan, store.is_checkpoint_held_up()))?;
-        }
-        room.held = pretended.unwrap_or_else(|| shared.reserve.held());
-        room.for_copy = keep_for_copy(shared, room);
-        // Nothing else has the log give up its spare files.
-        log.set_short_of_space(room.is_short() || room.available < room.owed + 2 * room.margin())?;
-        store.note_shortage(room.is_short());
-        *shared.room.lock() = room;
-        Ok(room)
-    }
-
     /// Takes account of those `others` that are on the same disk.
     fn among(mut self, others: impl Iterator<Item = Self>) -> Self {
         for other in others {
@@ -282,35 +230,6 @@ impl DiskSpace {
             (log_bytes + self.kept_by_neighbours + self.available).saturating_sub(self.owed);
         MAX_FOLLOWED_BYTES.min(spare / 2 / (self.neighbours + 1)).max(self.for_deletions() / 4)
     }
-}
-
-/// A log with no store cannot be trimmed, and the primary's store grows with it. The copy on its way
-/// may be interrupted at any time, so room is kept for one that starts afresh: for all that the
-/// primary's store has or is owed. None is kept for one that has been turned down, and does not fit
-/// anyway. A measurement alone does not show that, since half of the last copy may still be there.
-fn keep_for_copy(shared: &Shared, room: DiskSpace) -> Option<u64> {
-    let primary = {
-        let driver = shared.driver.lock();
-        let Footing::LogOnly(_) = driver.machine.footing() else { return None };
-        // It may have no lease until this node follows it, and takes writes at once then.
-        driver.peers.gossip(driver.machine.status().config?.leader?)
-    };
-    let (store, has) = (primary.store_bytes?, shared.copy_bytes.load(Ordering::Relaxed));
-    let was_turned_down = matches!(*shared.snag.lock(), Some(RebuildBlocker::NoRoom(_)));
-    let is_in_vain = was_turned_down && !receive::fits_in(shared, room, store.saturating_sub(has));
-    Some(if is_in_vain { 0 } else { primary.room.copy_bytes(store).saturating_sub(has) })
-}
-
-/// It goes by the last measurement.
-fn look_for_quota(shared: &Shared, store: &Store) -> io::Result<()> {
-    if store.take_refusal() {
-        shared.reserve.note_refusal();
-    }
-    let room = DiskSpace { segment: shared.options.tuning.segment_bytes, ..*shared.room.lock() };
-    let copy =
-        if let Some(RebuildBlocker::NoRoom(bytes)) = *shared.snag.lock() { bytes } else { 0 };
-    let is_waiting = room.lacks_for_copy(copy) > 0 && store.passing_bytes() == 0;
-    shared.reserve.look_for_quota(room.owed + copy + 4 * room.margin(), is_waiting)
 }
 
 #[cfg(test)]

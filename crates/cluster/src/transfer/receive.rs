@@ -62,7 +62,7 @@ pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()>
 }
 
 async fn until_given_up(shared: &Shared, stream: StreamId) {
-    while shared.driver.lock().machine.is_following(stream) {
+    while shared.machine(|it| it.is_following(stream)) {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
@@ -125,7 +125,7 @@ async fn take_rounds(
                     *shared.snag.lock() = Some(RebuildBlocker::NoRoom(held + bytes));
                     return Err(io::Error::other("there is no room for it"));
                 }
-                if matches!(shared.driver.lock().machine.footing(), Footing::LogOnly(_)) {
+                if matches!(shared.machine(|it| it.footing()), Footing::LogOnly(_)) {
                     claim.set(bytes);
                     whole_claim.set(held + bytes);
                 }
@@ -152,7 +152,7 @@ async fn take_rounds(
                 }
                 whole = Some(mark);
                 // The log has gone on meanwhile, and there may have been no room to keep it all.
-                let is_outdated = shared.driver.lock().machine.is_too_old(mark.position);
+                let is_outdated = shared.machine(|it| it.is_too_old(mark.position));
                 link.sender
                     .send(if is_outdated { &Receipt::Outdated } else { &Receipt::Done })
                     .await?;
@@ -192,10 +192,8 @@ fn has_room(shared: &Shared, bytes: u64) -> bool {
 /// so the copy may borrow the margins until then. Any other is kept. A node with no store serves
 /// nobody, and the deletions that would make room may need it, so it takes a copy that leaves it short.
 pub(crate) fn fits_in(shared: &Shared, room: DiskSpace, bytes: u64) -> bool {
-    let (store, status) = {
-        let driver = shared.driver.lock();
-        (Arc::clone(&driver.store), driver.machine.status())
-    };
+    let (store, status) =
+        shared.inspect(|driver| (Arc::clone(&driver.store), driver.machine.status()));
     let own = status.members.iter().find(|it| it.name == shared.name).and_then(|it| it.report);
     let is_sound =
         own.is_some_and(|it| (it.store, it.footing) == (StoreHealth::Sound, Footing::Whole));
@@ -206,10 +204,9 @@ pub(crate) fn fits_in(shared: &Shared, room: DiskSpace, bytes: u64) -> bool {
 
 /// Whether there is room for a copy of the primary's store, by what that last said of its size.
 pub(crate) fn would_fit(shared: &Shared) -> bool {
-    let bytes = {
-        let driver = shared.driver.lock();
+    let bytes = shared.inspect(|driver| {
         driver.machine.primary().and_then(|name| driver.peers.gossip(name).store_bytes)
-    };
+    });
     bytes.is_some_and(|bytes| has_room(shared, bytes))
 }
 

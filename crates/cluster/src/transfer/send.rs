@@ -11,9 +11,10 @@ use abreast_store::{Backlog, Bucket, CopyGuard, Export, ExportedFile, Store};
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt};
 use crate::digests::{Case, Lineage};
+use crate::link::Flow;
 use crate::link::Link;
-use crate::peers::Contact;
-use crate::peers::reverse_dial::{self, Flow};
+use crate::peers::reverse_dial;
+use crate::peers::table::Contact;
 use crate::runtime::shared::Shared;
 use crate::runtime::worker::Worker;
 
@@ -172,7 +173,7 @@ async fn send_file(
         }
         let chunk = chunk.map_err(io::Error::other)?;
         // With no lease there are no writes to spare, and they may be waiting for this.
-        if shared.driver.lock().machine.primary() == Some(shared.name) {
+        if shared.machine(|it| it.primary()) == Some(shared.name) {
             tokio::time::sleep(round.delay(shared, chunk.len() as u64)).await;
         }
         link.sender.send_data(&chunk).await?;

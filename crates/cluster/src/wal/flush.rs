@@ -11,11 +11,8 @@ use crate::clock;
 use crate::primary::group_commit::Turn;
 use crate::primary::leadership::IDLE_TICK;
 use crate::runtime::shared::Shared;
+use crate::wal::GROUP_BYTES;
 use crate::wal::queue::Job;
-
-/// About the most that one sync is given. A disk can slow down at any moment, and the slowest that
-/// will do writes this in under a second. So writes go on being confirmed, and it does not seem stuck.
-pub(crate) const GROUP_BYTES: usize = 2 << 20;
 
 /// Splits batches into the groups that are synced together.
 fn groups(batches: &[Batch]) -> impl Iterator<Item = &[Batch]> {
@@ -44,7 +41,7 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
                     replies.extend(shared.handle_and_divert(Input::Synced(end), reply_to));
                     shared.tail.synced(end);
                     if stands_out {
-                        shared.driver.lock().store.make_way_for_log();
+                        shared.store().make_way_for_log();
                     }
                 }
             }

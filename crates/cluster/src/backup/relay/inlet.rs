@@ -28,7 +28,7 @@ struct Supply {
 impl Supply {
     fn open(shared: &Arc<Shared>, hub: Name, after: Position) -> Self {
         let (supply, batches) = mpsc::channel(SUPPLY_SIZE);
-        let contact = shared.driver.lock().peers.contact(hub);
+        let contact = shared.with_peers(|it| it.contact(hub));
         let worker = shared.spawn("relay-in", async move |shared| {
             let fetch = async {
                 let mut link = contact.call(shared, Purpose::Relay).await?;

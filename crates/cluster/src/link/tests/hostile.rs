@@ -8,7 +8,7 @@ use tokio::net::TcpStream;
 
 use super::*;
 use crate::admin::requests::Request;
-use crate::peers::Stamped;
+use crate::peers::notes::Stamped;
 
 /// A certificate for 127.0.0.1 that signs itself, and trust in nothing else.
 fn certified() -> PeerTls {

@@ -1,32 +1,34 @@
 //! The state machine, and the carrying out of its outputs. All of it runs under one lock, so none
 //! of it waits: slow work is queued for a thread, in the order of the outputs.
 
+mod lock;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{Batch, Draft, Epoch, EpochId, Mark};
+use abreast_log::{Batch, Draft, Epoch, EpochId, Mark, Position};
 use abreast_replication::{
-    CommandError, Envelope, Input, LogId, MemberStatus, Name, Output, Report, Status, StoreHealth,
-    StorePace, StreamId, Time, Timing,
+    CommandError, Envelope, Footing, Input, LogId, MemberStatus, Name, Output, Report, Status,
+    StoreHealth, StorePace, StreamId, Time, Timing,
 };
 use abreast_store::Store;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
+pub(crate) use self::lock::DriverLock;
 use crate::admin::failovers::Failovers;
-use crate::admin::status::lacks_store;
-use crate::backup::relay::routes::Routes;
+use crate::backup::relay::routes::{Route, Routes};
 use crate::coordinator::Call;
-use crate::peers::{Note, Peers};
+use crate::peers::notes::Note;
+use crate::peers::table::{Contact, Peers};
 use crate::primary::admission::Backup;
 use crate::primary::leadership::Leadership;
-use crate::primary::log_sender;
 use crate::primary::send_stream::Outflow;
 use crate::runtime::shared::Shared;
 use crate::runtime::worker::Worker;
 use crate::space::accounting::{DiskSpace, UNLIMITED};
-use crate::{Service, clock, transfer};
+use crate::{Service, clock};
 
 /// Ticks between two looks at the whole cluster.
 const TICKS_PER_REVIEW: u64 = 5;
@@ -34,6 +36,17 @@ const TICKS_PER_REVIEW: u64 = 5;
 const MAX_UNSEALED: Duration = Duration::from_millis(50);
 /// A store that stands still may never reach full pressure, since ever fewer writes are admitted.
 const BLOCKING_PRESSURE: f64 = 0.5;
+
+/// How to start the threads that send to a peer. They report to the driver, so it does not import them.
+#[derive(Clone, Copy)]
+pub(crate) struct Senders {
+    pub(crate) notes: fn(&Arc<Shared>, Contact, mpsc::Receiver<Note>) -> Worker,
+    pub(crate) log: LogSender,
+    pub(crate) checkpoint: fn(&Arc<Shared>, Contact, StreamId, &Arc<Store>) -> Worker,
+}
+
+type LogSender =
+    fn(&Arc<Shared>, Contact, StreamId, Position, watch::Receiver<Route>, Arc<Outflow>) -> Worker;
 
 pub(crate) struct Driver {
     pub(crate) machine: abreast_replication::Node,
@@ -51,8 +64,8 @@ pub(crate) struct Driver {
     checkpointing: Option<(u64, Time)>,
     /// The same for [`Store::read_progress`].
     reading: [Option<(u64, Time)>; 2],
-    /// There may have been a pause since [`slow_disk`](crate::node::handover) last looked.
-    pub(crate) has_woken: bool,
+    /// There may have been a pause since [`handover`](crate::node::handover) last looked.
+    has_woken: bool,
     /// The one stream of the log to each peer.
     streams: HashMap<Name, Stream>,
     /// The same for checkpoints.
@@ -60,6 +73,7 @@ pub(crate) struct Driver {
     /// The streams have something to send, once the lock is free.
     has_news: bool,
     routes: Routes,
+    senders: Senders,
     /// Holds one call at most, since the state machine waits for each answer.
     coordinator: mpsc::UnboundedSender<Call>,
     /// Once set, outputs are dropped.
@@ -79,6 +93,7 @@ impl Driver {
         store: Arc<Store>,
         end: Mark,
         coordinator: mpsc::UnboundedSender<Call>,
+        senders: Senders,
     ) -> Self {
         Self {
             machine,
@@ -96,6 +111,7 @@ impl Driver {
             transfers: HashMap::new(),
             has_news: false,
             routes: Routes::default(),
+            senders,
             coordinator,
             stopped: false,
         }
@@ -125,7 +141,9 @@ impl Driver {
                 drop(self.coordinator.send(Call::Replace(expected, config.into())));
             }
             Output::Configured(config) => {
-                self.peers.configure(shared, &config);
+                self.peers.configure(shared.name, &config, |to, notes| {
+                    (self.senders.notes)(shared, to, notes)
+                });
                 shared.evidence.note_config(config);
             }
             Output::RaiseWatermark(to) => _ = shared.evidence.watermark.send_replace(to),
@@ -134,12 +152,12 @@ impl Driver {
                 let (contact, outflow) = (self.peers.contact(to), Arc::<Outflow>::default());
                 let route = self.routes.add(clock::now(), to);
                 let worker =
-                    log_sender::start(shared, contact, stream, after, route, outflow.clone());
+                    (self.senders.log)(shared, contact, stream, after, route, outflow.clone());
                 self.streams.insert(to, Stream { id: stream, worker, outflow });
             }
             Output::SendCheckpoint { to, stream } => {
                 let worker =
-                    transfer::send::start(shared, self.peers.contact(to), stream, &self.store);
+                    (self.senders.checkpoint)(shared, self.peers.contact(to), stream, &self.store);
                 self.transfers.insert(to, (stream, worker));
             }
             Output::StopShipping { stream, .. } => {
@@ -402,6 +420,10 @@ impl Driver {
             leadership.review(clock::now(), self.store.readable().position, &backups);
         }
     }
+}
+
+pub(crate) fn lacks_store(report: Option<Report>) -> bool {
+    report.is_some_and(|it| matches!(it.footing, Footing::LogOnly(_)))
 }
 
 /// Tells the state machine that time passes.

@@ -1,0 +1,63 @@
+//! What travels on a control connection.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use abreast_log::Position;
+use abreast_replay::Holdup;
+use abreast_replication::Envelope;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Stamp;
+use crate::digests::DigestReport;
+use crate::link::Flow;
+use crate::space::accounting::DiskSpace;
+use crate::transfer::RebuildBlocker;
+
+/// What travels on a control connection. Leases and freshness are granted by notes, so a node that
+/// gets either has just checked its cluster clock against another node's.
+pub(crate) type Stamped = (Stamp, Note);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    Protocol(Envelope),
+    DigestReport {
+        #[serde(with = "abreast_replication::named")]
+        gossip: Box<Gossip>,
+        digests: DigestReport,
+    },
+    /// The first on a connection. It may keep the peer from serving, so no lease or freshness
+    /// must come before it.
+    Digests(DigestReport),
+    /// The sender has a stream for this node, and cannot call it.
+    CallBack(Flow),
+    /// A request waits for the sender's clock to be [checked](crate::ClusterClock::check).
+    Question,
+    /// It is sent only for the stamp that goes with it.
+    Answer,
+}
+
+/// What a node tells the others that no rule of replication depends on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Gossip {
+    /// The version of its program.
+    pub(crate) version: Option<String>,
+    pub(crate) sentinel_address: Option<String>,
+    pub(crate) holdup: Option<Holdup>,
+    pub(crate) congested: bool,
+    /// See [`crate::Options::memory`].
+    pub(crate) memory: Option<u64>,
+    pub(crate) backpressure: abreast_store::Backpressure,
+    pub(crate) sync_latency: Option<Duration>,
+    /// The means of [`abreast_store::Store::write_times`].
+    pub(crate) store_times: [Option<Duration>; 3],
+    pub(crate) room: DiskSpace,
+    /// See [`crate::backup::log_receiver::should_leave_log_to_others`].
+    pub(crate) leaves_log: bool,
+    pub(crate) snag: Option<RebuildBlocker>,
+    /// See [`abreast_store::Store::disk_bytes`].
+    pub(crate) store_bytes: Option<u64>,
+    /// See [`abreast_store::Store::digests_underway`].
+    pub(crate) digests_underway: BTreeMap<Position, u64>,
+}
