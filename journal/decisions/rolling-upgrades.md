@@ -57,4 +57,7 @@ It includes keys that look like reserved keys or like a prefix, a node that was 
 **Not guarded.** The coordinator's value keeps format 2, so that a node of 0.2 can go on serving during a careless, partial upgrade. A node of 0.2 with an empty folder can therefore still swap the value,
 and drops the fields that it does not know, the level among them. At level 8 that loses nothing. The first release with a higher level must raise the value's format with it.
 
+Both builds of the test come from one source, so it shows that the mechanism works, and not that a change has used it. A changed positional message would pass.
+That matters only once level 8 is released. The next release must then run the same test against the released program.
+
 **Measured.** Three nodes in memory, eight writers and a reader, five restarts and four switchovers, on a machine with a load of 60: no write was lost, and the longest gap between two answers was 78 ms for a writer and 65 ms for the reader.
