@@ -124,15 +124,12 @@ impl Command {
 
     /// Passes on the place and the name of each key in `args`, which it must accept. A key may come
     /// more than once.
-    #[inline]
+    #[inline(always)]
     pub fn key_names<'a>(&self, args: &Args<'a>, mut each: impl FnMut(usize, &'a [u8])) {
-        let (mut unlisted, mut next) = (args.words_from(args[..].len()), args[..].len());
+        let mut unlisted = None;
         self.keys.places(args, args.len(), |place| {
-            let name = args.get(place).copied().unwrap_or_else(|| {
-                let skipped = place - std::mem::replace(&mut next, place + 1);
-                unlisted.nth(skipped).expect("a streamed command's keys are in order")
-            });
-            each(place, name);
+            let name = args.get(place).copied();
+            each(place, name.unwrap_or_else(|| args.unlisted_word(place, &mut unlisted)));
         });
     }
 

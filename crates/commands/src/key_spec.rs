@@ -53,22 +53,25 @@ pub(crate) fn counted_at(place: usize, words: &[&[u8]]) -> Range<usize> {
 impl KeySpec {
     /// Shows `each` the place of each key, in order, among `count` words that suit the command's
     /// arity. Only [`Self::Found`] needs all of them to be `listed`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn places(self, listed: &[&[u8]], count: usize, mut each: impl FnMut(usize)) {
-        match self {
-            Self::None | Self::Whole => {}
+        let ([mut places, mut later], step) = match self {
+            Self::None | Self::Whole => return,
             Self::Range { first, last, step } => {
                 let last = if last < 0 { count as isize + isize::from(last) } else { last.into() };
-                let (mut place, end) = (usize::from(first), count.min((last + 1) as usize));
-                while place < end {
-                    each(place);
-                    place += usize::from(step);
-                }
+                ([first.into()..(last + 1) as usize, 0..0], usize::from(step))
             }
-            Self::Found { find, .. } => {
-                for places in find(listed) {
-                    (places.start..places.end.min(count)).for_each(&mut each);
-                }
+            Self::Found { find, .. } => (find(listed), 1),
+        };
+        // One call of `each`, so that it is inlined.
+        loop {
+            if places.start < places.end.min(count) {
+                each(places.start);
+                places.start += step;
+            } else if later.is_empty() {
+                return;
+            } else {
+                places = std::mem::take(&mut later);
             }
         }
     }

@@ -74,7 +74,7 @@ impl<'a> Args<'a> {
     }
 
     /// The key that the word at `place` names. The command's row must say that it is one.
-    #[inline]
+    #[inline(always)]
     pub fn key(&self, place: usize) -> Key<'a> {
         self.key_at(place, self.listed[place])
     }
@@ -99,7 +99,17 @@ impl<'a> Args<'a> {
         Remaining { listed: &self.listed[place..], unlisted: self.unlisted }
     }
 
-    #[inline]
+    /// The word at a `place` that is not listed. `rest` starts as None, and keeps what comes after
+    /// that word for the next call, whose place must be later.
+    #[cold]
+    pub(crate) fn unlisted_word(&self, place: usize, rest: &mut Option<Unlisted<'a>>) -> &'a [u8] {
+        let mut words = Remaining { listed: &[], unlisted: rest.unwrap_or(self.unlisted) };
+        let word = words.nth(place + words.len() - self.len()).expect("there is such a word");
+        *rest = Some(words.unlisted);
+        word
+    }
+
+    #[inline(always)]
     pub(crate) fn key_at(&self, place: usize, name: &'a [u8]) -> Key<'a> {
         let known = self.hashes.get(place - 1).copied().filter(|hash| *hash != UNKNOWN);
         Key::with_hash(name, self.context, known)

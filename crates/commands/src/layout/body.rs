@@ -19,7 +19,7 @@ pub(crate) struct Body(Vec<u8>, Charge);
 
 impl Body {
     /// A copy of a stored body.
-    #[inline]
+    #[inline(always)]
     pub(super) fn copy_of(stored: &[u8]) -> Result<Self, OverBudget> {
         let mut body = Self(SPARE.take(), Charge::default());
         body.charge(stored.len())?;

@@ -15,6 +15,7 @@
 use std::borrow::Cow;
 
 use abreast_view::{HEADER, HashSecret, HashedKey, Interrupted, View, is_reserved};
+use smallvec::SmallVec;
 
 use crate::context::{Context, Database};
 
@@ -29,8 +30,15 @@ const DATABASE_MARKER: u8 = 0xfe;
 #[derive(Clone, Debug)]
 pub struct Key<'a> {
     name: &'a [u8],
-    stored: Cow<'a, [u8]>,
+    /// None if it is stored under its name, as most are. Handles are moved often, so this is boxed.
+    renamed: Option<Box<Renamed>>,
     hash: u64,
+}
+
+/// A stored key that is not the client's name for it.
+#[derive(Clone, Debug)]
+struct Renamed {
+    stored: SmallVec<[u8; 64]>,
     has_alias: bool,
 }
 
@@ -42,11 +50,16 @@ impl<'a> Key<'a> {
     }
 
     /// The same. `known_hash` is what an earlier handle for the name had, in the same database.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn with_hash(name: &'a [u8], context: &Context, known_hash: Option<u64>) -> Self {
-        let (stored, has_alias) = stored_form(name, context);
-        let hash = known_hash.unwrap_or_else(|| context.secret.hash_key(&stored));
-        Self { name, stored, hash, has_alias }
+        let mut key = Self { name, renamed: renamed(name, context), hash: 0 };
+        key.hash = known_hash.unwrap_or_else(|| context.secret.hash_key(key.stored()));
+        key
+    }
+
+    #[inline]
+    fn stored(&self) -> &[u8] {
+        self.renamed.as_ref().map_or(self.name, |renamed| &renamed.stored)
     }
 
     /// What the client calls it.
@@ -58,53 +71,58 @@ impl<'a> Key<'a> {
     /// What a view calls it.
     #[inline]
     pub fn hashed(&self) -> HashedKey<'_> {
-        HashedKey::with_known_hash(&self.stored, self.hash)
+        HashedKey::with_known_hash(self.stored(), self.hash)
     }
 
     /// Whether its header ends with its name.
     #[inline]
     pub(super) fn has_alias(&self) -> bool {
-        self.has_alias
+        self.renamed.as_ref().is_some_and(|renamed| renamed.has_alias)
     }
 }
 
 impl PartialEq for Key<'_> {
     fn eq(&self, other: &Self) -> bool {
-        self.stored == other.stored
+        self.stored() == other.stored()
     }
 }
 
 /// The bytes under which the store knows a key. Two names, or two databases, never share them.
 #[inline]
 pub fn stored_key<'a>(name: &'a [u8], context: &Context) -> Cow<'a, [u8]> {
-    stored_form(name, context).0
+    renamed(name, context).map_or(name.into(), |renamed| renamed.stored.into_vec().into())
 }
 
-/// A stored key, and whether it has an alias.
-#[inline]
-fn stored_form<'a>(name: &'a [u8], context: &Context) -> (Cow<'a, [u8]>, bool) {
+#[inline(always)]
+fn renamed(name: &[u8], context: &Context) -> Option<Box<Renamed>> {
     let has_marker = matches!(name.first(), Some(&(ALIAS_MARKER | DATABASE_MARKER)));
     if context.database == Database::ZERO && name.len() <= LONGEST_PLAIN_KEY && !has_marker {
-        return (Cow::Borrowed(name), false);
+        return None;
     }
-    unusual_stored_form(name, context)
+    renamed_if_need_be(name, context)
 }
 
 #[inline(never)]
-fn unusual_stored_form<'a>(name: &'a [u8], context: &Context) -> (Cow<'a, [u8]>, bool) {
+fn renamed_if_need_be(name: &[u8], context: &Context) -> Option<Box<Renamed>> {
     let has_alias = name.len() > LONGEST_PLAIN_KEY
         || is_alias(name)
         || is_reserved(name)
         || split_database(name, &context.secret).is_some();
-    let local = match has_alias {
-        true => Cow::Owned([&[ALIAS_MARKER][..], blake3::hash(name).as_bytes()].concat()),
-        false => Cow::Borrowed(name),
-    };
-    if context.database == Database::ZERO {
-        return (local, has_alias);
+    let mut stored = SmallVec::new();
+    if context.database != Database::ZERO {
+        stored.push(DATABASE_MARKER);
+        stored.extend_from_slice(&context.secret.database_tag());
+        stored.push(context.database.number());
+    } else if !has_alias {
+        return None;
     }
-    let (tag, number) = (context.secret.database_tag(), context.database.number());
-    ([&[DATABASE_MARKER][..], &tag, &[number], &local].concat().into(), has_alias)
+    if has_alias {
+        stored.push(ALIAS_MARKER);
+        stored.extend_from_slice(blake3::hash(name).as_bytes());
+    } else {
+        stored.extend_from_slice(name);
+    }
+    Some(Box::new(Renamed { stored, has_alias }))
 }
 
 fn is_alias(key: &[u8]) -> bool {

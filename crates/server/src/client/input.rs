@@ -98,22 +98,21 @@ impl Input {
 
     /// Adds the next request to the group, if all of it has arrived, and says whether it did.
     pub(crate) fn parse_next(&mut self) -> bool {
-        self.parse_and_plan(|_, _| ()).is_some()
+        self.parse_and_plan(&mut |_, _| {})
     }
 
     /// The same, and it shows the request to `plan`, which may add the hashes of its keys to a list.
     /// They come with the request from then on.
-    #[inline]
-    pub(crate) fn parse_and_plan<T>(
+    pub(crate) fn parse_and_plan(
         &mut self,
-        plan: impl FnOnce(Request<'_>, &mut Vec<u64>) -> T,
-    ) -> Option<T> {
+        plan: &mut dyn FnMut(Request<'_>, &mut Vec<u64>),
+    ) -> bool {
         if self.error.is_some() {
-            return None;
+            return false;
         }
         let bytes = &mut self.bytes[self.parsed_to..];
-        let len =
-            self.parser.parse(bytes).inspect_err(|error| self.error = Some(*error)).ok()??;
+        let parsed = self.parser.parse(bytes).inspect_err(|error| self.error = Some(*error));
+        let Ok(Some(len)) = parsed else { return false };
         let args = self.group.last().map_or(0, |last| last.args.end)..self.parser.args().len();
         let places = &self.parser.args()[args.clone()];
         let command = command_of(bytes, places);
@@ -124,11 +123,11 @@ impl Input {
             self.bytes.shrink_to(self.bytes.len() + READ_BYTES);
         }
         let (bytes, first_hash) = (&self.bytes[start..][..len], self.hashes.len());
-        let planned =
-            plan(Request { command, bytes, places, unlisted, hashes: &[] }, &mut self.hashes);
+
+        plan(Request { command, bytes, places, unlisted, hashes: &[] }, &mut self.hashes);
         let hashes = first_hash..self.hashes.len();
         self.group.push(Parsed { command, len, args, unlisted, hashes });
-        Some(planned)
+        true
     }
 
     /// Whether every request that has been parsed has been answered.
@@ -147,13 +146,13 @@ impl Input {
     }
 
     /// The current request, if it has been parsed.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn peek(&self) -> Option<Request<'_>> {
         Some(self.request(self.group.get(self.answered)?, &self.bytes[self.start..]))
     }
 
     /// The request at the front of `bytes`.
-    #[inline]
+    #[inline(always)]
     fn request<'a>(&'a self, parsed: &Parsed, bytes: &'a [u8]) -> Request<'a> {
         Request {
             command: parsed.command,

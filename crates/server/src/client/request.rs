@@ -119,18 +119,25 @@ impl<'a> Request<'a> {
     }
 
     /// What its handler gets. `listed` is what [`Self::with_args`] has shown.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn args<'b>(&self, listed: &'b [&'b [u8]], context: &'b Context) -> Args<'b>
     where
         'a: 'b,
     {
         let args = Args::new(listed, context).with_hashes(self.hashes);
         if listed.len() == self.count() {
-            return args;
+            args
+        } else {
+            args.with_unlisted(self.after(listed.len()))
         }
+    }
+
+    /// The words after the first `count`.
+    #[cold]
+    fn after(&self, count: usize) -> Unlisted<'a> {
         let mut words = self.words();
-        words.nth(listed.len() - 1);
-        args.with_unlisted(Unlisted { count: words.len(), bytes: words.rest, take: words.take })
+        words.nth(count - 1);
+        Unlisted { count: words.len(), bytes: words.rest, take: words.take }
     }
 
     /// Shows `take` what its handler gets.

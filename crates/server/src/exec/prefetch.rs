@@ -28,17 +28,21 @@ pub(crate) fn parse_group(
     let (mut prefetch, context) = (service.store.prefetch(), client.context());
     let mut in_block = open_block.is_some();
     for _ in 0..MAX_GROUP {
-        let plan = |request: Request<'_>, hashes: &mut _| {
-            add(&mut prefetch, (client, &context), request, Some(hashes))
+        let mut edge = None;
+        let plan = &mut |request: Request<'_>, hashes: &mut Vec<u64>| {
+            edge = add(&mut prefetch, (client, &context), request, hashes);
         };
-        let Some(edge) = input.parse_and_plan(plan) else { break };
+        if !input.parse_and_plan(plan) {
+            break;
+        }
         match edge {
             Some(Edge::Opens) => in_block = true,
             Some(Edge::Ends) => {
                 in_block = false;
                 if let Some(block) = open_block.take() {
+                    let mut unused = Vec::new();
                     block.requests().take(MAX_GROUP).for_each(|request| {
-                        _ = add(&mut prefetch, (client, &context), request, None)
+                        _ = add(&mut prefetch, (client, &context), request, &mut unused)
                     });
                 }
             }
@@ -69,13 +73,13 @@ enum Edge {
     ChangesContext,
 }
 
-/// Adds what a request will touch. If it has just been parsed, the hashes of its keys go to `hashes`.
+/// Adds what a request will touch. The hashes of its keys go to `hashes`.
 #[inline]
 fn add(
     prefetch: &mut GroupPrefetch<'_>,
     (client, context): (&Client, &Context),
     request: Request<'_>,
-    hashes: Option<&mut Vec<u64>>,
+    hashes: &mut Vec<u64>,
 ) -> Option<Edge> {
     let request = request.inside_at().unwrap_or(request);
     let count = request.count();
@@ -100,10 +104,7 @@ fn add(
                 command.likely_members(args, |field| prefetch.add_member(key.hashed(), field));
             }
         };
-        match hashes {
-            Some(hashes) => command.hash_keys(args, hashes, add_key),
-            None => command.keys(args, add_key),
-        }
+        command.hash_keys(args, hashes, add_key);
     });
     None
 }
