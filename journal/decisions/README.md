@@ -16,6 +16,7 @@
 - [Noticing a folder that was put back from a copy](copied-folders.md)
 - [Compaction leaves alone the runs that a transfer has sent](copies-and-compaction.md)
 - [A disk that tests can crash](crash-tests.md)
+- [The stored keys of sixteen databases](databases.md)
 - [The log on disk](disk-log.md)
 - [A reserve that is really held](disk-reserve.md)
 - [Large merges are divided among threads](divided-merges.md)
@@ -31,6 +32,7 @@
 - [Fewer bytes on disk](fewer-bytes.md)
 - [The fuzzer, and a limit on a request's CPU time](fuzzer.md)
 - [How compaction knows where the garbage is](garbage-estimate.md)
+- [The command table and the handlers' interface](handlers-interface.md)
 - [A hot partition was never merged](hot-partition-starved.md)
 - [One I/O governor](io-governor.md)
 - [The keyed hash](keyed-hash.md)
