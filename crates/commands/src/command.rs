@@ -122,10 +122,13 @@ impl Command {
         matches!(self.keys, KeySpec::Whole)
     }
 
-    /// Passes on the place and the name of each key in `args`, which it must accept. A key may come
-    /// more than once.
+    /// Passes on the place and the name of each key in `args`. A key may come more than once. A request
+    /// with the wrong number of arguments has none.
     #[inline(always)]
     pub fn key_names<'a>(&self, args: &Args<'a>, mut each: impl FnMut(usize, &'a [u8])) {
+        if !self.accepts(args.len()) {
+            return;
+        }
         let mut unlisted = None;
         self.keys.places(args, args.len(), |place| {
             let name = args.get(place).copied();

@@ -18,7 +18,7 @@ fn block(node: &mut Connection, command: &str, times: usize) -> Value {
 fn a_request_that_uses_too_much_cpu_time_is_refused_and_writes_nothing() {
     let cluster = Cluster::start_with(2, &["--max-cpu-ms", "300"]);
     let mut primary = cluster.connect_primary();
-    // A string this near the limit is one object, which every command on it has to read.
+    // A string this near the limit is one object, which a command on part of it has to copy.
     write(&mut primary, &["SETRANGE", "long", "67000000", "x"]);
     for (part, set) in ["many", "disjoint"].repeat(20).into_iter().enumerate() {
         let members: String = (0..1000).map(|n| format!(" {part}.{n}")).collect();
@@ -29,8 +29,6 @@ fn a_request_that_uses_too_much_cpu_time_is_refused_and_writes_nothing() {
         ("SUNIONSTORE other", " many"),
         ("SINTERCARD 100000", " many"),
         ("SDIFF many", " disjoint"),
-        ("EXISTS", " long"),
-        ("WATCH", " long"),
     ] {
         assert_eq!(
             primary.ask(&(command.to_owned() + &key.repeat(100_000))),
@@ -38,8 +36,8 @@ fn a_request_that_uses_too_much_cpu_time_is_refused_and_writes_nothing() {
             "{command}"
         );
     }
-    // The refused `WATCH` would abort the next block before it had done any work.
-    assert_eq!(primary.ask("UNWATCH"), "OK");
+    let reads = [vec!["MULTI"], vec!["GETRANGE long 0 0"; 5_000], vec!["EXEC"]].concat();
+    assert_eq!(*primary.pipeline(&reads).list().last().unwrap(), TOO_MUCH);
     for command in ["APPEND long x", "INCRBYFLOAT float 1e4900", "SCAN 0 MATCH none"] {
         assert_eq!(block(&mut primary, command, 50_000), TOO_MUCH, "{command}");
     }
@@ -48,6 +46,22 @@ fn a_request_that_uses_too_much_cpu_time_is_refused_and_writes_nothing() {
     // Too long for a thread that has other clients, but within the limit.
     assert_eq!(block(&mut primary, "INCRBYFLOAT float 1e4900", 8).list().len(), 9);
     assert_eq!(primary.ask("GET counter"), "1");
+}
+
+/// These take the same short time for a key of any size, so only their number of keys can be too much.
+#[test]
+fn looking_at_very_many_keys_counts_as_work() {
+    let cluster = Cluster::start_with(2, &["--max-cpu-ms", "2"]);
+    let mut primary = cluster.connect_primary();
+    write(&mut primary, &["SET", "k", "v"]);
+    for command in ["EXISTS", "WATCH"] {
+        assert_eq!(
+            primary.ask(&(command.to_owned() + &" k".repeat(500_000))),
+            TOO_MUCH,
+            "{command}"
+        );
+    }
+    assert_eq!(primary.pipeline(&["UNWATCH", "EXISTS k k"]), "[OK 2]");
 }
 
 #[test]

@@ -127,9 +127,7 @@ impl Local {
                 // As a server does, it hashes the keys beforehand. The view checks the hashes.
                 let context = Context { database: self.database, ..Context::PUBLIC };
                 let (args, mut hashes) = (Args::new(&args, &context), Vec::new());
-                if command.accepts(args.len()) {
-                    command.hash_keys(&args, &mut hashes, |_| {});
-                }
+                command.hash_keys(&args, &mut hashes, |_| {});
                 let args = args.with_hashes(&hashes);
                 let store = (&mut self.map, &mut self.wear);
                 let mut view = StrictView::new(store, command, &args, writable, reads);

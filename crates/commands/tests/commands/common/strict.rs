@@ -52,9 +52,7 @@ impl<'a> StrictView<'a> {
         max_reads: usize,
     ) -> Self {
         let mut keys = Vec::new();
-        if command.accepts(args.len()) {
-            command.stored_keys(args, |key| keys.push(key.to_vec()));
-        }
+        command.stored_keys(args, |key| keys.push(key.to_vec()));
         let declared = (!command.needs_whole_keyspace()).then_some(keys);
         (wear.tombstones_passed, wear.bytes_read, wear.bytes_written) = (0, 0, 0);
         Self { map, wear, declared, writable, max_reads, cost: Cost::default() }
