@@ -19,6 +19,9 @@ Both limits stood in for memory. The table is also the cache, and the evictor ke
 Two hard limits remain. Unsaved log may not exceed `--memory`, since the disk's accounting keeps room for that much and a start must replay it. And tiny checkpoints are still limited in number.
 A primary's writers still stop at four checkpoints due, since admission has closed before that and they can wait.
 
+**The first version overran memory after a pause,** in three runs of ten on a busy machine: the table reached 853 MB on a store of 512 MiB. The evictor reports no excess while its last lap freed nothing, so that nobody waits in vain.
+Once checkpoints moved again and fewer than four were due, replay had no limit until that lap ended. Replay now reads the table's size itself, and ignores it only if a whole lap has freed nothing since the last checkpoint.
+
 ## Its own gain
 
 `replay/tests/replay/piled_up.rs` holds the checkpoints of a store of 512 MiB, and replays values of 1,000 bytes.

@@ -73,7 +73,10 @@ impl Store {
         let level = checkpoints.max(compaction).max(memory);
         let bottleneck = if shared.is_out_of_space.load(Relaxed) {
             Bottleneck::DiskFull
-        } else if memory > checkpoints.max(compaction) || shared.is_memory_full.load(Relaxed) {
+        } else if memory > checkpoints.max(compaction)
+            || shared.is_memory_full.load(Relaxed)
+            || level == 0.0 && shared.queue.due() == 0
+        {
             Bottleneck::Memory
         } else if compaction > checkpoints || shared.awaits_compaction.load(Relaxed) {
             Bottleneck::Compaction
@@ -140,8 +143,11 @@ impl Shared {
             let least = if is_stuck { self.budget } else { room } + SMALL_ROOM;
             in_log.min((room + self.most_excess()).max(least).saturating_sub(used))
         });
-        let for_eviction = (self.excess_percent.load(Relaxed) > 0)
-            .then(|| (room + self.most_excess()).saturating_sub(used));
+        // It does not go by the evictor's last report, which is stale just after a checkpoint.
+        let lags = used > room + (self.most_excess() as f64 * PRESSED) as u64;
+        let can_evict = self.nothing_to_evict_at.load(Relaxed) != self.queue.saved();
+        let for_eviction =
+            (lags && can_evict).then(|| (room + self.most_excess()).saturating_sub(used));
         for_checkpoints.into_iter().chain(for_eviction).min()
     }
 }

@@ -67,6 +67,9 @@ pub(crate) struct Shared {
     pub(crate) excess_percent: AtomicU8,
     /// Memory is further over its budget than readers can take it, and eviction has not mended that.
     pub(crate) is_short_of_memory: AtomicBool,
+    /// What checkpoints had [saved](Queue::saved) before the evictor's last lap, if that freed little.
+    /// Until they save more, waiting for eviction is in vain.
+    pub(crate) nothing_to_evict_at: AtomicU64,
     /// As the store's owner last said of the process.
     pub(crate) is_memory_full: AtomicBool,
     /// Replay is in [`Store::make_room_to_replay`], and waits for a checkpoint.

@@ -90,6 +90,7 @@ impl Store {
             compaction_demand: Default::default(),
             excess_percent: 0.into(),
             is_short_of_memory: false.into(),
+            nothing_to_evict_at: u64::MAX.into(),
             is_memory_full: false.into(),
             is_replay_waiting: false.into(),
             replay_paced_at_ns: 0.into(),
