@@ -127,7 +127,9 @@ class Attempt:
         processes, now = processes_in(self.process.pid), time.monotonic()
         cpu_seconds = sum(process.cpu_seconds for process in processes)
         self.peak_cores = max(self.peak_cores, (cpu_seconds - self.cpu_seconds) / (now - self.sampled))
-        self.peak_bytes = max(self.peak_bytes, sum(it.resident_bytes for it in processes) + bytes_in(self.scratch))
+        # Disks that the script has mounted show only through the root of its own processes.
+        file_bytes = max((bytes_in(f"/proc/{it.pid}/root{self.scratch}") for it in processes), default=0)
+        self.peak_bytes = max(self.peak_bytes, sum(it.resident_bytes for it in processes) + file_bytes)
         self.cpu_seconds, self.sampled = cpu_seconds, now
 
     def cost(self) -> Cost:
