@@ -5,17 +5,21 @@ cd "$(dirname "$0")/.."
 
 pins=$PWD/crates/abreast/tests/clients
 into=target/test-clients
+# Several tests may call this at once.
+mkdir -p $into
+exec 9>$into/lock
+flock 9
+
 wanted=$(cat "$pins/requirements.txt" "$pins/package.json")
 [ "$(cat $into/installed 2>/dev/null)" != "$wanted" ] || exit 0
 
 # A Python or a Node that came from elsewhere will do, and Debian's might clash with it.
-python3 -c 'import ensurepip' 2>/dev/null || scripts/install-packages.sh python3-venv
-command -v npm >/dev/null || scripts/install-packages.sh nodejs npm
+python3 -c 'import ensurepip' 2>/dev/null || scripts/install-packages.sh python3-venv 9>&-
+command -v npm >/dev/null || scripts/install-packages.sh nodejs npm 9>&-
 
 echo "Installing redis-py, ioredis and node-redis"
-mkdir -p $into
 cd $into
-python3 -m venv --clear venv
+python3 -m venv venv
 venv/bin/pip install --quiet --disable-pip-version-check --requirement "$pins/requirements.txt"
 cp "$pins/package.json" .
 npm install --loglevel=error --no-package-lock --no-audit --no-fund --ignore-scripts

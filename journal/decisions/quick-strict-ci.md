@@ -25,7 +25,7 @@ Five tests take over half of the second row's CPU time. The scripts mostly wait:
 | One test program each for five crates | 35 programs became 7, and each pays for link-time optimization. The time saved was not measured. |
 | Tools, lint and the second build run beside the build | In a fresh clone on the busy machine they took 1, 6 and 6 minutes, all within the build's 10. |
 | nextest, with cores reserved for each cluster | By the sums above, about 4 minutes on 32 cores, for an estimated 13. |
-| Up to 24 scripts at once, longest first | By the measured costs, about 7 minutes, for an estimated 19. |
+| Up to 24 scripts at once, longest first | Replaying the busy machine's costs through the scheduler gives 9 minutes, for an estimated 19. |
 
 ## Options
 
@@ -34,10 +34,10 @@ Five tests take over half of the second row's CPU time. The scripts mostly wait:
 | option | why not, or why |
 | --- | --- |
 | Pin each script to cores of its own | Not built. Three nodes on one core meet fewer races, and size their thread pools differently, so the tests would change. |
-| Admit cases until their peak cores fill 7/8 of the machine | Built first. The peaks sum to 14,300 core-seconds, so it needs 8.5 minutes and leaves the cores over two thirds idle. |
+| Admit cases until their peak cores fill 7/8 of the machine | Built first. The peaks sum to 14,300 core-seconds, so it needs 8.5 minutes, before the cases that run alone, and leaves the cores over two thirds idle. |
 | **Admit up to 4/3 of the cores, less two, by peaks** | Chosen. A case uses a third of its peak on average, so the machine stays under half busy. |
 
-The evidence for that load is a harsher run: six cases at a time on 8 cores, whatever their costs, beside the builds. All 335 mended cases gave the right answer there.
+The evidence for that load is a harsher run: six cases at a time on 8 cores, whatever their costs, beside the builds. All 335 mended cases gave the right answer there on c0f0f06.
 
 **Where the costs are kept.** Columns in `cases.txt` were the plan. But a program writes the costs and people write the cases, so each new measurement would conflict with every open branch.
 They are in `costs.txt`, and a case with no line there gets ample room.
@@ -59,3 +59,8 @@ Many old scripts report any exception as "no scene", which is a gap: the first a
 | the others | They already failed: each waits for the thread, or asserts the fault's effect. |
 
 The first version of that check had a race, which gave B89 no verdict in three runs of three: the script has its answer before the audit's first read. The check now waits for the thread.
+
+## What went wrong
+
+- The first measurement of memory missed the disks that scripts mount in their own namespaces, and put B45 at 1 GiB where it takes 10. It now looks through the scripts' own processes.
+- nextest has a fourth limiter to disable: the clients' tests installed their libraries once in each process. When the pinned versions changed, several cleared the same Python environment at once. The install script now takes a lock, and does not clear.
