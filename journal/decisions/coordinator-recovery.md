@@ -25,6 +25,8 @@ A member whose revision is below the value's is ignored. A suspicion is confirme
 A restore keeps the key's revision, so a compare-and-swap from a cached read would succeed and hide it. Hence each swap first asks for the status too.
 That is one more local round trip to etcd for each swap and each poll, and none on a write's path.
 
+The log of a new etcd is too short for this, so it is padded: [B254](../bugs/254-restore-of-a-short-log.md).
+
 If etcd withholds its status, nothing is noticed, and nothing stops. Only etcd 3.4 was tried.
 
 ## What to do then

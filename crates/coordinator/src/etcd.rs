@@ -1,13 +1,15 @@
 //! The value under the key `/abreast/CLUSTER`. Its version is the key's revision.
 //! The watermark is under `/abreast/CLUSTER/watermark-OWNER`.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
 use etcd_client::{Client, Compare, CompareOp, KeyValue, Txn, TxnOp, TxnOpResponse};
 use tokio::sync::Mutex;
+use tokio::task::JoinSet;
 
+use crate::stamp::MIN_LOG_LENGTH;
 use crate::{Failure, Inspection, Stamp, Swap, Version, Versioned, Watermark};
 
 /// How long a read waits for one endpoint, if there are others to try.
@@ -52,6 +54,8 @@ pub(crate) struct Etcd {
     /// The connection that answered last. A call takes it, and puts it back only if it answers
     /// again, so that whatever goes wrong, the next call tries the next endpoint afresh.
     working: Mutex<Option<Client>>,
+    /// How far the Raft log was short of [`MIN_LOG_LENGTH`] at the last status.
+    missing_entries: AtomicU64,
 }
 
 impl std::fmt::Debug for Etcd {
@@ -62,9 +66,9 @@ impl std::fmt::Debug for Etcd {
 
 impl Etcd {
     pub(crate) fn new(endpoints: &[String], cluster: &str, tls: Option<&EtcdTls>) -> Self {
-        let (turn, working) = Default::default();
+        let (turn, working, missing_entries) = Default::default();
         let (key, options) = (format!("/abreast/{cluster}"), tls.map(EtcdTls::options));
-        Self { endpoints: endpoints.to_vec(), key, options, turn, working }
+        Self { endpoints: endpoints.to_vec(), key, options, turn, working, missing_entries }
     }
 
     pub(crate) async fn read(&self) -> Result<Option<Versioned>, Failure> {
@@ -145,9 +149,31 @@ impl Etcd {
         *self.working.lock().await = Some(client);
         Ok(status.and_then(|status| {
             let (header, raft_index) = (status.header()?, status.raft_index());
+            let missing = MIN_LOG_LENGTH.saturating_sub(raft_index);
+            self.missing_entries.store(missing, Ordering::Relaxed);
             let stamp = Stamp::Etcd { cluster_id: header.cluster_id(), raft_index };
             Some((stamp, Version(header.revision().unsigned_abs())))
         }))
+    }
+
+    /// Brings a short Raft log to [`MIN_LOG_LENGTH`], by writing a key that nothing reads.
+    ///
+    /// Call it only after a swap. A write that etcd refuses takes an entry but no revision, so
+    /// before one it could hide a restore.
+    pub(crate) async fn pad_log(&self) -> Result<(), Failure> {
+        let missing = self.missing_entries.swap(0, Ordering::Relaxed);
+        if missing == 0 {
+            return Ok(());
+        }
+        let Some(client) = self.working.lock().await.clone() else { return Ok(()) };
+        let put = |_| {
+            let (mut client, key) = (client.clone(), format!("{}/padding", self.key));
+            async move { client.put(key, "", None).await }
+        };
+        // The first shows whether this user may write there. The rest share their syncs.
+        put(0).await?;
+        (1..missing).map(put).collect::<JoinSet<_>>().join_all().await;
+        Ok(())
     }
 
     fn watermark_key(&self, owner: u64) -> String {

@@ -117,7 +117,15 @@ impl Coordinator {
     pub async fn swap(&self, expected: Version, value: Vec<u8>) -> Result<Swap, Unreachable> {
         match &self.backend {
             Backend::File(file) => self.bounded(file.swap(expected, value)).await,
-            Backend::Etcd(etcd) => self.bounded(etcd.swap(expected, value)).await,
+            Backend::Etcd(etcd) => {
+                let deadline = tokio::time::Instant::now() + TIMEOUT;
+                let swap = self.bounded(etcd.swap(expected, value)).await?;
+                if let Swap::Done(_) = swap {
+                    // The swap stands even if this fails, and the next one tries again.
+                    let _ = tokio::time::timeout_at(deadline, etcd.pad_log()).await;
+                }
+                Ok(swap)
+            }
         }
     }
 

@@ -14,6 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::Version;
 
+/// A restored log starts with about ten entries, and gains one that takes no revision with each
+/// restart, election, login or lease. Once it has as many of those as the old log had entries, the
+/// restore no longer shows. So a swap pads a log that is shorter than this.
+pub(crate) const MIN_LOG_LENGTH: u64 = 256;
+
 /// Which life of the coordinator a value was written in. Keep it in the value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -2,10 +2,14 @@
 """A real etcd is restored from a snapshot, with its old addresses and token. Or it only lives its ordinary life.
   stale     The snapshot names an old sync set, one disk is lost, and the two nodes of that set start first (B85).
             Should: they wait and say why. Once every member has started, nothing is lost, with no operator.
+  young     The same, but another user takes 100 leases before the nodes start. Those Raft entries made the restored log
+            as long as that of the new etcd had been, so the restore did not show, and a write was lost (B254).
+  again     etcd is restored, a snapshot is taken at once, and later that is restored and etcd restarted (B254).
+            Should: the nodes notice the second restore too, and go on with no operator.
   serving   The nodes keep running, and one is down. Should: the primary goes on in its epoch, and can fail over later.
   ordinary  An etcd of three, busy with another user's writes, is restarted, changes its leader, has a member lag, is
             compacted and defragmented, and has every member replaced. Should: no node takes any of that for a restore.
-usage: etcd_is_restored.py ABREAST stale|serving|ordinary   (exit 1: the bug shows; needs etcd and etcdctl)"""
+usage: etcd_is_restored.py ABREAST STORY   (exit 1: the bug shows; needs etcd and etcdctl)"""
 
 import atexit
 import base64
@@ -122,7 +126,7 @@ def wait_for_sync_set(etcd: Etcd, *nodes: int) -> None:
     wait_until(lambda: etcd.config()["sync_set"] == [f"n{i}" for i in nodes])
 
 
-def stale() -> bool:
+def stale(leases: int = 0) -> bool:
     cl = cluster_on(etcd := Etcd(1), 4)
     stop(cl, 2, 3)
     wait_for_sync_set(etcd, 0, 1)
@@ -134,6 +138,8 @@ def stale() -> bool:
     stop(cl, 0, 2, 3)
     shutil.rmtree(f"{cl.dir}/n0")
     etcd.restore()
+    for _ in range(leases):
+        etcd.do("lease", "grant", "3600")
     start(cl, 0, 1)
     print("the first two serve:", early := served(cl, 8))
     print(status := cl.cli("status", 1)[1])
@@ -141,6 +147,25 @@ def stale() -> bool:
     print("all four serve:", late := served(cl, 30))
     is_explained = "restored from a snapshot" in status and "restored from a snapshot" in cl.log(0, 99) + cl.log(1, 99)
     return bool(early is not None or not is_explained or late != b"new")
+
+
+def again() -> bool:
+    cl = cluster_on(etcd := Etcd(1), 3)
+    etcd.snapshot()
+    stop(cl, 0, 1, 2)
+    etcd.restore()
+    start(cl, 0, 1, 2)
+    cl.ready()
+    etcd.snapshot()
+    assert cl.cli("switchover", cl.primary())[0] == 0
+    save(cl, "new")
+    stop(cl, 0, 1, 2)
+    etcd.restore()
+    for _ in range(12):
+        etcd.kill(0)
+        etcd.start(0)
+    start(cl, 0, 1, 2)
+    return bool(served(cl, 30) != b"new" or not all(map(cl.alive, range(3))))
 
 
 def serving() -> bool:
@@ -217,4 +242,11 @@ def ordinary() -> bool:
     return bool(epoch > 1000 or any("restored from" in cl.log(i, 10**6) for i in range(3)) or served(cl) != b"old")
 
 
-judge({"stale": stale, "serving": serving, "ordinary": ordinary}[sys.argv[2]])
+STORIES: dict[str, Callable[[], bool]] = {
+    "stale": stale,
+    "young": lambda: stale(100),
+    "again": again,
+    "serving": serving,
+    "ordinary": ordinary,
+}
+judge(STORIES[sys.argv[2]])
