@@ -183,16 +183,26 @@ fn options_of(command: &Command) -> anyhow::Result<Box<node::Args>> {
 /// Says when the cluster is ready and when a node dies. Returns only if there is no use going on.
 async fn supervise(nodes: &mut Vec<Process>) -> anyhow::Error {
     let mut ready = false;
-    let mut explain_at = Some(Instant::now() + EXPLAIN_AFTER);
+    let (mut explain_at, mut explained) = (Instant::now() + EXPLAIN_AFTER, Vec::new());
     loop {
         tokio::time::sleep(POLL).await;
-        if !ready && explain_at.take_if(|at| *at < Instant::now()).is_some() {
-            println!("Waiting for the nodes. Each replays its log from its last checkpoint.");
+        if !ready && explain_at < Instant::now() {
+            let reasons = reasons_to_wait(nodes);
+            reasons.iter().filter(|it| !explained.contains(*it)).for_each(|it| println!("{it}"));
+            (explain_at, explained) = (Instant::now() + EXPLAIN_AFTER, reasons);
         }
         if let Err(error) = look(nodes, &mut ready) {
             return error;
         }
     }
+}
+
+/// The cluster may be waiting for an operator, so these include what `abreast status` would say.
+fn reasons_to_wait(nodes: &[Process]) -> Vec<String> {
+    let report = nodes.iter().find_map(|node| node.access.report(&node.address).ok());
+    let troubles = report.into_iter().flat_map(|report| report.cluster.troubles);
+    let replay = "Waiting for the nodes. Each replays its log from its last checkpoint.";
+    [replay.to_owned()].into_iter().chain(troubles.map(|it| format!("Trouble: {it}"))).collect()
 }
 
 fn look(nodes: &mut Vec<Process>, ready: &mut bool) -> anyhow::Result<()> {

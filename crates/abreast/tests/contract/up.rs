@@ -32,10 +32,14 @@ impl Site {
         command
     }
 
-    fn start(&mut self) {
+    fn launch(&mut self) {
         let output = File::create(self.dir.path().join("up.log")).unwrap();
         let mut command = self.command();
         self.up = Some(command.stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap());
+    }
+
+    fn start(&mut self) {
+        self.launch();
         wait_until("it is up", || self.output().contains("redis-cli"));
     }
 
@@ -96,6 +100,25 @@ fn up_runs_four_nodes_until_it_is_stopped_and_finds_its_data_again() {
         }
     }
     wait_until("the nodes follow it", || site.is_silent());
+}
+
+/// B255
+#[test]
+fn up_says_why_a_copy_of_a_killed_cluster_waits() {
+    let mut site = Site::new();
+    site.start();
+    assert_eq!(site.connect_primary().ask("SET a 1"), "OK");
+    site.signal(Signal::KILL);
+    site.exit_status();
+    wait_until("the nodes follow it", || site.is_silent());
+    let original = std::mem::replace(&mut site.dir, TempDir::new().unwrap());
+    run(Command::new("cp").arg("-a").arg(original.path().join(".")).arg(site.dir.path())).success();
+
+    site.launch();
+    wait_until("it says why", || site.output().contains("copies of their folders"));
+    cli(&["accept-loss", &site.ports.client(0).to_string(), "--yes"]).success();
+    wait_until("it is up", || site.output().contains("redis-cli"));
+    assert_eq!(site.connect_primary().ask("GET a"), "1");
 }
 
 #[test]
