@@ -14,7 +14,7 @@
 use super::{Node, Phase, State};
 use crate::mutation::Mutation;
 use crate::recovery::GAP;
-use crate::{Config, Halt, Incarnation, Output, Time};
+use crate::{Config, Halt, Incarnation, LevelError, Output, Time};
 
 #[derive(Debug, Default)]
 pub(super) struct Coordinator {
@@ -184,9 +184,7 @@ impl Node {
         };
         let replaces = amended.is_some().then_some(found.version);
         let mut config = amended.unwrap_or(found);
-        if let Err(error) = self.levels.check(config.level)
-            && !self.is_weakened(Mutation::StartAtAnyLevel)
-        {
+        if let Some(error) = self.level_error(&config) {
             return self.halt(Halt::Level(error));
         }
         let later = self.later_edition_than(&config);
@@ -209,6 +207,11 @@ impl Node {
         // The epoch was given to an earlier process, whose records this disk may have forgotten.
         config.leader.take_if(|leader| *leader == self.name);
         self.request_first_swap(replaces, config);
+    }
+
+    fn level_error(&self, config: &Config) -> Option<LevelError> {
+        let error = self.levels.check(config.level).err();
+        error.filter(|_| !self.is_weakened(Mutation::StartAtAnyLevel))
     }
 
     fn request_first_swap(&mut self, replaces: Option<u64>, config: Config) {
@@ -252,6 +255,10 @@ impl Node {
                 return self.halt(Halt::Superseded);
             }
             Some(_) => {}
+        }
+        // A recovered value takes the level of any newer copy, whoever has started on it.
+        if let Some(error) = self.level_error(&config) {
+            return self.halt(Halt::Level(error));
         }
         let raised = config.epoch > self.config.epoch;
         if raised {

@@ -94,3 +94,27 @@ fn the_old_build_never_runs_at_the_new_level() {
     assert_eq!(outcomes(None), [(false, true), (true, false)].into());
     assert!(outcomes(Some(Mutation::StartAtAnyLevel)).contains(&(true, true)));
 }
+
+/// B256. A restored value has the old level, until a node starts whose copy has the new one.
+#[test]
+fn the_old_build_stops_when_a_recovery_raises_the_level_under_it() {
+    for seed in 0..10 {
+        let mut world = cluster(seed, MEMBERS, None);
+        [CopyValue, Kill(3)].into_iter().for_each(|fault| world.inject(fault));
+        world.run_for(ms(3000)).unwrap();
+        assert_eq!(finish_upgrade(&mut world, 0), Ok(()));
+        world.run_for(ms(3000)).unwrap();
+        (0..3).map(Kill).for_each(|fault| world.inject(fault));
+        [RestoreSnapshot, InstallBuild(3, OLD), Start(3)]
+            .into_iter()
+            .for_each(|it| world.inject(it));
+        world.run_until(|world| is_member_running(world, 3)).unwrap();
+
+        (0..3).map(Start).for_each(|fault| world.inject(fault));
+        world.run_for(ms(10_000)).unwrap();
+        assert_eq!(world.config().level, NEW.newest);
+        assert!(!is_member_running(&world, 3));
+        restart_as(&mut world, 3, NEW);
+        world.run_until_whole().unwrap();
+    }
+}
