@@ -43,7 +43,9 @@ impl Store {
         self.hurry_checkpoints_until(|| self.has_room_to_replay(bytes));
     }
 
-    fn hurry_checkpoints_until(&self, is_done: impl Fn() -> bool) {
+    /// Has checkpoints go flat out until `is_done`, or the store is closed. Otherwise they are spread
+    /// over the arrival of the log, and go slowly if none arrives.
+    pub fn hurry_checkpoints_until(&self, is_done: impl Fn() -> bool) {
         let shared = &self.shared;
         shared.is_replay_waiting.store(true, Ordering::Relaxed);
         while !is_done() && shared.pause(Duration::from_millis(1)).is_ok() {}

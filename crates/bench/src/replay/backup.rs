@@ -81,7 +81,12 @@ impl Backup {
         std::mem::take(&mut self.news.0.lock().readable)
     }
 
+    /// The log has ended, so the I/O governor would mostly sleep, and that must not be timed.
     pub(super) fn wait_for_checkpoint(&self, at: Position) -> anyhow::Result<()> {
+        self.store.hurry_checkpoints_until(|| {
+            let news = self.news.0.lock();
+            news.checkpointed >= at || news.failure.is_some()
+        });
         self.wait(|news| (news.checkpointed >= at).then_some(()))
     }
 

@@ -2,8 +2,9 @@
 //!
 //! The log is [generated](generate) before the clock starts. Its encoded batches then go the way
 //! that they do on a node: checksum, unpacking, the strategy's workers, a real store, the readable position.
-//! The clock stops when the last of them is in a checkpoint, so no work is left owing but
-//! compaction. Last, the store digests its whole state, and that must equal the generator's.
+//! The clock stops when the last of them is in a checkpoint, which is written flat out, so no work is
+//! left owing but compaction.
+//! Last, the store digests its whole state, and that must equal the generator's.
 
 mod args;
 mod backup;
