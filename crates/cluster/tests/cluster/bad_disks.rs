@@ -193,6 +193,28 @@ fn a_primary_whose_store_alone_is_slow_hands_over() {
 }
 
 #[test]
+fn the_primary_hears_that_a_backups_store_is_behind_and_that_it_has_recovered() {
+    let (mut cluster, disks) = start(unsuspecting().timing);
+    let (primary, service) = cluster.primary();
+    let slow = (primary + 1) % 4;
+    let heard = |cluster: &Cluster| cluster.node(primary).status().member(&name(slow)).cloned();
+    disks[slow].pool.are_writes_slow.store(true, SeqCst);
+    let mut seeds = 0_u64..;
+    let behind = eventually(|| {
+        let seed = seeds.next()?;
+        if service.may_write().is_ok() {
+            put(&service, &seed.to_le_bytes().repeat(2), &noise(seed, 64 << 10));
+        }
+        heard(&cluster).filter(|member| member.store_pressure_percent > 0)
+    });
+    assert!(behind.bottleneck.is_some(), "{behind:?}");
+    disks[slow].pool.are_writes_slow.store(false, SeqCst);
+    eventually(|| heard(&cluster).filter(|it| it.reachable && it.bottleneck.is_none()));
+    cluster.write(100);
+    cluster.check();
+}
+
+#[test]
 fn the_head_of_a_long_queue_is_acknowledged_before_the_rest_is_written() {
     let (cluster, disks) = start(unsuspecting().timing);
     let (primary, service) = cluster.primary();
