@@ -118,7 +118,8 @@ fn the_gate_follows_the_worse_of_its_own_store_and_the_median_backups() {
 fn a_straggler_that_never_recovers_does_not_prolong_an_overload_for_ever() {
     let (mut admission, stores) = (Admission::default(), [0.0, 0.0, 1.0]);
     let overloaded = closed_share(&mut admission, 0..30, 0.5, stores);
-    assert!((0.5..0.875).contains(&overloaded), "{overloaded}");
+    // It may take a quarter of the half that is open.
+    assert!((0.5..0.625).contains(&overloaded), "{overloaded}");
     closed_share(&mut admission, 30..50, 0.0, stores);
     assert_eq!(closed_share(&mut admission, 50..60, 0.0, stores), 0.0);
 }
