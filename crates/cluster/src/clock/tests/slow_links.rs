@@ -156,17 +156,19 @@ fn a_jump_while_the_way_out_is_slow_is_taken_back_when_it_clears() {
 
 #[test]
 fn one_of_two_nodes_that_restarts_with_a_wrong_clock_does_not_move_the_time() {
-    for seed in 0..100 {
+    for (seed, most_ms) in (0..100).flat_map(|seed| [(seed, 1000), (seed, 2000)]) {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let mut world = World::right(2);
         world.links[0][1].delay = rng.random_range(0..=45) * TICK;
         world.links[1][0].delay = rng.random_range(0..=45) * TICK;
         world.run(SECOND);
-        world.set_wall(1, rng.random_range(-1000..1000) * MILLISECOND);
+        let error = rng.random_range(-1000..most_ms) * MILLISECOND;
+        world.set_wall(1, error);
         world.reboot(1);
         world.run(10 * SECOND);
         assert!(world.nodes[0].log.time <= world.now, "seed {seed}");
-        assert!(world.request(0, ttl(60 * SECOND)).is_ok(), "seed {seed}");
+        // With the round trip, a greater error can seem to be over `MAX_SKEW`.
+        assert!(error > SECOND || world.request(0, ttl(60 * SECOND)).is_ok(), "seed {seed}");
     }
 }
 
