@@ -33,3 +33,6 @@ With two members away, an election of over 0.9 s gives clients nil where they go
 ## Attack
 
 Read for clusters of two to five nodes and for partial cuts, and its script was run again. Nothing was found. No other scene was staged.
+
+## A gap in the script
+It passed on a240445 once the Python package was mended, since it judged only the package's write. It now also fails if a node names the old primary, as two do on a240445.

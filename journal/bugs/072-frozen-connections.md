@@ -23,3 +23,11 @@ A reader loads one more word of the lock's cache line. Not measured.
 The fix held, but the changed script was not as strict: with no lock holder in its scene, it passed on a build with this fix taken out.
 It now makes the slow write lose two runs to `FLUSHALL`, so that it does hold its lock, and gives no verdict otherwise, as at first. The limit is the same, and the block is longer.
 The slowest `PING` took 4.3 s on a240445, 9.5 s with only this fix taken out, and 0.0 s with it.
+
+## The script's replacement
+That script passed on a240445 in a later review, and failed there by as little as 0.3 s in three other runs. The bug needs a wide block whose polite attempts meet a reader, and the script sent only three, once.
+Nor did it check that they had waited for the lock, and it did not ping while it set its scene.
+
+A first replacement sent thirty blocks once. It failed 9 runs of 10 on a240445. In the tenth the slow write went on for 27 s after the blocks, so it probably had not yet taken its lock.
+Now thirty clients send such blocks for as long as the slow write lasts, the bystanders ping from the start, and a pass needs a block that waited over 4 s. The limit is still 3 s.
+It failed 12 runs of 12 on a240445, with a slowest `PING` of 6.6 to 11.9 s. With the fix that takes 0.1 s.

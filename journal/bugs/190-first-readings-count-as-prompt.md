@@ -15,3 +15,5 @@ The rest is the rule of [B188](188-restart-forgets-hidden-lag.md).
 **Test.** `tests/bugs/clock/first_readings_count_as_prompt.py`, and `the_first_readings_of_a_node_do_not_count_as_prompt` in `clock/agreement/tests/jumps/schedules.rs`.
 
 **Attack.** With the fix of [B188](188-restart-forgets-hidden-lag.md), which is the same.
+
+**The script needs `barred`.** Without it, the present script showed the bug on f9b4d84 in 1 run of 6: one passed, and four got no lock at all. With it, it showed in 5 of 5, so that is now a case too.

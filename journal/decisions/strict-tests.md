@@ -460,3 +460,71 @@ Read by testers who wrote none of them.
 | `2d9ec39`: the link tests that are not about time [allow a handshake five minutes](tests-that-raced.md) | As strict, and the go-between's is stricter. That one fails with the binding to TLS taken out. The slow link's test could still fail in a long stall |
 | `92ef16a`: B192's script counts refusals from when the first was sent, since that write is now held for 3 s | stricter |
 | `7506b84`: two stories of full disks [set their scenes without racing a checkpoint](tests-that-raced.md) | Both were wrong, and are as strict, by reading: no assertion or limit changed. One writes more slowly while it sets its scene. The other keeps a narrow race, since the primary hears of a trimmed log a moment late |
+
+## The edited scripts, run on builds that have their bugs
+
+Reading an edit does not show that a script still catches its bug, so a tester who wrote none of them ran every script that was edited between its first commit and c0f0f06.
+Four old commits were built. Each case ran once unless a count is given, in its present form, on a machine with four to seven threads to a core.
+
+**Three scripts had lost their bug, and are mended.** None of the mends has had a second reader.
+
+| script | on the old build | now |
+| --- | --- | --- |
+| [B72](../bugs/072-frozen-connections.md) | passed in a review, and failed narrowly in 3 runs here | replaced: fails 12 of 12 on a240445 |
+| [B41](../bugs/041-cut-off-pair-misdirects-clients.md) | passed: the mended Python package hid the nodes' half of the bug | judges the nodes too: fails 2 of 2 on a240445 |
+| [B190](../bugs/190-first-readings-count-as-prompt.md) | showed in 1 run of 6 | the mode `barred` is a case too: fails 5 of 5 on f9b4d84 |
+
+The others that showed their bug:
+
+| build | cases |
+| --- | --- |
+| a240445 | B18, B20 (both), B21 `elected`, B22 (plain, `no-coordinator`), B23, B32 `backup` and `primary`, B33 `reads` and `one`, B48, B53 `small_backup`, B59 `tls`, B61 `plain`, B67 |
+| 37dc8b3 | B83 (both), B88, B89 (both), B90 (both), B91, B92 (plain, `lost`), B100, B102, B103 `checkpoint` and `merge`, B109, B114 (both), B115 (both), B117, B118 `slow`, B134, B139 (plain, `damaged`), B144 |
+| 37dc8b3, which lacks an earlier fix too | B87 `given-up`, `alone`, `trimmed`, `mute`, `slow`; B131 `batch`, `last`, `headers`, `torn`; B111 `emptied`, `trusted`. That build restores no log and has B89, so this shows that they can fail, and not that they catch their own narrower bug |
+| e41302e | B104, B113, B119 (both), B131 `unnoted`, `sudden`, `riddled`, `neighbours`, B157 (both), B160, B164, B165, B173, B186; `endless`, for B157's demand |
+| f9b4d84 | B191, B192, B196, B216, B234; B203 in 5 runs of 9, as when it was found |
+| c0f0f06 | B131 `turns`, `sectors`, `noise`; B192 `wholly`; B207 `cut 10`, `holes 32`; B213 `refusals`; B216 `distant`; B241; B84's and B85's `files` |
+| a recent build, with the Python package of 37dc8b3 | B106 (both), B137 |
+| a recent build, with the clients' `earlier` settings | B97, B105, B126, B168 (all three) |
+
+These were **not checked.** Most came with a fix and were gone within hours, so none of the four builds has them.
+
+| cases | what happened |
+| --- | --- |
+| B141 (both), B182, B183, B185, B204, B219 to B221, B225, B131 `cross`, B150 (both), B156 `resets`, B111 `rebuilt` | passed on the nearest build |
+| B22 `remade`, B151, B155 | no scene on the older build, and mended in the next |
+| B32 `all`, B103 `stolen`, B118 `all` | passed, as they should: they guard against a fix that goes too far |
+| B130, B184, B208, B239; the open cases of B48, B85, B88, B102 to B104 and B222 | not run on an old build |
+
+## The edits since c0f0f06
+
+Read by the same tester, as far as `658969e`. A script also compared each Rust test's assertions and numbers with those of c0f0f06.
+
+| the edit | verdict |
+| --- | --- |
+| `d7c588b`: the clock's tests that kept their names | **Eased, and restored where the new clock allows.** See below |
+| `d7c588b`: the clock's deleted unit tests | They tested parts that are gone. The new schedules have as many seeds, more kinds of fault, a judge at every tick and nine mutations. No script's scene or limit changed, and `contract/clocks.rs` only gained a test |
+| `9a447c6`: admission's tests | **Eased with the rule.** A slow backup may now cost a quarter of the rate and 5 s of writes, where it cost 15%. One with four fifths of the speed is carried, where it fell behind alone at no cost. The documents say so. One bound had gone from 0.575 to 0.875, and is now the quarter's 0.625 |
+| `ec31c36`: `remains.rs`, `wrong_join_is_accepted.py sound`, the joins' unit tests | Stricter: more must be joined, and `sound` may no longer stop, so it fails on c0f0f06. The hopeless cases now have one bit wrong in both copies, and still allow no join. Only the test of the old search's limit is gone |
+| `segments.py`, `hold_notes` | As strict: the same bytes are struck and the same notes put back. B87's seeded script still fails on 37dc8b3 |
+| `3b7e592`: old disks keep their identity by a hard link | As strict, and needed: a plain copy would be noticed, and the watermark would go untested. No plain copy is left where a test stages an old disk. B2's two cases and B3's two still fail on a240445 |
+| `d2ceb5b`: `abreast recover` replaces the recipe | As strict for the documented way. B107, B139 and B140 run both ways. B86, B247 and B88's `unused` run only with `recover`, so B247 counts as mended for that way only. `files` may end with no primary, which is its fix |
+| `d2ceb5b`: two tests wait for `kept/` | The tests raced. The wait is bounded, and demands the same |
+| the simulator | Only new faults and stories. No old story, seed or draw changed |
+| `3574116`: `work.rs` | The test was wrong once `EXISTS` stopped copying. As strict: `GETRANGE` gives the long steps under the same limit, and `EXISTS` and `WATCH` must still be refused |
+| `08f1951`, `5fd631d`: shared helpers, and shims that must strike | The same scenes, or stricter. Thirteen of those scripts, besides those above, were run on a240445, 37dc8b3 or e41302e, and all failed |
+| `01712a7`: the test that counted a heartbeat's fields is gone | Its rule is gone too, but **nothing guards the new one:** a field without a default, or a changed positional message, passes every test. [The upgrade's entry](rolling-upgrades.md) has the step that a release needs |
+| `bad_disks.rs`, the engine's histories, and the tests that follow new names and interfaces | The same seeds, limits and assertions |
+
+### The clock's carried-over tests
+
+Their old numbers were put back, and three then failed. None of those breaks a promise, but the new clock is less exact than the old one there.
+
+| test | what had changed | outcome |
+| --- | --- | --- |
+| one wrong wall clock | 50 seeds for 200, and steps of whole seconds only | 200 seeds again. With any step it **failed:** a node was 88 ms off, where the old clock was exact. A step within the tolerance of 0.1 s is now followed. A new test has the old steps and that bound |
+| a fast node that was cut off | a lead of 150 ms for 20, judged only 5 s after the election | With 20 ms it **failed,** at 140. The promise is 250. It is now judged at every tick, against the design's 150 |
+| one of two nodes restarts with a wrong clock | errors of up to 1 s for 2 | Both ranges run, and the log never leads. The test's new demand that a time to live be taken **failed** in the wider range, behind a slow link, and is made only up to 1 s, as before |
+| a primary whose clocks drift | 120 s for 600 | restored, and passes |
+| a lock after a start with a lagging clock | its four orders of restarts are gone | not restored: the schedules restart nodes under the same judge |
+| a lone pair that disagrees, a distant backup's margin, a step back of all clocks | they expect the new design's answers | as the documents say. A lone pair with a first primary that is a day ahead now refuses deadlines |
