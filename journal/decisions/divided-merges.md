@@ -21,7 +21,8 @@ Cuts come from the inputs' indexes, as a hash and a separator, so choosing them 
 Helpers are started for each round, and their number doubles while the pacer sleeps for less than half of a round. A paced merge therefore has none, and takes no cores from clients in bursts.
 
 Each slice reads about two blocks of every input again. That is 4% for ordinary blocks, but by calculation 60% for twenty runs of members of 16 KB. The first version divided those too, and
-[B45](../bugs/045-deletions-use-up-reserve.md)'s script, which needs quick merges of such members on a full disk, failed in one run of two. Merges of large objects now stay on one thread.
+[B45](../bugs/045-deletions-use-up-reserve.md)'s script, which needs quick merges of such members on a full disk, failed in two runs of three. Merges of large objects now stay on one thread.
+It then passed eight runs of eight, with 35 to 148 MiB to spare, where `c0f0f06` had 27 and 56. Its verdict counts the output of a merge that is under way, up to 115 MiB, so it remains a near thing.
 
 ## Its own gain
 
