@@ -238,12 +238,23 @@ impl Agreement {
                 if self.time() - walls.most < MAX_WAIT_FOR_WALLS {
                     self.steady -= elapsed / (DRIFT_DIVISOR + 1);
                 }
-                self.raise_if_surely_wrong();
+                self.follow_steady_clocks();
             }
             walls => {
                 self.raise_if_surely_wrong();
                 self.steady = walls.map_or(self.steady, |walls| walls.nearest(self.steady));
             }
+        }
+    }
+
+    /// While no wall clock tells the log's time, the steady clocks outvote each other. Two cannot.
+    fn follow_steady_clocks(&mut self) {
+        let peers = self.voters().map(|peer| peer.steady(self.local.monotonic));
+        match self.vote(self.steady, peers).filter(|_| self.voters().count() > 1) {
+            Some(vote) => {
+                self.steady = self.steady.clamp(vote.reached, vote.bounds().most).max(self.time());
+            }
+            None => self.raise_if_surely_wrong(),
         }
     }
 

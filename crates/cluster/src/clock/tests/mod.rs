@@ -1,5 +1,6 @@
 //! The rules in simulated time. [`world`] runs the nodes, and [`judge`] watches every step of it.
 
+mod ahead_of_walls;
 mod judge;
 mod schedules;
 mod slow_links;
