@@ -498,7 +498,7 @@ These were **not checked.** Most came with a fix and were gone within hours, so 
 
 ## The edits since c0f0f06
 
-Read by the same tester, as far as `658969e`. A script also compared each Rust test's assertions and numbers with those of c0f0f06.
+Read by the same tester, as far as `e9c323c`. A script also compared each Rust test's assertions and numbers with those of c0f0f06.
 
 | the edit | verdict |
 | --- | --- |
@@ -514,6 +514,7 @@ Read by the same tester, as far as `658969e`. A script also compared each Rust t
 | `3574116`: `work.rs` | The test was wrong once `EXISTS` stopped copying. As strict: `GETRANGE` gives the long steps under the same limit, and `EXISTS` and `WATCH` must still be refused |
 | `08f1951`, `5fd631d`: shared helpers, and shims that must strike | The same scenes, or stricter. Thirteen of those scripts, besides those above, were run on a240445, 37dc8b3 or e41302e, and all failed |
 | `01712a7`: the test that counted a heartbeat's fields is gone | Its rule is gone too, but **nothing guards the new one:** a field without a default, or a changed positional message, passes every test. [The upgrade's entry](rolling-upgrades.md) has the step that a release needs |
+| protocol 11, for the eight scripts that read a peer's hello | The hello's fields and tags are those of c0f0f06, so the scripts match the same connections |
 | `bad_disks.rs`, the engine's histories, and the tests that follow new names and interfaces | The same seeds, limits and assertions |
 
 ### The clock's carried-over tests
