@@ -480,7 +480,7 @@ The others that showed their bug:
 | --- | --- |
 | a240445 | B18, B20 (both), B21 `elected`, B22 (plain, `no-coordinator`), B23, B32 `backup` and `primary`, B33 `reads` and `one`, B48, B53 `small_backup`, B59 `tls`, B61 `plain`, B67 |
 | 37dc8b3 | B83 (both), B88, B89 (both), B90 (both), B91, B92 (plain, `lost`), B100, B102, B103 `checkpoint` and `merge`, B109, B114 (both), B115 (both), B117, B118 `slow`, B134, B139 (plain, `damaged`), B144 |
-| 37dc8b3, which lacks an earlier fix too | B87 `given-up`, `alone`, `trimmed`, `mute`, `slow`; B131 `batch`, `last`, `headers`, `torn`; B111 `emptied`, `trusted`. That build restores no log and has B89, so this shows that they can fail, and not that they catch their own narrower bug |
+| 37dc8b3, which lacks an earlier fix too | B87 `given-up`, `alone`, `trimmed`, `mute`, `slow`; B131 `batch`, `last`, `headers`, `torn`; B111 `emptied`, `trusted`; B141 (both). That build restores no log and has B83 and B89, so this shows that they can fail, and not that they catch their own narrower bug |
 | e41302e | B104, B113, B119 (both), B131 `unnoted`, `sudden`, `riddled`, `neighbours`, B157 (both), B160, B164, B165, B173, B186; `endless`, for B157's demand |
 | f9b4d84 | B191, B192, B196, B216, B234; B203 in 5 runs of 9, as when it was found |
 | c0f0f06 | B131 `turns`, `sectors`, `noise`; B192 `wholly`; B207 `cut 10`, `holes 32`; B213 `refusals`; B216 `distant`; B241; B84's and B85's `files` |
@@ -491,7 +491,7 @@ These were **not checked.** Most came with a fix and were gone within hours, so 
 
 | cases | what happened |
 | --- | --- |
-| B141 (both), B182, B183, B185, B204, B219 to B221, B225, B131 `cross`, B150 (both), B156 `resets`, B111 `rebuilt` | passed on the nearest build |
+| B182, B183, B185, B204, B219 to B221, B225, B131 `cross`, B150 (both), B156 `resets`, B111 `rebuilt` | passed on the nearest build |
 | B22 `remade`, B151, B155 | no scene on the older build, and mended in the next |
 | B32 `all`, B103 `stolen`, B118 `all` | passed, as they should: they guard against a fix that goes too far |
 | B130, B184, B208, B239; the open cases of B48, B85, B88, B102 to B104 and B222 | not run on an old build |
