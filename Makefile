@@ -33,6 +33,7 @@ SEED ?= 1
 promises: build test-tools
 	python3 tests/promises/promise_check.py target/release/abreast --seed $(SEED)
 	PYTHONPATH=clients/python target/test-clients/venv/bin/python tests/promises/spot_checks.py target/release/abreast
+	python3 tests/promises/feature_checks.py target/release/abreast
 
 # Clippy has a folder of its own, so that it can run beside a build.
 lint: tools lint-text

@@ -1,0 +1,216 @@
+#!/usr/bin/env python3
+"""Staged checks of scripts, subscribers, copied folders and a restored etcd. They run as those of spot_checks.py do.
+
+usage: feature_checks.py ABREAST [NAME…]   (exit 1: a promise is broken; 2: a scene could not be set)
+It needs what promise_check.py needs, and etcdctl.
+"""
+
+import contextlib
+import os
+import shutil
+import signal
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import spot_checks
+from promise_checker.testbed import ETCD_IP, shell, wait_for
+from promise_checker.wire import Error
+from spot_checks import expect, refused
+
+Bed = Any  # spot_checks.Bed, which has no annotations
+Scene = Callable[[Bed], None]
+SPIN = "redis.call('set', 'trace', 1) while true do pcall(function() while true do end end) end"
+LIBRARY = (
+    "#!lua name=lib\nredis.register_function{function_name='f', flags={'no-writes'}, callback=function() return 7 end}"
+)
+
+spot_checks.SCENES.clear()
+
+
+def scene(**settings: Any) -> Callable[[Scene], None]:
+    register: Callable[[Scene], None] = spot_checks.scene(**settings)
+    return register
+
+
+def everywhere(bed: Bed, *command: Any) -> list[Any]:
+    """Every member's reply, once it shows all that the primary has acknowledged."""
+    position = bed.client()("AT", 0, 0, "SET", "mark", 1)[0]
+    replies = [bed.client(slot)("AT", position, 10_000, *command) for slot in bed.members]
+    return [reply[1] if isinstance(reply, list) else reply for reply in replies]
+
+
+def subscriber(bed: Bed, slot: int) -> Any:
+    connection = bed.client(slot, "reader")
+    assert connection("SUBSCRIBE", "news")[0] == b"subscribe"
+    return connection
+
+
+def numbers_heard(connection: Any, count: int) -> list[int]:
+    """The numbers that begin its next messages, up to `count` or until it is closed."""
+    heard: list[int] = []
+    with contextlib.suppress(ConnectionError):
+        while len(heard) < count:
+            heard.append(int(connection.read()[2][:8]))
+    return heard
+
+
+@scene(env={"ABREAST_MAX_CPU_MS": "2000"})
+def script_limits(bed: Bed) -> None:
+    client = bed.client()
+    reply = client("EVAL", "redis.call('set', 'kept', 1) error('oops')", 0)
+    found = everywhere(bed, "GET", "kept")
+    expect("P146", refused(reply) and found == [b"1"] * 4, f"a write before an error stays: {found}")
+    hoard = "redis.call('set', 'trace', 1) local t = {} for i = 1, 1e9 do t[i] = string.rep('x', 2^25) .. i end"
+    flood = "redis.call('set', 'trace', 1) for i = 1, 70 do redis.call('set', 'big' .. i, ARGV[1]) end"
+    for limit, script, error in ("CPU", SPIN, "ERR too much work"), ("memory", hoard, "ERR too"), ("size", flood, ""):
+        reply = client("EVAL", script, 0, os.urandom(1 << 20))
+        found = everywhere(bed, "EXISTS", "trace", "big1")
+        expect("P146", refused(reply, error) and found == [0] * 4, f"past the limit of {limit}: {found}, {reply!r}")
+    other = bed.client()
+    client.send([["EVAL", SPIN, 1, "trace"]])
+    time.sleep(0.3)
+    replies = other.pipeline([["GET", "trace"], ["SET", "unrelated", 1]])
+    killed = wait_for(lambda: other("SCRIPT", "KILL") == "OK", 5)
+    expect("P147", replies == [None, "OK"] and killed, f"while a slow script runs, others get {replies}")
+    reply, found = client.read(), everywhere(bed, "EXISTS", "trace")
+    expect("P146", refused(reply) and found == [0] * 4, f"after SCRIPT KILL: {found}, {reply!r}")
+    write = "pcall(redis.call, 'set', 'trace', 1) return 1"
+    reply = bed.client(1)("EVAL", write, 0)
+    expect("P148", refused(reply, "READONLY"), f"a write under pcall on a backup: {reply!r}")
+    bed.client(0, "reader")("EVAL", write, 0)
+    bed.client(0, "writer")("EVAL", "redis.call('flushall')", 0)
+    found = everywhere(bed, "MGET", "trace", "kept")
+    expect("P148", found == [[None, b"1"]] * 4, f"after scripts that exceed their users' roles: {found}")
+
+
+@scene()
+def scripts_are_kept(bed: Bed) -> None:
+    client = bed.client()
+    digest = client("SCRIPT", "LOAD", "return 8")
+    assert client.pipeline([["FUNCTION", "LOAD", LIBRARY], ["FLUSHALL"]]) == [b"lib", "OK"]
+    assert bed.cli("backup", 0, archive := f"{bed.folder}/archive")[0] == 0
+    bed.stop(bed.members)
+    for slot in bed.members:
+        bed.wipe(slot)
+    bed.url += "-restored"
+    members = ",".join(map(bed.member, bed.members))
+    assert bed.run("restore", archive, "--dir", bed.dir(0), "--members", members, "--coordinator", bed.url)[0] == 0
+    bed.start_missing()
+    found = everywhere(bed, "FCALL", "f", 0) + everywhere(bed, "EVALSHA", digest, 0)
+    expect("P149", found == [7] * 4 + [8] * 4, f"after FLUSHALL, an archive and a restore: {found}")
+
+
+@scene()
+def subscribers(bed: Bed) -> None:
+    client, listeners = bed.client(), [subscriber(bed, slot) for slot in (0, 3)]
+    replies = [bed.client(1)("PUBLISH", "news", 0), bed.client(0, "reader")("PUBLISH", "news", 0)]
+    replies += [client("PUBLISH", "+switch-master", 0), bed.client()("SUBSCRIBE", "__keyspace@0__:k")]
+    expect("P155", refused(replies[0], "READONLY") and all(map(refused, replies)), f"refusals: {replies}")
+    bed.network.split([3], [0, 1, 2])
+    assert wait_for(lambda: refused(bed.access.ask(3, "GET", "k"), "MASTERDOWN"), 20)
+    assert not any(map(refused, client.pipeline([["PUBLISH", "news", n] for n in range(100)])))
+    bed.network.heal()
+    heard = [numbers_heard(listener, 100) for listener in listeners]
+    expect("P154", heard == [list(range(100))] * 2, f"a node that was cut off delivered {len(heard[1])} of 100")
+    client = bed.client()
+    bed.network.split([0], [1, 2, 3])
+    reply = client("PUBLISH", "news", 666)
+    successor = wait_for(lambda: [slot for slot in bed.writer(0) if slot], 30)[0]
+    bed.network.heal()
+    assert isinstance(reply, Error) and not refused(bed.client(successor)("PUBLISH", "news", 100))
+    heard = [numbers_heard(listener, 1) for listener in listeners]
+    held = heard[0] in ([], [100]) and heard[1] == [100]
+    expect("P152", held, f"a cut-off primary answered {reply.word} to message 666; subscribers next got {heard}")
+
+
+@scene()
+def slow_subscriber(bed: Bed) -> None:
+    client, slow, quick, count = bed.client(), subscriber(bed, 1), subscriber(bed, 1), 1500
+    with ThreadPoolExecutor() as pool:
+        heard = pool.submit(numbers_heard, quick, count)
+        replies = [client("PUBLISH", "news", b"%08d" % n + os.urandom(100_000)) for n in range(count)]
+        held = heard.result() == list(range(count)) and not any(map(refused, replies))
+    expect("P156", held, f"beside a subscriber that reads nothing, another got {len(heard.result())} of {count}")
+    part = numbers_heard(slow, count)
+    expect("P156", len(part) < count and part == list(range(len(part))), f"the slow one was closed after {len(part)}")
+
+
+def move_by_copying(bed: Bed, how: signal.Signals) -> None:
+    bed.stop(bed.members, how)
+    for slot in bed.members:
+        shell("cp", "-a", bed.dir(slot), f"{bed.folder}/moved")
+        bed.wipe(slot)
+        os.rename(f"{bed.folder}/moved", bed.dir(slot))
+    bed.start_missing()
+
+
+@scene(coordinator="etcd1")
+def copied_folders(bed: Bed) -> None:
+    assert bed.client()("SET", "a", 1) == "OK"
+    move_by_copying(bed, signal.SIGTERM)
+    found = everywhere(bed, "GET", "a")
+    expect("P157", found == [b"1"] * 4, f"all folders were copied after SIGTERM: {found}")
+    assert bed.client()("SET", "a", 2) == "OK"
+    move_by_copying(bed, signal.SIGKILL)
+    stopped = wait_for(lambda: "lost data" in bed.cli("status", 0)[1], 30) and not bed.writer(1)
+    expect("P157", stopped, "copies of killed nodes' folders stop the cluster")
+    bed.cli("accept-loss", 0, "--yes")
+    found = everywhere(bed, "GET", "a")
+    expect("P157", found == [b"2"] * 4, f"accept-loss then loses nothing: {found}")
+
+
+def restore_etcd(bed: Bed, snapshot: str) -> None:
+    etcd, peer = bed.etcd, f"http://127.0.0.1:{bed.etcd.ports[0] + 1}"
+    etcd.processes[0].kill()
+    etcd.processes[0].wait()
+    shutil.rmtree(data := f"{bed.folder}/etcd0")
+    options = ["--name", "e0", "--initial-cluster", f"e0={peer}", "--initial-advertise-peer-urls", peer]
+    shell("etcdctl", "snapshot", "restore", snapshot, "--data-dir", data, *options)
+    etcd.start(0)
+    assert wait_for(etcd.answers, 30)
+
+
+@scene(coordinator="etcd1")
+def restored_etcd(bed: Bed) -> None:
+    snapshot = f"{bed.folder}/snapshot"
+    shell("etcdctl", "--endpoints", f"{ETCD_IP}:{bed.etcd.ports[0]}", "snapshot", "save", snapshot)
+    assert bed.cli("switchover", 0, "--to", "n1")[0] == 0 and bed.primary() == 1
+    client, replies = bed.client(), []
+    restore_etcd(bed, snapshot)
+    for _ in range(50):
+        replies.append(client("INCR", "n"))
+        time.sleep(0.1)
+    expect("P54", replies == list(range(1, 51)), f"a serving primary goes on, on one connection: {replies[-1]}")
+    bed.stop([0, 3])
+    assert wait_for(lambda: client("SET", "last", 1) == "OK", 20)
+    bed.stop([1, 2])
+    restore_etcd(bed, snapshot)
+    for slot in 0, 3:
+        bed.start(slot)
+    waits = wait_for(lambda: "restored" in bed.cli("status", 0)[1], 30) and not bed.writer(3)
+    expect("P54", waits, "the nodes that lack the last write wait, and status says why")
+    bed.start_missing()
+    found = everywhere(bed, "GET", "last")
+    expect("P54", found == [b"1"] * 4, f"once every member has started: {found}")
+
+
+@scene()
+def small_cursors(bed: Bed) -> None:
+    spot_checks.fill(bed.client(), 5000, 10)
+    assert bed.client()("SADD", "set", *range(5000)) == 5000 and everywhere(bed, "EXISTS", "set") == [1] * 4
+    clients = [bed.client(slot) for slot in bed.members]
+    for command in ["SCAN"], ["SSCAN", "set"]:
+        cursors, listed = [0], set()
+        while len(cursors) == 1 or cursors[-1]:
+            cursor, names = clients[len(cursors) % 4](*command, cursors[-1], "COUNT", 20)
+            cursors.append(int(cursor))
+            listed.update(set(names) - {b"mark", b"set"})
+        held = max(cursors) < 1 << 32 and len(listed) == 5000
+        expect("P158", held, f"{command[0]} listed {len(listed)}; its largest cursor was {max(cursors)}")
+
+
+if __name__ == "__main__":
+    sys.exit(spot_checks.main())
