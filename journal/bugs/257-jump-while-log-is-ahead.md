@@ -20,4 +20,4 @@ In that state the steady clocks vote, as the wall clocks otherwise do: each is h
 
 ## Test
 
-`crates/cluster/src/clock/tests/ahead_of_walls.rs`.
+`crates/cluster/src/clock/tests/ahead_of_walls.rs`, and `tests/bugs/clock/jump_while_log_is_ahead.py`, which still shows it on two nodes.
