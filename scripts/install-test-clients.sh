@@ -17,7 +17,7 @@ wanted=$(cat "$pins/requirements.txt" "$pins/package.json")
 python3 -c 'import ensurepip' 2>/dev/null || scripts/install-packages.sh python3-venv 9>&-
 command -v npm >/dev/null || scripts/install-packages.sh nodejs npm 9>&-
 
-echo "Installing redis-py, ioredis and node-redis"
+echo "Installing the client libraries"
 cd $into
 python3 -m venv venv
 venv/bin/pip install --quiet --disable-pip-version-check --requirement "$pins/requirements.txt"

@@ -9,16 +9,16 @@ proc socket {args} {
     unrestricted_socket {*}$args
 }
 
-# Between tests the suite tunes and weighs Valkey's encodings and clears its scripts, and would stop
+# Between tests the suite tunes and weighs Valkey's encodings, and would stop
 # if that failed. Those requests are answered here. A command that Abreast lacks ends its test at
 # once, rather than after waiting for a client to block.
 set ::tuning [join {
-    "function flush" "debug quicklist-packed-threshold" "memory usage" "object refcount"
+    "debug (quicklist-packed-threshold|set-disable-deny-scripts)" "memory usage" "object refcount"
     "config .et (save|hash-|set-|zset-|list-)"
 } |]
 set ::lacking [join {
     blpop brpop brpoplpush blmove blmpop bzpopmin bzpopmax bzmpop setbit getbit bitcount bitop lcs
-    sort dump restore move swapdb object memory debug eval evalsha script xadd xgroup pfadd publish
+    sort dump restore move swapdb object memory debug xadd xgroup pfadd publish
     sync replicaof slaveof save bgsave bgrewriteaof shutdown monitor "config set" "config resetstat"
 } |]
 set ::lacked ""
@@ -50,6 +50,9 @@ proc send_data_packet {fd status data args} {
         set ::protocol_before $::protocol
     }
     if {$status eq "err" && $::cur_test ne "" && [llength $::servers]} {
+        if {[string match "*n Redis command called from script*" $data]} {
+            set ::lacked "command in a script"
+        }
         if {$::lacked ne ""} { set data "[lindex [split $data \n] 0]\nUNSUPPORTED $::lacked" }
         reconnect
         r hello $::protocol_before

@@ -105,6 +105,24 @@ fn a_backup_taken_under_load_becomes_a_cluster_that_survives_a_failover() {
 }
 
 #[test]
+fn a_restored_cluster_has_the_functions_and_the_loaded_scripts() {
+    let shelf = TempDir::new().unwrap();
+    let (backup, old) = (shelf.path().join("backup"), Cluster::start(2));
+    let mut client = old.connect_primary();
+    let library = "#!lua name=lib\nredis.register_function('seven', function() return 7 end)";
+    assert_eq!(client.queue_words(&["FUNCTION", "LOAD", library]).receive(), "lib");
+    let sha = client.queue_words(&["SCRIPT", "LOAD", "return 8"]).receive();
+    old.admin("backup", &[text(&backup)]).success();
+    drop(old);
+
+    let mut new = vacant();
+    restore(&new, &backup).success();
+    new.start_all();
+    let calls = ["FCALL seven 0", &format!("EVALSHA {sha} 0"), "DBSIZE"];
+    assert_eq!(new.connect_primary().pipeline(&calls), "[7 8 0]");
+}
+
+#[test]
 fn a_backup_that_is_damaged_or_unfinished_creates_no_cluster() {
     let shelf = TempDir::new().unwrap();
     let backup = shelf.path().join("backup");

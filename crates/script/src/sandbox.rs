@@ -104,8 +104,10 @@ fn fill(lua: &mut Lua<'_>) -> Result {
     let (globals, redis) = (push_strict_table(lua)?, push_strict_table(lua)?);
     libs::redis::add_basics(lua, redis)?;
     libs::add(lua, redis, &[("register_function", library::register_function as Native)])?;
-    push_proxy(lua, redis)?;
-    lua.set_field(globals, "redis")?;
+    for name in ["redis", "server"] {
+        push_proxy(lua, redis)?;
+        lua.set_field(globals, name)?;
+    }
     lua.truncate(globals);
     lua.set_element(REGISTRY, Globals::Library as usize)
 }

@@ -226,3 +226,24 @@ fn the_script_that_copies_keys_brings_over_every_type_and_deadline() {
         assert_eq!(new.ask(read).to_string(), old.ask(read).to_string(), "{read}");
     }
 }
+
+fn scripted(check: &str) {
+    let (mut python, cluster) = (python(), Cluster::start(2));
+    python.arg(in_repository("crates/abreast/tests/clients/scripted.py"));
+    run(python.args([check, &cluster.address(cluster.primary())])).success();
+}
+
+#[test]
+fn redis_pys_lock_is_held_by_one_at_a_time() {
+    scripted("lock");
+}
+
+#[test]
+fn django_redis_loses_no_increment() {
+    scripted("django_incr");
+}
+
+#[test]
+fn flask_limiter_lets_exactly_its_limit_through() {
+    scripted("limiter");
+}

@@ -72,3 +72,31 @@ fn a_pipeline_that_is_read_ahead_takes_effect_once_and_in_order() {
     expect(&mut backup, reads);
     cluster.admin("verify", &[]).success();
 }
+
+#[test]
+fn a_script_cannot_catch_the_miss_that_starts_it_again() {
+    let mut cluster = Cluster::start(2);
+    let mut primary = cluster.connect_primary();
+    for photo in 0..100 {
+        write(
+            &mut primary,
+            &[b"SET".into(), format!("photo:{photo}").into(), noise(photo, 20_000)],
+        );
+    }
+    cluster.admin("verify", &[]).success();
+    (0..2).for_each(|node| cluster.kill(node));
+    cluster.start_all();
+    let mut primary = cluster.connect_primary();
+    (0..2).for_each(|node| empty_the_page_cache(&cluster, node));
+
+    let script = "local runs, bytes = redis.call('incr', 'runs'), 0
+        for photo = ARGV[1], ARGV[2] do
+            local read = coroutine.create(function() return redis.pcall('strlen', 'photo:' .. photo) end)
+            local _, _, len = pcall(coroutine.resume, read)
+            bytes = bytes + (tonumber(len) or 0)
+        end
+        return {runs, bytes}";
+    // The first is parked for each of its misses. The second has too many, and gets a thread.
+    assert_eq!(write(&mut primary, &["EVAL", script, "0", "0", "2"]), "[1 60000]");
+    assert_eq!(write(&mut primary, &["EVAL", script, "0", "3", "99"]), "[2 1940000]");
+}

@@ -135,3 +135,19 @@ fn the_scripts_that_were_loaded_first_make_way_and_libraries_are_refused() {
     assert_eq!(primary.pipeline(&["FLUSHALL", "FCALL b 0"]), "[OK nil]");
     assert!(eval(primary, &padding.repeat(2), "0").to_string().ends_with("4 MiB at most"));
 }
+
+#[test]
+fn a_script_that_runs_twice_publishes_once_and_one_that_is_stopped_never() {
+    let cluster = Cluster::start_with(2, &["--max-cpu-ms", "2000"]);
+    let (primary, subscriber) = (&mut cluster.connect_primary(), &mut cluster.connect_backup());
+    assert_eq!(subscriber.ask("SUBSCRIBE news"), "[subscribe news 1]");
+    // The slow ones are started again on a thread of their own.
+    for (message, steps) in [("slow", "1e7"), ("stopped", "1e99"), ("quick", "0")] {
+        let script = "redis.call('publish', 'news', ARGV[1]) for _ = 1, ARGV[2] do end";
+        eval(primary, script, &format!("0 {message} {steps}"));
+    }
+    assert_eq!(
+        [subscriber.receive(), subscriber.receive()],
+        ["[message news slow]", "[message news quick]"]
+    );
+}

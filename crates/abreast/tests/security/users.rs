@@ -61,6 +61,43 @@ fn a_role_holds_however_a_command_is_wrapped() {
 }
 
 #[test]
+fn each_call_of_a_script_has_the_rights_of_its_user() {
+    let cluster = start_guarded(2, &[]);
+    let mut client = stranger(&cluster);
+    let library = "#!lua\tname=lib\nredis.register_function('run',function(_,a)return(redis.call(unpack(a)))end)";
+    let (load, eval) =
+        (format!("FUNCTION LOAD {library}"), "EVAL return(redis.call(unpack(ARGV))) 0");
+    for (requests, expected) in [
+        (
+            format!("AUTH wes sesame-w; {load}; {eval} SET a 1; FCALL run 0 INCR a"),
+            "OK; lib; OK; 2",
+        ),
+        (
+            format!("{eval} FLUSHALL; FCALL run 0 FLUSHALL; {eval} AUTH ann sesame-a"),
+            "ERR; ERR; ERR",
+        ),
+        (
+            "SCRIPT FLUSH; SCRIPT KILL; FUNCTION FLUSH; FUNCTION KILL".into(),
+            "NOPERM; NOPERM; NOPERM; NOPERM",
+        ),
+        ("FUNCTION RESTORE x FLUSH".into(), "NOPERM"),
+        (
+            format!("AUTH rae sesame-r; {eval} SET a 3; FCALL run 0 DEL a; {eval} GET a"),
+            "OK; ERR; ERR; 2",
+        ),
+        (format!("MULTI; {eval} DEL a; AT 0 0 EXEC; GET a"), "OK; QUEUED; *; 2"),
+        (format!("{load}; FUNCTION DELETE lib; FUNCTION RESTORE x"), "NOPERM; NOPERM; NOPERM"),
+        ("EVAL return{redis.acl_check_cmd('get'),redis.acl_check_cmd('del')} 0".into(), "[1 nil]"),
+    ] {
+        let replies = codes(&mut client, &requests);
+        let (start, end) = expected.split_once('*').unwrap_or((expected, expected));
+        assert!(replies.starts_with(start) && replies.ends_with(end), "{requests}: {replies}");
+    }
+    let mut sentinel = Connection::open(cluster.ports.sentinel(0)).unwrap();
+    assert_eq!(codes(&mut sentinel, &format!("AUTH ann sesame-a; {eval} GET a")), "OK; ERR");
+}
+
+#[test]
 fn with_no_users_auth_answers_as_redis_does_and_a_web_page_cannot_post_commands() {
     let cluster = Cluster::start(2);
     let mut client = cluster.connect_primary();

@@ -191,7 +191,7 @@ fn drain(stream: &TcpStream, tally: &mut Tally) -> io::Result<()> {
         }
         missing = (missing - 1).max(0);
         match kind {
-            b'+' | b'-' | b':' | b',' | b'_' | b'#' => {}
+            b'+' | b'-' | b':' | b',' | b'_' | b'#' | b'(' => {}
             b'*' | b'~' | b'>' => missing += number().ok_or_else(malformed)?.max(0),
             b'%' => missing += 2 * number().ok_or_else(malformed)?,
             b'$' | b'=' => {

@@ -12,6 +12,7 @@ mod burst;
 mod cold;
 mod ordinary;
 mod plan;
+mod scripts;
 mod syntax;
 mod watch;
 mod words;
@@ -265,6 +266,8 @@ impl Round<'_> {
             let bursts: Vec<_> = (0..count).map(|_| self.planner.attack()).collect();
             self.send(&bursts)?;
         }
+        let scripts = [(); 2].map(|()| scripts::burst(&mut self.rng, self.planner.keys()));
+        self.send(&scripts)?;
         for work in self.has_hog.then(ordinary::large_work).into_iter().flatten() {
             self.without_writes(|round| {
                 round.send(&[ordinary::hog()])?;

@@ -13,6 +13,7 @@ use rand::seq::IndexedRandom;
 use super::bounds::ARGUMENT;
 use super::burst::{Burst, Manner, Request};
 use super::ordinary::echoes;
+use super::scripts::{LIBRARY, RELAY};
 use super::syntax::Command;
 use super::words::{self, Family, Word, extent, magnitude, one_of, word};
 
@@ -270,8 +271,10 @@ impl<'a> Planner<'a> {
             }
         };
         let mut request = self.request_of(command);
-        if self.rng.random_ratio(1, 20) {
-            request.words.splice(..0, ["at", "0", "0"].map(word));
+        match self.rng.random_range(0..20) {
+            0 => drop(request.words.splice(..0, ["at", "0", "0"].map(word))),
+            1 | 2 => drop(request.words.splice(..0, ["eval", RELAY, "0"].map(word))),
+            _ => {}
         }
         request
     }
@@ -297,8 +300,9 @@ impl<'a> Planner<'a> {
         {
             *timeout = word(1);
         }
-        // What `AT` wraps may write.
-        Request { words: draft.words, writes: command.writes || command.name == "at" }
+        // What `AT` wraps may write, and so may a script.
+        let may_write = matches!(&*command.name, "at" | "eval" | "function" | "script");
+        Request { words: draft.words, writes: command.writes || may_write }
     }
 
     /// Adds the arguments that `tokens` stand for. See [`syntax`](super::syntax).
@@ -367,6 +371,8 @@ impl<'a> Planner<'a> {
             ("v", _) => words::value(rng),
             ("i", _) => words::integer(rng),
             ("f", _) => words::float(rng),
+            ("p", _) => word(RELAY),
+            ("b", _) => word(LIBRARY),
             ("g", _) => words::pattern(rng),
             ("s", _) if rng.random() => one_of(rng, "-inf +inf (-inf (+inf"),
             ("s", _) => [one_of(rng, "|("), words::float(rng)].concat().into(),

@@ -13,6 +13,7 @@ use crate::wire::Reply;
 /// | `i`, `f` | an integer, a float |
 /// | `s`, `l` | a bound on scores, a bound on members |
 /// | `g`, `c`, `x` | a glob pattern, a command's name, anything |
+/// | `p`, `b` | a script that runs its arguments as a command, a library of functions |
 /// | `#` | how often the next repeated group is repeated |
 /// | `A\|B` | one of these words |
 /// | `[ … ]`, `( … )` | an optional group, a repeated group |
@@ -69,6 +70,14 @@ const SYNTAX: &str = "
     keys: g
     scan: 0|0|9223372036854775808|18446744073709551615 [ MATCH g ] [ COUNT i ] [ TYPE set|string ]
     at: 0|9223372036854775807|-1 0|1|-1 c ( x )
+    eval eval_ro: p # ( k ) c ( x )
+    evalsha evalsha_ro: x # ( k ) ( x )
+    fcall fcall_ro: echo # ( k ) ( x )
+    script: LOAD|EXISTS p
+    script: LOAD|EXISTS|FLUSH|KILL [ ( x ) ]
+    function: LOAD [ REPLACE ] b
+    function: LIST [ LIBRARYNAME g ] [ WITHCODE ]
+    function: LOAD|RESTORE|DELETE|DUMP|STATS|FLUSH|KILL [ x [ x ] ]
     wait: i i
     waitaof: i i i
     abreast: STATUS|VERIFY|SWITCHOVER|BACKUP|ACCEPT-LOSS

@@ -21,6 +21,9 @@ struct Case {
     sort_result: bool,
     #[serde(default)]
     skipped: bool,
+    /// Its words have escapes, as `\xf5`.
+    #[serde(default)]
+    command_binary: bool,
 }
 
 impl Case {
@@ -38,7 +41,10 @@ impl Case {
     fn run(&self, target: &mut dyn Target) -> Result<(), String> {
         assert_eq!(target.line("flushall"), "OK");
         for (line, expected) in self.command.iter().zip(&self.result) {
-            let mut both = [to_json(target.call(&words(line))), expected.clone()];
+            let bytes = |word: &str| if self.command_binary { unescape(word) } else { word.into() };
+            let words = Vec::from_iter(words(line).into_iter().map(bytes));
+            let reply = target.call_bytes(&Vec::from_iter(words.iter().map(Vec::as_slice)));
+            let mut both = [to_json(reply), expected.clone()];
             if self.sort_result {
                 both.iter_mut().for_each(sort);
             }
@@ -58,6 +64,20 @@ fn words(line: &str) -> Vec<&str> {
             |(n, part)| if n % 2 == 1 { vec![part] } else { part.split_whitespace().collect() },
         )
         .collect()
+}
+
+fn unescape(word: &str) -> Vec<u8> {
+    let mut parts = word.split('\\');
+    let mut bytes = Vec::from(parts.next().unwrap());
+    for part in parts {
+        let (byte, len) = match part.as_bytes()[0] {
+            b'x' => (u8::from_str_radix(&part[1..3], 16).unwrap(), 3),
+            letter => (7 + b"abtnvfr".iter().position(|it| *it == letter).unwrap() as u8, 1),
+        };
+        bytes.push(byte);
+        bytes.extend(&part.as_bytes()[len..]);
+    }
+    bytes
 }
 
 fn to_json(value: Value) -> Json {

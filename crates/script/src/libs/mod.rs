@@ -37,6 +37,9 @@ pub(crate) fn open(lua: &mut Lua<'_>) -> Result {
         lua.truncate(table);
         lua.set_field(GLOBALS, name)?;
     }
+    // Valkey's name for it.
+    lua.get_field(GLOBALS, "redis")?;
+    lua.set_field(GLOBALS, "server")?;
     lua.truncate(top);
     Ok(())
 }

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::convert::{error_text, push_reply, push_tagged, trim_line_breaks};
 use crate::libs::{add, format_general};
 use crate::vm::{Error, Index, Lua, Result, Value};
-use crate::{REDIS_VERSION, Sha, library, quoted};
+use crate::{REDIS_VERSION, Sha, quoted};
 
 /// How many lines a second all scripts together may log.
 const LOG_LINES_A_SECOND: u32 = 100;
@@ -31,7 +31,6 @@ pub(super) fn open(lua: &mut Lua<'_>, table: Index) -> Result {
             ("sha1hex", sha1_hex),
             ("setresp", set_protocol),
             ("acl_check_cmd", check_permission),
-            ("register_function", library::register_function),
             ("set_repl", set_replication),
             ("replicate_commands", |lua| lua.push_boolean(true).and(Ok(1))),
             ("breakpoint", |lua| lua.push_boolean(false).and(Ok(1))),

@@ -217,6 +217,10 @@ impl<'a> Lua<'a> {
     #[inline]
     pub(super) fn make_room(&mut self) -> Result {
         self.check()?;
+        // Every call has this much, even one with as many arguments as a stack may otherwise have.
+        if self.top() + 2 <= self.arguments + ffi::LUA_MINSTACK {
+            return Ok(());
+        }
         // SAFETY: the allocator does not fail.
         if unsafe { ffi::lua_checkstack(self.state, 2) } == 0 {
             fail("stack overflow")

@@ -1,7 +1,7 @@
 //! `FCALL` and `FUNCTION`.
 
 use abreast_budget::Charge;
-use abreast_commands::{Glob, Permission, ScriptKind, keyword};
+use abreast_commands::{Glob, Permission, ScriptCommand, ScriptKind, keyword};
 use abreast_resp::Reply;
 use abreast_script::{Script, Sha, dump, library_name, list_functions, quoted};
 use abreast_store::Versioned;
@@ -103,7 +103,7 @@ impl ScriptRequest<'_> {
             charge.add(library.bytes()).map_err(Interrupted::from)?;
             new.push(library);
         }
-        libraries::check_together(new.iter())?;
+        libraries::check_together(new.iter(), "'")?;
         let is_replaced = |old: &Library| match policy {
             Policy::Append => false,
             Policy::Replace => new.iter().any(|it| it.name == old.name),
@@ -111,7 +111,8 @@ impl ScriptRequest<'_> {
         };
         let (replaced, kept): (Vec<_>, Vec<_>) =
             libraries::all(view, &mut charge)?.into_iter().partition(is_replaced);
-        libraries::check_together(kept.iter().chain(&new))?;
+        let quote = if self.id == ScriptCommand::FunctionLoad { "'" } else { "" };
+        libraries::check_together(kept.iter().chain(&new), quote)?;
         replaced.iter().for_each(|library| library.delete(view));
         new.iter().zip(sources).for_each(|(library, source)| library.put(view, source));
         Ok(())

@@ -78,15 +78,22 @@ pub(super) fn all(
     Ok(libraries)
 }
 
-/// Fails unless these libraries can all be in the table together.
-pub(super) fn check_together<'a>(libraries: impl Iterator<Item = &'a Library> + Clone) -> Outcome {
+/// Fails unless these libraries can all be in the table together. `quote` goes around a library's name.
+pub(super) fn check_together<'a>(
+    libraries: impl Iterator<Item = &'a Library> + Clone,
+    quote: &str,
+) -> Outcome {
     if libraries.clone().map(|library| library.bytes).sum::<usize>() > MAX_TABLE_BYTES {
         return Err("ERR all libraries together may have 8 MiB at most".into());
     }
     let (mut library_names, mut function_names) = (HashSet::new(), HashSet::new());
     for library in libraries {
         if !library_names.insert(&library.name) {
-            return Err(format!("ERR Library '{}' already exists", quoted(&library.name)).into());
+            return Err(format!(
+                "ERR Library {quote}{}{quote} already exists",
+                quoted(&library.name)
+            )
+            .into());
         }
         for Function { name, .. } in &library.functions {
             if !function_names.insert(function_field(name)) {

@@ -259,7 +259,43 @@ impl Drop for Reservation<'_> {
 
 #[cfg(test)]
 mod tests {
+    use abreast_log::Epoch;
+
     use super::*;
+    use crate::{Options, Store};
+
+    #[test]
+    fn of_two_that_widen_into_each_other_the_younger_gives_way_and_keeps_its_turn() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+        let (sequencer, memory) =
+            (&Sequencer::new(store.readable(), Epoch(1)), &store.shared.memory);
+        let reserve = |key: &[u8]| store.reserve(sequencer, |add| add(key)).unwrap();
+        let widen = |it: &Reservation<'_>, key| it.widen(memory, sequencer, memory.key(key).hash);
+        let holds_back = |key, own| {
+            store.shared.reservations.has_any_of(Some([memory.key(key).hash].into_iter()), own)
+        };
+        let (older, younger) = (reserve(b"a"), reserve(b"b"));
+        assert_eq!(widen(&younger, b"c"), Ok(()));
+        assert!(holds_back(b"c", None) && !holds_back(b"c", Some(&younger)));
+        std::thread::scope(|threads| {
+            let waiter = threads.spawn(|| widen(&older, b"c"));
+            while older.claim.wanted.lock().is_none() {
+                std::thread::yield_now();
+            }
+            // The older one's wish keeps the younger neither from its key nor from committing.
+            assert!(!holds_back(b"c", Some(&younger)) && !waiter.is_finished());
+            assert_eq!(widen(&younger, b"a"), Err(Interrupted::Retry));
+            assert_eq!(waiter.join().unwrap(), Ok(()));
+        });
+        assert!(younger.is_lost() && !holds_back(b"b", None) && holds_back(b"c", None));
+
+        let youngest = reserve(b"d");
+        assert_eq!(widen(&youngest, b"b"), Err(Interrupted::Retry));
+        drop(older);
+        store.regain(sequencer, &younger).unwrap();
+        assert!([b"a", b"b", b"c"].iter().all(|key| holds_back(*key, Some(&youngest))));
+    }
 
     #[test]
     fn a_list_of_hashes_keeps_each_and_is_bounded_however_many_are_named() {

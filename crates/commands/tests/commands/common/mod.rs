@@ -64,6 +64,11 @@ impl Value {
 pub(crate) trait Target {
     fn call(&mut self, args: &[&str]) -> Value;
 
+    /// Only a server takes arguments that are not UTF-8.
+    fn call_bytes(&mut self, args: &[&[u8]]) -> Value {
+        self.call(&Vec::from_iter(args.iter().map(|arg| str::from_utf8(arg).unwrap())))
+    }
+
     /// Runs a line of words, and gives the reply's texts as another.
     fn line(&mut self, line: &str) -> String {
         self.call(&line.split(' ').collect::<Vec<_>>()).texts().join(" ")
@@ -81,6 +86,10 @@ impl<S: Read> Remote<S> {
 
 impl<S: Read + Write> Target for Remote<S> {
     fn call(&mut self, args: &[&str]) -> Value {
+        self.call_bytes(&Vec::from_iter(args.iter().map(|arg| arg.as_bytes())))
+    }
+
+    fn call_bytes(&mut self, args: &[&[u8]]) -> Value {
         let mut request = Vec::new();
         let mut writer = Reply::new(&mut request, Protocol::Resp2);
         writer.array(args.len());

@@ -1,0 +1,100 @@
+#!/usr/bin/env python3
+"""Times Lua scripts on a cluster of two nodes, and on Redis at the same durability.
+
+usage: scripts/bench-scripts.py ABREAST REDIS_FOLDER [SECONDS [CASE...]]
+
+REDIS_FOLDER has redis-server and redis-benchmark, of version 7.2 or later. Redis gets a replica, and both sync
+every write. redis-benchmark cannot follow a script with WAITAOF, so Redis does not wait for its replica, which is
+in its favour. For each case it prints the calls a second, and the primary's CPU time for each call.
+"""
+
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+PORTS = {"Abreast": 7000, "Redis": 7100}
+KEY = "key:{__rand_int__}"
+# Each case's script and arguments. The keys are drawn from 100,000.
+CASES: dict[str, tuple[str, list[str]]] = {
+    "empty": ("return 1", ["0"]),
+    "read": ("return redis.call('get', KEYS[1])", ["1", KEY]),
+    "incr": ("if redis.call('exists', KEYS[1]) >= 0 then return redis.call('incr', KEYS[1]) end", ["1", KEY]),
+    "limiter": (
+        "local n = redis.call('incr', KEYS[1]) redis.call('pexpire', KEYS[1], 60000) return n",
+        ["1", KEY],
+    ),
+    "job": (
+        "local id = redis.call('incr', KEYS[1]) local job = KEYS[1] .. ':' .. id "
+        "redis.call('hset', job, 'data', cjson.encode(cjson.decode(ARGV[1])), 'at', redis.call('time')[1]) "
+        "return redis.call('lpush', KEYS[1] .. ':wait', id)",
+        ["1", KEY, '{"to": "ann@example.org", "attempts": 3, "tags": ["a", "b"]}'],
+    ),
+    "one-key": ("return redis.call('incr', KEYS[1])", ["1", "counter"]),
+    "100-calls": ("for i = 1, 100 do redis.call('hset', KEYS[1], i, i) end", ["1", KEY]),
+    "10000-calls": ("for i = 1, 10000 do redis.call('hset', KEYS[1], i, i) end", ["1", KEY]),
+    "compute": ("local n = 0 for i = 1, 10000 do n = (n + i * i) % 1000 end return n", ["0"]),
+    "strings": (
+        "local n = 0 for word in ('some words, '):rep(100):gmatch('%a+') do n = n + #word:gsub('o', '0') end return n",
+        ["0"],
+    ),
+}
+# Connections, and requests in each one's pipeline.
+LOADS = [(1, 1), (64, 1), (64, 16)]
+
+
+def ask(port: int, *words: str) -> str:
+    return subprocess.run(["redis-cli", "-p", str(port), *words], capture_output=True, text=True, check=False).stdout
+
+
+def cpu_seconds(port: int) -> float:
+    pid = ask(port, "INFO", "server").split("process_id:")[1].split()[0]
+    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def measure(tool: str, port: int, case: str, load: tuple[int, int], seconds: float) -> tuple[float, float]:
+    """Doubles the number of calls until a run lasts long enough. redis-benchmark fails on any error reply."""
+    script, arguments = CASES[case]
+    sha, (connections, depth) = ask(port, "SCRIPT", "LOAD", script).strip(), load
+    count = connections * depth
+    while True:
+        ask(port, "FLUSHALL")
+        options = f"-p {port} -c {connections} -P {depth} -n {count} -r 100000 -q"
+        cpu, began = cpu_seconds(port), time.monotonic()
+        subprocess.run([tool, *options.split(), "EVALSHA", sha, *arguments], capture_output=True, check=True)
+        took = time.monotonic() - began
+        if took >= seconds:
+            return count / took, (cpu_seconds(port) - cpu) / count * 1e6
+        count = int(count * min(8, max(1.5, 1.3 * seconds / took)))
+
+
+def start(stack: ExitStack, *command: str) -> None:
+    process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+    stack.callback(process.terminate)
+
+
+def main() -> None:
+    abreast, redis, seconds = sys.argv[1], sys.argv[2], float((sys.argv[3:] or ["3"])[0])
+    with ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory())
+        start(stack, abreast, "up", "--dir", folder, "--backups", "1", "--", "--memory", "2GiB", "--threads", "4")
+        for port, role in ((7100, ""), (7101, "--replicaof 127.0.0.1 7100")):
+            os.mkdir(f"{folder}/{port}")
+            options = f"--bind 127.0.0.1 --port {port} --dir {folder}/{port} --appendonly yes --appendfsync always"
+            quiet = "--auto-aof-rewrite-percentage 0 --repl-diskless-sync-delay 0"
+            start(stack, f"{redis}/redis-server", "--save", "", *f"{options} {quiet} {role}".split())
+        while ask(7000, "SET", "a", "1").strip() != "OK" or "state=online" not in ask(7100, "INFO", "replication"):
+            time.sleep(0.1)
+        print("| script | connections | pipeline | Abreast, a second | CPU µs | Redis, a second | CPU µs | ratio |")
+        for case in sys.argv[4:] or CASES:
+            for load in LOADS[: 2 if case == "10000-calls" else 3]:
+                ours, theirs = (measure(f"{redis}/redis-benchmark", p, case, load, seconds) for p in PORTS.values())
+                figures = " | ".join(f"{rate:,.0f} | {cpu:,.1f}" for rate, cpu in (ours, theirs))
+                print(f"| {case} | {load[0]} | {load[1]} | {figures} | {ours[0] / theirs[0]:.2f} |", flush=True)
+
+
+main()
