@@ -53,20 +53,6 @@ function load(read, name)
   return loadstring(concat(pieces), name or "=(load)")
 end
 
--- `string.gmatch` has only its steps in Rust.
-local next_match = ...
-function string.gmatch(text, pattern)
-  local from = 0
-  local function advance(after, ...)
-    if not after then return end
-    from = after
-    return ...
-  end
-  next_match(text, pattern)
-  return function() return advance(next_match(text, pattern, from)) end
-end
-string.gfind = string.gmatch
-
 -- Gives `table.sort` a comparison that is written in Lua.
 local function less(a, b) return a < b end
 local function comparison(compare)

@@ -67,8 +67,7 @@ fn fill(lua: &mut Lua<'_>) -> Result {
     }
     libs::open(lua)?;
     lua.compile(include_bytes!("prelude.lua"), PRELUDE.as_bytes())?;
-    lua.push_native(libs::strings::next_match)?;
-    lua.call(1, None, None)?;
+    lua.call(0, None, None)?;
     lua.set_element(REGISTRY, Slot::Index as usize)?;
     lua.set_element(REGISTRY, Slot::Comparison as usize)?;
     protect_strings(lua)?;

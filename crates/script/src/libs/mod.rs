@@ -7,7 +7,7 @@ mod cmsgpack;
 mod pattern;
 pub(crate) mod random;
 pub(crate) mod redis;
-pub(crate) mod strings;
+mod strings;
 mod structs;
 
 use abreast_budget::Charge;

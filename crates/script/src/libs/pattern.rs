@@ -1,5 +1,7 @@
 //! Lua's patterns. Lua's own matcher cannot be stopped, and can overflow the thread's stack.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 
 use crate::vm::{Lua, Result, fail};
@@ -26,6 +28,7 @@ pub(super) struct Matcher<'a> {
     depth: usize,
 }
 
+#[inline]
 fn is_in_class(byte: u8, class: u8) -> bool {
     let is_in = match class.to_ascii_lowercase() {
         b'a' => byte.is_ascii_alphabetic(),
@@ -60,6 +63,7 @@ fn is_in_set(byte: u8, set: &[u8]) -> bool {
     }
 }
 
+#[inline(always)]
 fn matches_item(byte: u8, item: &[u8]) -> bool {
     match item {
         [b'.'] => true,
@@ -70,6 +74,7 @@ fn matches_item(byte: u8, item: &[u8]) -> bool {
 }
 
 /// Splits off the first item of a pattern, which stands for one byte.
+#[inline]
 fn split_item(pattern: &[u8]) -> Result<(&[u8], &[u8])> {
     let len = match pattern {
         [b'%'] => return fail("malformed pattern (ends with '%')"),
@@ -92,10 +97,19 @@ fn split_item(pattern: &[u8]) -> Result<(&[u8], &[u8])> {
     Ok(pattern.split_at(len))
 }
 
+/// The item that the first byte of every match must match, if that is plain to see.
+fn required_item(pattern: &[u8]) -> Option<&[u8]> {
+    if let [] | [b'(' | b')' | b'$', ..] | [b'%', b'b' | b'f' | b'0'..=b'9', ..] = pattern {
+        return None;
+    }
+    let (item, rest) = split_item(pattern).ok()?;
+    (!matches!(rest, [b'?' | b'*' | b'-', ..])).then_some(item)
+}
+
 impl<'a> Matcher<'a> {
     /// As in Lua 5.1, a zero byte ends the pattern.
     pub(super) fn new(text: &'a [u8], pattern: &'a [u8]) -> Self {
-        let pattern = &pattern[..memchr::memchr(0, pattern).unwrap_or(pattern.len())];
+        let pattern = pattern.split(|&byte| byte == 0).next().unwrap_or_default();
         Self { text, pattern, captures: SmallVec::new(), depth: 0 }
     }
 
@@ -104,10 +118,41 @@ impl<'a> Matcher<'a> {
         self.pattern.strip_prefix(b"^").map(|rest| self.pattern = rest).is_some()
     }
 
-    /// The end of the match that starts at `start`, if there is one.
-    pub(super) fn match_at(&mut self, lua: &mut Lua<'_>, start: usize) -> Result<Option<usize>> {
-        self.captures.clear();
-        self.attempt(lua, start, self.pattern)
+    /// The first match that starts at `from`, or later unless it is anchored.
+    pub(super) fn search(
+        &mut self,
+        lua: &mut Lua<'_>,
+        from: usize,
+        is_anchored: bool,
+    ) -> Result<Option<Range<usize>>> {
+        lua.spend(self.pattern.len())?;
+        let (first, mut start) = (required_item(self.pattern).filter(|_| !is_anchored), from);
+        while start <= if is_anchored { from } else { self.text.len() } {
+            if let Some(item) = first {
+                start = self.skip(lua, start, item, false)?;
+            }
+            self.captures.clear();
+            if let Some(end) = self.attempt(lua, start, self.pattern)? {
+                return Ok(Some(start..end));
+            }
+            start += 1;
+        }
+        Ok(None)
+    }
+
+    /// The end of the bytes from `at` on that all match `item`, or that all do not.
+    #[inline]
+    fn skip(&self, lua: &mut Lua<'_>, mut at: usize, item: &[u8], matching: bool) -> Result<usize> {
+        for piece in self.text[at..].chunks(if item.len() < 64 { 256 } else { 1 }) {
+            let len =
+                piece.iter().take_while(|&&byte| matches_item(byte, item) == matching).count();
+            at += len;
+            lua.spend(item.len() * (len + 1))?;
+            if len < piece.len() {
+                break;
+            }
+        }
+        Ok(at)
     }
 
     fn attempt(&mut self, lua: &mut Lua<'_>, at: usize, pattern: &[u8]) -> Result<Option<usize>> {
@@ -179,10 +224,7 @@ impl<'a> Matcher<'a> {
         item: &[u8],
         rest: &[u8],
     ) -> Result<Option<usize>> {
-        let mut last = at;
-        while self.matches(lua, last, item)? {
-            last += 1;
-        }
+        let last = self.skip(lua, at, item, true)?;
         (at..=last).rev().find_map(|at| self.attempt(lua, at, rest).transpose()).transpose()
     }
 

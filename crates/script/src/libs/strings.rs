@@ -10,6 +10,7 @@ use crate::vm::{Index, Lua, Result, Value, bad_argument, fail};
 
 pub(super) fn open(lua: &mut Lua<'_>, table: Index) -> Result {
     add(lua, table, &[("find", find), ("match", first_match), ("gsub", substitute)])?;
+    add(lua, table, &[("gmatch", all_matches), ("gfind", all_matches)])?;
     lua.guard(table, "char", guard_numbers)?;
     lua.guard(table, "format", guard_numbers)?;
     // Only its allocations check the time, and repeating nothing makes none.
@@ -26,20 +27,6 @@ pub(super) fn open(lua: &mut Lua<'_>, table: Index) -> Result {
 fn start_of_search(lua: &mut Lua<'_>, text: &[u8]) -> Result<usize> {
     let (given, len) = (lua.integer_argument_or(3, 1)?, text.len() as i64);
     Ok((if given < 0 { given + len } else { given - 1 }).clamp(0, len) as usize)
-}
-
-fn search(
-    lua: &mut Lua<'_>,
-    matcher: &mut Matcher<'_>,
-    from: usize,
-    is_anchored: bool,
-) -> Result<Option<Range<usize>>> {
-    for start in from..=if is_anchored { from } else { matcher.text.len() } {
-        if let Some(end) = matcher.match_at(lua, start)? {
-            return Ok(Some(start..end));
-        }
-    }
-    Ok(None)
 }
 
 /// A capture of the match at `whole`, which stands for the first if there is none.
@@ -75,7 +62,7 @@ fn find(lua: &mut Lua<'_>) -> Result<usize> {
         memchr::memmem::find(&text[from..], pattern).map(|at| from + at..from + at + pattern.len())
     } else {
         let is_anchored = matcher.take_anchor();
-        search(lua, &mut matcher, from, is_anchored)?
+        matcher.search(lua, from, is_anchored)?
     };
     let Some(found) = found else { return lua.push(Value::Nil).and(Ok(1)) };
     lua.push_number((found.start + 1) as f64)?;
@@ -86,20 +73,26 @@ fn find(lua: &mut Lua<'_>) -> Result<usize> {
 fn first_match(lua: &mut Lua<'_>) -> Result<usize> {
     let mut matcher = Matcher::new(lua.string_argument(1)?, lua.string_argument(2)?);
     let (from, is_anchored) = (start_of_search(lua, matcher.text)?, matcher.take_anchor());
-    match search(lua, &mut matcher, from, is_anchored)? {
+    match matcher.search(lua, from, is_anchored)? {
         Some(found) => push_captures(lua, &matcher, &found, 1),
         None => lua.push(Value::Nil).and(Ok(1)),
     }
 }
 
-/// A step of `string.gmatch`: takes the text, the pattern and an offset, and returns the next offset
-/// and the captures. With no offset it only checks the other two.
-pub(crate) fn next_match(lua: &mut Lua<'_>) -> Result<usize> {
-    let mut matcher = Matcher::new(lua.string_argument(1)?, lua.string_argument(2)?);
-    let from = lua.integer_argument_or(3, i64::MAX)? as usize;
-    let Some(found) = search(lua, &mut matcher, from, false)? else { return Ok(0) };
-    lua.push_number((found.end + usize::from(found.is_empty())) as f64)?;
-    Ok(1 + push_captures(lua, &matcher, &found, 1)?)
+fn all_matches(lua: &mut Lua<'_>) -> Result<usize> {
+    lua.string_argument(1)?;
+    lua.string_argument(2)?;
+    lua.push_iterator(next_match).and(Ok(1))
+}
+
+fn next_match(lua: &mut Lua<'_>) -> Result<usize> {
+    let [Value::String(text), Value::String(pattern), Value::Number(from)] = lua.kept() else {
+        unreachable!("its arguments were checked")
+    };
+    let mut matcher = Matcher::new(text, pattern);
+    let Some(found) = matcher.search(lua, from as usize, false)? else { return Ok(0) };
+    lua.keep((found.end + usize::from(found.is_empty())) as f64)?;
+    push_captures(lua, &matcher, &found, 1)
 }
 
 fn substitute(lua: &mut Lua<'_>) -> Result<usize> {
@@ -114,14 +107,19 @@ fn substitute(lua: &mut Lua<'_>) -> Result<usize> {
     let (is_anchored, mut from, mut copied, mut count) = (matcher.take_anchor(), 0, 0, 0);
     while count < most
         && !(is_anchored && count > 0)
-        && let Some(found) = search(lua, &mut matcher, from, is_anchored)?
+        && let Some(found) = matcher.search(lua, from, is_anchored)?
     {
+        out.room(lua, text.len().saturating_sub(out.bytes.len()))?;
         out.add(lua, &text[copied..found.start])?;
         add_replacement(lua, &matcher, &found, &mut out)?;
         (from, copied, count) = (found.end + usize::from(found.is_empty()), found.end, count + 1);
     }
-    out.add(lua, &text[copied..])?;
-    lua.push_string(&out.bytes)?;
+    if count == 0 {
+        lua.push_copy(1)?;
+    } else {
+        out.add(lua, &text[copied..])?;
+        lua.push_string(&out.bytes)?;
+    }
     lua.push_number(count as f64).and(Ok(2))
 }
 

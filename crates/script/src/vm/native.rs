@@ -150,6 +150,19 @@ impl Lua<'_> {
         Ok(())
     }
 
+    /// Pushes a function that keeps the first two arguments, and a number that starts as 0.
+    pub(crate) fn push_iterator(&mut self, function: Native) -> Result {
+        self.make_room()?;
+        // SAFETY: there is room.
+        unsafe { ffi::lua_pushlightuserdata(self.state, function as *mut c_void) };
+        self.push_copy(1)?;
+        self.push_copy(2)?;
+        self.push_number(0.0)?;
+        // SAFETY: the upvalues are on the stack.
+        unsafe { ffi::lua_pushcclosure(self.state, call_native, 4) };
+        Ok(())
+    }
+
     /// Has `guard` run before the function of Lua's that has this `name` in `table`.
     pub(crate) fn guard(&mut self, table: Index, name: &str, guard: Guard) -> Result {
         let table = self.absolute(table);

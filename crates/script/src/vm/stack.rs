@@ -169,6 +169,21 @@ impl<'a> Lua<'a> {
         if (1..=self.arguments).contains(&nth) { unsafe { self.read(nth) } } else { Value::Missing }
     }
 
+    /// What the running function keeps, which must be an [iterator](Self::push_iterator).
+    pub(crate) fn kept(&self) -> [Value<'a>; 3] {
+        // SAFETY: the function is running, and only its number is ever replaced.
+        [2, 3, 4].map(|nth| unsafe { self.read(ffi::lua_upvalueindex(nth)) })
+    }
+
+    /// Replaces the number that it keeps.
+    pub(crate) fn keep(&mut self, number: f64) -> Result {
+        assert!(matches!(self.value(ffi::lua_upvalueindex(4)), Value::Number(_)));
+        self.push_number(number)?;
+        // SAFETY: the upvalue exists.
+        unsafe { ffi::lua_replace(self.state, ffi::lua_upvalueindex(4)) };
+        Ok(())
+    }
+
     /// Turns a number at `index` into its text, as Lua does where it needs a string.
     pub(crate) fn coerce_to_string(&mut self, index: Index) {
         // SAFETY: this changes only a number, and the allocator does not fail.
@@ -181,11 +196,12 @@ impl<'a> Lua<'a> {
 
     /// An argument that must be a string, or a number.
     pub(crate) fn string_argument(&mut self, nth: Index) -> Result<&'a [u8]> {
-        if let Value::Number(_) = self.argument(nth) {
-            self.coerce_to_string(nth);
-        }
         match self.argument(nth) {
             Value::String(bytes) => Ok(bytes),
+            Value::Number(_) => {
+                self.coerce_to_string(nth);
+                self.string_argument(nth)
+            }
             _ => self.wrong_type(nth, "string"),
         }
     }
