@@ -16,7 +16,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-PORTS = {"Abreast": 7000, "Redis": 7100}
+PORTS = {"Abreast": 7000, "Redis": 6400}
 KEY = "key:{__rand_int__}"
 # Each case's script and arguments. The keys are drawn from 100,000.
 CASES: dict[str, tuple[str, list[str]]] = {
@@ -82,12 +82,15 @@ def main() -> None:
     with ExitStack() as stack:
         folder = stack.enter_context(tempfile.TemporaryDirectory())
         start(stack, abreast, "up", "--dir", folder, "--backups", "1", "--", "--memory", "2GiB", "--threads", "4")
-        for port, role in ((7100, ""), (7101, "--replicaof 127.0.0.1 7100")):
+        for port, role in ((6400, ""), (6401, "--replicaof 127.0.0.1 6400")):
             os.mkdir(f"{folder}/{port}")
             options = f"--bind 127.0.0.1 --port {port} --dir {folder}/{port} --appendonly yes --appendfsync always"
             quiet = "--auto-aof-rewrite-percentage 0 --repl-diskless-sync-delay 0"
             start(stack, f"{redis}/redis-server", "--save", "", *f"{options} {quiet} {role}".split())
-        while ask(7000, "SET", "a", "1").strip() != "OK" or "state=online" not in ask(7100, "INFO", "replication"):
+        deadline = time.monotonic() + 60
+        while ask(7000, "SET", "a", "1").strip() != "OK" or "state=online" not in ask(6400, "INFO", "replication"):
+            if time.monotonic() > deadline:
+                sys.exit("the servers did not start")
             time.sleep(0.1)
         print("| script | connections | pipeline | Abreast, a second | CPU µs | Redis, a second | CPU µs | ratio |")
         for case in sys.argv[4:] or CASES:

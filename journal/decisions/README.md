@@ -62,6 +62,7 @@
 - [One format level, raised by the operator](rolling-upgrades.md)
 - [Rebuilds that end, and disks that fill](room.md)
 - [Scheduling: reserved cores and priorities](scheduling.md)
+- [Lua scripts and functions](scripts.md)
 - [Comparing the whole state, and what to do when it differs](scrub.md)
 - [Caching on the second miss](second-miss.md)
 - [Passwords, peers and TLS without taxing the main job](security.md)
