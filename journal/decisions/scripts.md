@@ -14,7 +14,7 @@ All figures are from one 32-core machine at a load average of 100 to 210, from o
 | --- | --- |
 | Refuse them | Rules out every queue that names a job's key from an `INCR`. |
 | A global lock | One script at a time, and every other writer waits. Not built. |
-| Start again with the new key in the lock set | Built (`LOSER`). For a script that adds a job under two undeclared keys, with 64 connections: 54 µs of CPU a call with pipelines and 151 without, against 30 and 95. Each key costs one more run. |
+| Start again with the new key in the lock set | Built (`44cbf60`). For a script that adds a job under two undeclared keys, with 64 connections: 54 µs of CPU a call with pipelines and 151 without, against 30 and 95. Each key costs one more run. |
 | **Lock the key's shard on the spot, and start again only if that takes over 0.2 ms** | Chosen. It is two-phase locking with a timeout in place of deadlock detection, which blocks already used for their hot keys. |
 
 A slow script runs on a snapshot, is validated, and on a conflict runs again with its keys reserved. That second run may come to new keys.
