@@ -110,6 +110,8 @@ impl BatchHeader {
     pub const SIZE: usize = 88;
     /// Where the length of the body lies in that.
     pub(crate) const BODY_LEN: Range<usize> = 4..8;
+    /// Where the checksum of the body lies.
+    pub(crate) const BODY_CHECKSUM: Range<usize> = 8..16;
     /// Where its unpacked length lies.
     const UNPACKED_LEN_OFFSET: usize = 16;
     /// Where the id of its epoch lies.

@@ -434,14 +434,22 @@ impl Finds {
                     |it: &BatchHeader| it.first() == before.next() && outline.holds(it.end);
                 let is_headed =
                     |it: &&Remnant| BatchHeader::decode(&it.bytes).is_ok_and(|it| is_wanted(&it));
-                if let Some(headed) = copies.iter().find(is_headed).cloned() {
+                let headed = copies.iter().find(is_headed).cloned();
+                if let Some(headed) = &headed {
                     let mut located: Vec<_> =
-                        whole.iter().filter_map(|it| it.locate(&headed)).collect();
+                        whole.iter().filter_map(|it| it.locate(headed)).collect();
                     located.retain(|it| !copies.contains(it));
                     copies.splice(..0, located);
                 }
                 let bytes: Vec<_> = copies.iter().map(|it| &it.bytes[..]).collect();
-                joined.extend(join(&bytes, is_wanted).filter(|batch| self.note(batch)));
+                let with_located = |copy: &Remnant| {
+                    let located = whole.iter().flat_map(|it| it.locate_unchecked(copy));
+                    let mut new = located.filter(|it| !copies.contains(it));
+                    new.find_map(|it| join(&[&copy.bytes, &it.bytes], is_wanted))
+                };
+                let batch = join(&bytes, is_wanted)
+                    .or_else(|| copies.iter().filter(|_| headed.is_none()).find_map(with_located));
+                joined.extend(batch.filter(|batch| self.note(batch)));
             }
             if let Some(&size) = self.sizes.get(&before) {
                 let mut rests: Vec<_> =

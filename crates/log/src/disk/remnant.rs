@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::file::BLOCK;
 use super::format::{GROUP_HEADER_SIZE, Layout};
-use super::trailer::{self, HEADER_SEED};
+use super::trailer::{self, CHECK_SIZE, HEADER_SEED};
 use crate::{Batch, BatchHeader, Position};
 
 /// Bytes of a segment that may be damaged batches, with their trailers. Nothing vouches for them.
@@ -38,6 +38,20 @@ impl Remnant {
         let check = trailer::check(&other.bytes[..BatchHeader::SIZE], HEADER_SEED).to_le_bytes();
         let trailer = memchr::memmem::find(&self.bytes, &check)?;
         self.suffix(trailer.checked_sub(header.encoded_size())?, before)
+    }
+
+    /// Where it may have the batch that `other` begins with, if that header is damaged too. Two
+    /// hashes tell the batch from others, and lie far apart: of its body, and of its header.
+    pub(super) fn locate_unchecked(&self, other: &Self) -> impl Iterator<Item = Self> {
+        let length = other.bytes.get(BatchHeader::BODY_LEN).and_then(|it| it.try_into().ok());
+        let trailer = length.map(|length| BatchHeader::SIZE + u32::from_le_bytes(length) as usize);
+        let hashes = [Some(BatchHeader::BODY_CHECKSUM), trailer.map(|at| at..at + CHECK_SIZE)];
+        let before = other.span.0;
+        let may_have_it = (self.span.0..self.span.1).contains(&before);
+        hashes.into_iter().flatten().filter(move |_| may_have_it).filter_map(move |place| {
+            let found = memchr::memmem::find(&self.bytes, other.bytes.get(place.clone())?)?;
+            self.suffix(found.checked_sub(place.start)?, before)
+        })
     }
 
     /// Its bytes from `start` on, taken for the batches after `before`.

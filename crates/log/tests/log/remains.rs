@@ -487,3 +487,18 @@ fn a_batch_is_joined_at_the_end_of_a_long_hole() {
         assert!(joined(&logs) == [batch(1, LAST)], "{fill}");
     }
 }
+
+/// B258. The second log's header has lost its own checksum, its length, or the checksum of its body.
+#[test]
+fn a_batch_is_joined_behind_a_long_hole_though_no_header_of_it_is_sound() {
+    const LAST: u64 = 60;
+    const HEADER: u64 = LAST * BLOCK + 32;
+    for (fill, damaged) in [0, 0x55].into_iter().flat_map(|fill| [0, 5, 10].map(|at| (fill, at))) {
+        let logs = [0, 1].map(|seed| SimDisk::new(seed).vfs());
+        logs.iter().for_each(|vfs| append(&mut open(vfs), 1, 1..=LAST + 1));
+        overwrite(&logs[0], 1, BLOCK, &vec![fill; ((LAST - 1) * BLOCK + 32) as usize]);
+        flip(&logs[0], HEADER + 40, 1);
+        flip(&logs[1], HEADER + damaged, 1);
+        assert!(joined(&logs) == [batch(1, LAST)], "{fill}, {damaged}");
+    }
+}
