@@ -113,7 +113,7 @@ def main() -> int:
     else:
         print(*lines[-15:], sep="\n")
     # The nodes are stopped one by one, and the last ones then lag.
-    while samples and not all(samples[-1].nodes):
+    while samples and not all(node.get("loading") == "0" for node in samples[-1].nodes):
         samples.pop()
     if samples:
         print_backlog(samples)

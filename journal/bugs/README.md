@@ -256,3 +256,8 @@
 | [B251](251-lone-pair-refuses-deadlines.md) | two lone nodes whose clocks disagree refuse deadlines (open) | **open** | [1](../../tests/bugs/clock/lone_pair_refuses_deadlines.py) |
 | [B252](252-hidden-lead-lengthens-lock.md) | a clock's lead that a slow link hides lengthens a time to live (open) | **open** | [1](../../tests/bugs/clock/hidden_lead_lengthens_lock.py) |
 | [B253](253-subscription-stays-silent.md) | a subscription is accepted that can never get a message | mended | [1](../../tests/bugs/clients/subscription_stays_silent.py) |
+| [B254](254-restore-of-a-short-log.md) | the restore of an etcd with a short log goes unnoticed | mended | [1](../../tests/bugs/data_loss/etcd_is_restored.py) |
+| [B255](255-up-hides-why-it-waits.md) | `abreast up` does not say that the cluster is waiting for an operator | mended |  |
+| [B256](256-recovery-raises-the-level.md) | a recovery leaves an old build running at a level that it cannot read | mended |  |
+| [B257](257-jump-while-log-is-ahead.md) | one clock's jump ends keys early while the cluster waits for `reset-clock` | **open** | [1](../../tests/bugs/clock/jump_while_log_is_ahead.py) |
+| [B258](258-two-bad-headers-behind-a-hole.md) | a batch behind a long hole is not joined if both of its headers are damaged | mended |  |

@@ -2,6 +2,7 @@
 
 **Decision, in force: one proportional controller closes the primary's gate for a share of its 10 ms ticks. The share is the worst of the primary's own pressure and its median backup's.**
 [The code](../../crates/cluster/src/primary/admission/mod.rs) has no clock, and is tested in simulated time. Its limits in bytes [came later](../measurements/saturated-disks.md).
+A backup that needs more than the median is now [waited for out of a credit](straggler-credit.md), which replaced the probed allowance below.
 
 **Problem.** The primary stopped only when *every* backup was a second behind, and then stopped dead. Flat out, two of three healthy backups fell over 5 s behind and refused reads.
 A checkpoint also waited 5 s for each slow reader, which was then run again, so one read-only client could get writes refused.
