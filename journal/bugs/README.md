@@ -261,3 +261,4 @@
 | [B256](256-recovery-raises-the-level.md) | a recovery leaves an old build running at a level that it cannot read | mended |  |
 | [B257](257-jump-while-log-is-ahead.md) | one clock's jump ends keys early while the cluster waits for `reset-clock` | **open** | [1](../../tests/bugs/clock/jump_while_log_is_ahead.py) |
 | [B258](258-two-bad-headers-behind-a-hole.md) | a batch behind a long hole is not joined if both of its headers are damaged | mended |  |
+| [B259](259-slow-patterns-delay-messages.md) | slow patterns delay every subscriber of a node (open) | **open** | [1](../../tests/bugs/clients/slow_patterns_delay_messages.py) |

@@ -130,6 +130,28 @@ fn subscribers_that_do_not_read_are_disconnected_in_bounded_memory() {
     assert!(listener.receive().list()[2].bytes() == text);
 }
 
+/// Trying the patterns on all these messages takes about a minute. Whoever had to wait for that at
+/// every tenth subscription would hear the last before finishing.
+#[test]
+fn slow_patterns_do_not_hold_up_other_subscriptions() {
+    const MESSAGES: usize = 100;
+    let cluster = Cluster::start(2);
+    let patterns = Vec::from_iter((0..1024).map(|nth| format!("*{}{nth}*", "a".repeat(500))));
+    let slow = subscriber(&cluster, 1, &format!("PSUBSCRIBE {}", patterns.join(" ")));
+    let (mut publisher, mut other) =
+        (cluster.connect(0), subscriber(&cluster, 1, "SUBSCRIBE news"));
+    publisher.ask("PUBLISH news first");
+    publisher.pipeline(&vec![format!("PUBLISH {} text", "a".repeat(1024)); MESSAGES]);
+    publisher.ask("PUBLISH news last");
+    assert_eq!(next_text(&mut other), "first");
+    for _ in 0..10 * MESSAGES {
+        assert_eq!(other.ask("SUBSCRIBE more"), "[subscribe more 2]");
+        assert_eq!(other.ask("UNSUBSCRIBE more"), "[unsubscribe more 1]");
+    }
+    drop(slow);
+    assert_eq!(next_text(&mut other), "last");
+}
+
 #[test]
 fn subscriptions_are_counted_listed_and_ended() {
     let cluster = Cluster::start(2);

@@ -10,7 +10,7 @@ pub(crate) mod feed;
 pub(crate) mod subscriptions;
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use abreast_budget::OverBudget;
 use abreast_commands::{Audience, Glob, KeptGlob, Message, Subscription};
@@ -32,33 +32,38 @@ pub(crate) struct Listener {
 
 /// A name or a pattern that has listeners.
 struct Topic {
-    glob: Option<KeptGlob>,
+    glob: Option<Arc<KeptGlob>>,
     /// By their connections' ids.
     listeners: HashMap<u64, Listener>,
 }
 
+type Patterns = Arc<[(Bytes, Arc<KeptGlob>)]>;
+
 /// The topics of each kind of [`Subscription`].
 #[derive(Default)]
-struct Topics([HashMap<Bytes, Topic>; 3]);
+struct Topics {
+    by_name: [HashMap<Bytes, Topic>; 3],
+    /// A list of the patterns, for use without the lock. The first message after a change makes it.
+    patterns: OnceLock<Patterns>,
+}
 
 impl Topics {
-    /// Shows `visit` each topic that `message` is for.
-    fn matching(
-        &self,
-        message: Message<'_>,
-        mut visit: impl FnMut(Subscription, &Bytes, &Topic),
-    ) -> Result<(), OverBudget> {
-        let kind = if message.is_sharded { Subscription::Shards } else { Subscription::Channels };
-        if let Some((name, topic)) = self.0[kind as usize].get_key_value(message.channel) {
-            visit(kind, name, topic);
+    fn of(&self, kind: Subscription) -> &HashMap<Bytes, Topic> {
+        &self.by_name[kind as usize]
+    }
+
+    fn change(&mut self, kind: Subscription) -> &mut HashMap<Bytes, Topic> {
+        if kind == Subscription::Patterns {
+            self.patterns.take();
         }
-        let patterns = &self.0[Subscription::Patterns as usize];
-        for (pattern, topic) in patterns.iter().filter(|_| !message.is_sharded) {
-            if topic.glob.as_ref().expect("a pattern has one").matches(message.channel)? {
-                visit(Subscription::Patterns, pattern, topic);
-            }
-        }
-        Ok(())
+        &mut self.by_name[kind as usize]
+    }
+
+    fn patterns(&self) -> &Patterns {
+        self.patterns.get_or_init(|| {
+            let topics = self.of(Subscription::Patterns).iter();
+            topics.filter_map(|(name, topic)| Some((name.clone(), topic.glob.clone()?))).collect()
+        })
     }
 }
 
@@ -84,19 +89,20 @@ impl Broker {
     /// Adds a listener that is not there yet. It is made under the lock, so that the feed cannot pass
     /// its position meanwhile.
     fn add(&self, kind: Subscription, name: Bytes, listener: impl FnOnce() -> Listener) {
-        let compile = || Glob::new(&name).expect("no request is running").keep();
+        let compile = || Arc::new(Glob::new(&name).expect("no request is running").keep());
         let glob = (kind == Subscription::Patterns).then(compile);
         let mut topics = self.topics.write();
         let listener = listener();
         let reads_log = listener.after.is_some();
         let new = Topic { glob, listeners: HashMap::new() };
-        let topic = topics.0[kind as usize].entry(name).or_insert(new);
+        let topic = topics.change(kind).entry(name).or_insert(new);
         topic.listeners.insert(listener.entry.id, listener);
         self.count_log_listener(reads_log.into());
     }
 
     fn remove(&self, kind: Subscription, name: &[u8], id: u64) {
-        let topics = &mut self.topics.write().0[kind as usize];
+        let mut topics = self.topics.write();
+        let topics = topics.change(kind);
         let topic = topics.get_mut(name).expect("the connection has subscribed");
         let listener = topic.listeners.remove(&id).expect("the connection has subscribed");
         if topic.listeners.is_empty() {
@@ -112,6 +118,34 @@ impl Broker {
             *count = count.wrapping_add_signed(change);
             had_any != (*count > 0)
         });
+    }
+
+    /// Shows `visit` each topic that `message` is for. Patterns may take long, so they are tried without
+    /// the lock, which the threads that serve clients wait for.
+    fn matching(
+        &self,
+        message: Message<'_>,
+        mut visit: impl FnMut(Subscription, &Bytes, &Topic),
+    ) -> Result<(), OverBudget> {
+        let mut show = |topics: &Topics, kind, name: &[u8]| {
+            if let Some((name, topic)) = topics.of(kind).get_key_value(name) {
+                visit(kind, name, topic);
+            }
+        };
+        let topics = self.topics.read();
+        let kind = if message.is_sharded { Subscription::Shards } else { Subscription::Channels };
+        show(&topics, kind, message.channel);
+        if message.is_sharded || topics.of(Subscription::Patterns).is_empty() {
+            return Ok(());
+        }
+        let patterns = Arc::clone(topics.patterns());
+        drop(topics);
+        for (pattern, glob) in patterns.iter() {
+            if glob.matches(message.channel)? {
+                show(&self.topics.read(), Subscription::Patterns, pattern);
+            }
+        }
+        Ok(())
     }
 
     /// Delivers a message of the record at `position` or, with None, Sentinel's news.
@@ -130,23 +164,23 @@ impl Broker {
                 listener.entry.mailbox.put(Arc::clone(&push));
             }
         };
-        self.topics.read().matching(message, deliver).expect("no request is running");
+        self.matching(message, deliver).expect("no request is running");
     }
 
     /// How many connections listen to `name`.
     pub(crate) fn listeners(&self, kind: Subscription, name: &[u8]) -> usize {
-        self.topics.read().0[kind as usize].get(name).map_or(0, |topic| topic.listeners.len())
+        self.topics.read().of(kind).get(name).map_or(0, |topic| topic.listeners.len())
     }
 
     /// The names of one kind that have listeners.
     pub(crate) fn names(&self, kind: Subscription) -> Vec<Bytes> {
-        self.topics.read().0[kind as usize].keys().cloned().collect()
+        self.topics.read().of(kind).keys().cloned().collect()
     }
 
     /// Maps every subscription.
     fn collect<T>(&self, map: impl FnMut(&Listener) -> Option<T>) -> Vec<T> {
         let topics = self.topics.read();
-        let topics = topics.0.iter().flat_map(HashMap::values);
+        let topics = topics.by_name.iter().flat_map(HashMap::values);
         topics.flat_map(|topic| topic.listeners.values()).filter_map(map).collect()
     }
 }
@@ -154,7 +188,7 @@ impl Broker {
 impl Audience for Broker {
     fn receivers(&self, message: Message<'_>) -> Result<usize, OverBudget> {
         let mut count = 0;
-        self.topics.read().matching(message, |_, _, topic| count += topic.listeners.len())?;
+        self.matching(message, |_, _, topic| count += topic.listeners.len())?;
         Ok(count)
     }
 }
