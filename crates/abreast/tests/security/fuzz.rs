@@ -17,7 +17,8 @@ const EXTREME: &str = "9223372036854775807 -9223372036854775808 -922337203685477
     inf -inf nan -0 (1 ( [ [a (a - + * [^ \\ [a-";
 const WORDS: &str = "nx xx gt lt ch incr get ex px exat pxat keepttl persist match count type \
     limit rev byscore bylex withscores withvalues withscore weights aggregate min max sum left \
-    right before after rank maxlen replace db id setname info docs getkeys list masters replicas";
+    right before after rank maxlen replace db id setname info docs getkeys list masters replicas \
+    bit byte and or xor not set incrby overflow sat fail i64 u8";
 
 /// A request of any command that gets exactly one reply, at once, and leaves the user signed in.
 fn request(rng: &mut StdRng, commands: &[&Command]) -> Vec<&'static str> {

@@ -402,7 +402,13 @@ fn take_group<'t, 's>(tokens: &mut &'t [&'s str]) -> &'t [&'s str] {
 
 /// The place in [`TYPES`] of the type that a command is for, if it is for one.
 fn type_of(command: &Command) -> Option<usize> {
-    TYPES.iter().position(|(category, _)| command.categories.iter().any(|c| c == category))
+    let is_of = |category: &str| {
+        command
+            .categories
+            .iter()
+            .any(|c| c == category || (category, &c[..]) == ("@string", "@bitmap"))
+    };
+    TYPES.iter().position(|(category, _)| is_of(category))
 }
 
 /// The size of this many arguments with this many bytes in all.

@@ -29,6 +29,14 @@ const SYNTAX: &str = "
     mset msetnx: ( k v )
     psetex setex setrange lset: k i v
     set: k v [ NX|XX ] [ GET ] [ EX|PX|EXAT|PXAT i ]
+    bitcount: k [ i i [ BYTE|BIT ] ]
+    bitpos: k 0|1 [ i [ i [ BYTE|BIT ] ] ]
+    bitop: AND|OR|XOR|NOT k k [ ( k ) ]
+    getbit: k i
+    setbit: k i 0|1
+    bitfield bitfield_ro: k ( GET i1|u8|u63|i64 i )
+    bitfield: k [ OVERFLOW WRAP|SAT|FAIL ] ( SET|INCRBY i1|u8|u63|i64 i i )
+    bitfield: k ( INCRBY u8|i64 #0|#1|#8388607|#67108863|#9223372036854775807 i )
     hdel hmget sadd smismember srem zmscore zrem lpush lpushx rpush rpushx: k ( m )
     hexists hget hstrlen sismember zscore: k m
     hincrby: k m i

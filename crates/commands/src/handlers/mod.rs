@@ -2,6 +2,8 @@
 //! reported, and all of them come before the first write.
 
 pub(crate) mod algebra;
+pub(crate) mod bitfield;
+pub(crate) mod bits;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
 pub(crate) mod keys;

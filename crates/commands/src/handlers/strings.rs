@@ -7,15 +7,18 @@ use super::answer;
 use super::expiry::Clock;
 use crate::args::{self, Rest, integer, keyword, value};
 use crate::failure::{
-    NOT_A_FLOAT, NOT_AN_INTEGER, OVERFLOW, Outcome, SYNTAX, WRONG_TYPE, arity, error,
+    Failure, NOT_A_FLOAT, NOT_AN_INTEGER, OVERFLOW, Outcome, SYNTAX, WRONG_TYPE, arity, error,
 };
 use crate::float::{Extended, MAX_TEXT_BYTES};
 use crate::layout::{Entry, Head, Key, Kind, read_string};
 use crate::limits::MAX_STRING_BYTES;
 use crate::request::Args;
 
+pub(super) const TOO_LONG: Failure =
+    error("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
+
 #[inline]
-fn open<'k>(view: &mut dyn View, key: Key<'k>) -> Outcome<Entry<'k>> {
+pub(super) fn open<'k>(view: &mut dyn View, key: Key<'k>) -> Outcome<Entry<'k>> {
     Entry::load(view, key)?.of_kind(Kind::String)
 }
 
@@ -261,7 +264,7 @@ fn write_at(
 ) -> Outcome {
     let end = offset.saturating_add(bytes.len());
     if end > MAX_STRING_BYTES {
-        return Err(error("ERR string exceeds maximum allowed size (proto-max-bulk-len)"));
+        return Err(TOO_LONG);
     }
     entry.write_string(view, offset, bytes)?;
     let len = entry.string_len();

@@ -2,7 +2,7 @@
 //!
 //! A piece is a member whose field is the offset of its first byte. Pieces never overlap, and the
 //! header holds the length. Bytes that no piece holds read as zeros, which leaves room for sparse
-//! bitmaps. As yet nothing leaves such a hole: `SETRANGE` fills a gap, as it does in Redis.
+//! bitmaps. As yet nothing leaves such a hole: `SETRANGE` and `SETBIT` fill a gap, as in Redis.
 //!
 //! A string that is written whole is mostly read whole, so it is cut into large pieces, or not at
 //! all if one would hold it. A write to part of a piece cuts that piece into
@@ -19,7 +19,7 @@
 //! and no piece is ever deleted while the string lives.
 
 use std::ops::Bound::{Excluded, Unbounded};
-use std::ops::ControlFlow::{Break, Continue};
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
 use abreast_budget::Charge;
@@ -94,6 +94,26 @@ impl Entry<'_> {
             copy_overlap((start, piece), (range.start, &mut bytes));
         })?;
         Ok(take(&bytes))
+    }
+
+    /// Shows `visit` the bytes in `range` in order, until it breaks off with a result. Each part
+    /// comes with its offset, is not empty, and is no longer than a piece, so little memory is used.
+    pub(crate) fn scan_string<T>(
+        &self,
+        view: &mut dyn View,
+        range: Range<usize>,
+        mut visit: impl FnMut(usize, &[u8]) -> ControlFlow<T>,
+    ) -> Outcome<Option<T>> {
+        let mut start = range.start;
+        while start < range.end {
+            abreast_budget::step()?;
+            let end = (start + 1).next_multiple_of(sizes().piece).min(range.end);
+            if let Break(found) = self.read_string(view, start..end, |part| visit(start, part))? {
+                return Ok(Some(found));
+            }
+            start = end;
+        }
+        Ok(None)
     }
 
     /// Overwrites the bytes from `offset` on, and lengthens the string if need be.

@@ -5,6 +5,7 @@
 //! and a summary. The row of a command that the server answers has a [`ServerCommand`] in place of
 //! the keys and the handler. The methods at the end of this file add the optional parts.
 
+mod bits;
 mod connection;
 mod hashes;
 mod keyspace;
@@ -35,6 +36,7 @@ pub(crate) struct Group {
 /// In the order of the reference page.
 pub(crate) static GROUPS: &[Group] = &[
     strings::GROUP,
+    bits::GROUP,
     hashes::GROUP,
     sets::GROUP,
     sorted_sets::GROUP,

@@ -115,6 +115,14 @@ impl Requests {
             "S" => "+inf|-inf|nan|1e400|1e-400|".to_owned(),
             "W" => "1|2|-1|0|inf|x".to_owned(),
             "B" => format!("-inf|+inf|(inf|{member}|({member}|-{member}|(1|1|(|x|1e400"),
+            // A bit's offset; a bit field's type; its value.
+            "O" if usual => format!("{member}|{member}|{}|{}", member * 7, member % 9),
+            "O" => format!("#{member}|#{member}|#1|9000|-1|#-1|#|4294967296|{}", i64::MAX),
+            "Y" if usual => format!("i{0}|u{0}|i8|u8|i64|u63|i1|u1", member % 63 + 1),
+            "Y" => "u64|i65|i0|u|I8|8|".to_owned(),
+            "X" => {
+                format!("{member}|-{member}|-1|127|128|-129|255|{0}|-{1}|x", i64::MAX, 1i64 << 62)
+            }
             _ => return part.to_owned(),
         };
         self.one_of(&choices).to_owned()

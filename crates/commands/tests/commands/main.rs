@@ -4,6 +4,7 @@
 
 mod against_redis;
 mod behaviour;
+mod bits;
 mod cliffs;
 mod common;
 mod compatibility;
