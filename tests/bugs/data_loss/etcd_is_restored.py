@@ -172,7 +172,9 @@ def serving() -> bool:
     cl = cluster_on(etcd := Etcd(1), 4)
     etcd.snapshot()
     stop(cl, 3)
-    assert cl.cli("switchover", cl.primary())[0] == 0
+    # Until then a switchover may choose the node that has gone, or find no backup ready.
+    wait_for_sync_set(etcd, 0, 1, 2)
+    assert (outcome := cl.cli("switchover", cl.primary()))[0] == 0, outcome
     wait_for_sync_set(etcd, 0, 1, 2)
     save(cl, "new")
     before = etcd.config()
