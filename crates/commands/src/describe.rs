@@ -64,7 +64,7 @@ pub fn help(args: &[&[u8]], reply: &mut Reply) {
     let subcommands = Command::find(args[0]).map_or(&[][..], |command| command.subcommands);
     reply.array(subcommands.len());
     for Command { name, summary, .. } in subcommands {
-        reply.simple(&format!("{}: {summary}", name.to_uppercase().replace('|', " ")));
+        reply.simple(format!("{}: {summary}", name.to_uppercase().replace('|', " ")));
     }
 }
 

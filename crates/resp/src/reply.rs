@@ -96,8 +96,8 @@ impl<'a> Reply<'a> {
     }
 
     /// A status. Line breaks in it become spaces.
-    pub fn simple(&mut self, text: &str) {
-        self.line(b'+', text.as_bytes());
+    pub fn simple(&mut self, text: impl AsRef<[u8]>) {
+        self.line(b'+', text.as_ref());
     }
 
     /// An error that starts with its code, as `ERR syntax error`. Line breaks become spaces, so it

@@ -130,10 +130,15 @@ fn write_tagged(
     for tag in ["err", "ok", "double", "big_number", "verbatim_string", "map", "set"] {
         match (tag, lua.get_field(table, tag)?) {
             ("err", Value::String(text)) => reply.error(trim_line_breaks(error_text(text))),
-            ("ok", Value::String(text)) => reply.simple(&String::from_utf8_lossy(error_text(text))),
+            ("ok", Value::String(text)) => reply.simple(error_text(text)),
             ("double", Value::Number(number)) => reply.double(number),
             ("big_number", Value::String(digits)) => write_big_number(error_text(digits), reply),
-            ("verbatim_string", Value::Table) => return write_verbatim(lua, top + 1, reply),
+            ("verbatim_string", Value::Table) => {
+                if !write_verbatim(lua, top + 1, reply)? {
+                    lua.truncate(top);
+                    continue;
+                }
+            }
             ("map" | "set", Value::Table) => {
                 let kind = if tag == "map" { Aggregate::Map } else { Aggregate::Set };
                 let (aggregate, mut len) = (reply.begin(kind), 0);

@@ -39,12 +39,14 @@ function table.foreachi(list, visit)
   end
 end
 
-local loadstring, concat = loadstring, table.concat
+local loadstring, pcall, concat = loadstring, pcall, table.concat
 function load(read, name)
   expect("load", 1, read, "function")
   local pieces = {}
-  for piece in read do
-    if piece == "" then break end
+  while true do
+    local succeeded, piece = pcall(read)
+    if not succeeded then return nil, piece end
+    if piece == nil or piece == "" then break end
     if type(piece) ~= "string" and type(piece) ~= "number" then
       return nil, "reader function must return a string"
     end

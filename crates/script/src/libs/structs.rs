@@ -1,7 +1,7 @@
 //! `struct`: packs values into binary strings, by a format of Roberto Ierusalimschy's library.
 
 use crate::libs::{Buffer, add};
-use crate::vm::{Index, Lua, Result, Value, bad_argument, fail};
+use crate::vm::{Index, Lua, Result, bad_argument, fail};
 
 const MAX_INTEGER_BYTES: usize = 32;
 
@@ -136,7 +136,7 @@ fn unpack(lua: &mut Lua<'_>) -> Result<usize> {
     while let Some((kind, mut size, padding)) = format.next(lua, offset)? {
         offset += padding;
         if (kind, size) == (Kind::Bytes, 0) {
-            let (true, Value::Number(len)) = (lua.top() > bottom, lua.value(-1)) else {
+            let (true, Some(len)) = (lua.top() > bottom, lua.number(-1)?) else {
                 return fail("format 'c0' needs a previous size");
             };
             size = len as i64 as usize;

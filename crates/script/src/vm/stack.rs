@@ -206,18 +206,25 @@ impl<'a> Lua<'a> {
         }
     }
 
+    /// The value at `index`, if it is a number or the text of one.
+    pub(crate) fn number(&mut self, index: Index) -> Result<Option<f64>> {
+        let len = match self.value(index) {
+            Value::Number(number) => return Ok(Some(number)),
+            Value::String(text) => text.len(),
+            _ => return Ok(None),
+        };
+        self.spend(len)?;
+        // SAFETY: the value exists, and neither call changes it.
+        Ok(unsafe {
+            (ffi::lua_isnumber(self.state, index) != 0)
+                .then(|| ffi::lua_tonumber(self.state, index))
+        })
+    }
+
     /// An argument that must be a number, or the text of one.
     pub(crate) fn number_argument(&mut self, nth: Index) -> Result<f64> {
-        match self.argument(nth) {
-            Value::Number(number) => return Ok(number),
-            Value::String(text) => self.spend(text.len())?,
-            _ => return self.wrong_type(nth, "number"),
-        }
-        // SAFETY: the argument exists, and neither call changes it.
-        match unsafe { (ffi::lua_isnumber(self.state, nth), ffi::lua_tonumber(self.state, nth)) } {
-            (0, _) => self.wrong_type(nth, "number"),
-            (_, number) => Ok(number),
-        }
+        let number = if nth <= self.arguments { self.number(nth)? } else { None };
+        number.map_or_else(|| self.wrong_type(nth, "number"), Ok)
     }
 
     /// The whole part of a number, or `default` if there is no such argument.
