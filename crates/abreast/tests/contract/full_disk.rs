@@ -103,6 +103,33 @@ fn nodes_serve_reads_restart_and_free_their_room_by_deleting() {
 }
 
 #[test]
+fn a_script_that_has_written_before_may_still_read() {
+    let Some(disk) = small_disk() else { return };
+    let mut cluster = Cluster::create_in(&disk, 2);
+    cluster.start_all();
+    let mut primary = cluster.connect_primary();
+    let script = "return redis.call(ARGV[1], 'count')";
+    let library =
+        format!("#!lua name=lib\nredis.register_function('run', function(_, ARGV) {script} end)");
+    let sha = write(&mut primary, &["SCRIPT", "LOAD", script]).to_string();
+    write(&mut primary, &["FUNCTION", "LOAD", &library]);
+    let calls = [format!("EVALSHA {sha} 0"), "FCALL run 0".to_owned()];
+    for call in &calls {
+        write(&mut primary, &Vec::from_iter(call.split(' ').chain(["incr"]))).int();
+    }
+    wait_until("writes stop", || {
+        fill(&disk);
+        primary.ask("SET more 1").to_string().contains("nearly full")
+    });
+    for call in &calls {
+        let read = format!("{call} get");
+        assert_eq!(primary.ask(&read), "2");
+        assert_eq!(primary.pipeline(&["MULTI", &read, "EXEC"]), "[OK QUEUED [2]]");
+        assert!(primary.ask(&format!("{call} incr")).to_string().contains("nearly full"));
+    }
+}
+
+#[test]
 fn nodes_with_no_reserve_left_wait_for_room_and_lose_nothing() {
     let Some(disk) = small_disk() else { return };
     let mut cluster = cluster_with_data(&disk);

@@ -45,8 +45,8 @@ impl<'a> Calls<'a> {
             return Err("ERR Can not execute a script with write flag using *_ro command.".into());
         }
         self.is_read_only = read_only || (flags.is_some() && !declares_writes);
-        let will_write = match self.request.on_primary {
-            true => !self.is_read_only && self.script.has_written() && self.request.can_write(),
+        let will_write = match self.request.node_state.is_primary {
+            true => !self.is_read_only && self.request.expects_write(self.script),
             false => declares_writes,
         };
         if will_write {

@@ -47,13 +47,21 @@ pub(crate) struct Scripting {
     pub(crate) running: Running,
 }
 
+/// What a request needs to know of the service that it runs on.
+#[derive(Clone, Copy)]
+pub(crate) struct NodeState {
+    pub(crate) is_primary: bool,
+    /// A disk is nearly full, so it refuses most writes.
+    pub(crate) is_full: bool,
+}
+
 /// One of the commands for scripts and functions, alone or in a block.
 pub(crate) struct ScriptRequest<'a> {
     id: ScriptCommand,
     command: &'static Command,
     args: Args<'a>,
     client: &'a Client,
-    on_primary: bool,
+    node_state: NodeState,
     /// Whether its job is being run as a write.
     writes: Cell<bool>,
     /// The script that it is to run, once that has been found.
@@ -66,17 +74,17 @@ impl<'a> ScriptRequest<'a> {
         command: &'static Command,
         args: Args<'a>,
         client: &'a Client,
-        on_primary: bool,
+        node_state: NodeState,
     ) -> Self {
         let id = command.script().expect("other commands have other jobs");
         let (writes, script) = Default::default();
-        let request = Self { id, command, args, client, on_primary, writes, script };
+        let request = Self { id, command, args, client, node_state, writes, script };
         // This is the usual way to run a script, so it is spared a first attempt as a read.
         if id == (ScriptCommand::EvalSha { read_only: false })
             && let Some(script) =
                 Sha::parse(args[1]).and_then(|sha| request.node().scripts.get(sha))
         {
-            request.writes.set(script.has_written() && request.can_write());
+            request.writes.set(request.expects_write(&script));
             request.script.get_or_init(|| script);
         }
         request
@@ -94,7 +102,12 @@ impl<'a> ScriptRequest<'a> {
 
     /// Whether this node and this user can write.
     fn can_write(&self) -> bool {
-        self.on_primary && self.client.permission() >= Permission::Write
+        self.node_state.is_primary && self.client.permission() >= Permission::Write
+    }
+
+    /// Whether `script` is best started as a write. This run may only read, so that must not get it refused.
+    fn expects_write(&self, script: &Script) -> bool {
+        script.has_written() && self.can_write() && !self.node_state.is_full
     }
 
     /// Has the job started again as a write, unless it is one.

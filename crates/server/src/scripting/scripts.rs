@@ -129,7 +129,7 @@ impl ScriptRequest<'_> {
             return Err("ERR SCRIPT FLUSH only support SYNC|ASYNC option".into());
         }
         view.declare_name(SCRIPTS)?;
-        if self.on_primary && view.get(SCRIPTS, COUNTS, &mut Vec::new())? {
+        if self.node_state.is_primary && view.get(SCRIPTS, COUNTS, &mut Vec::new())? {
             self.require_write()?;
             view.clear_members(SCRIPTS);
         }

@@ -193,9 +193,9 @@ impl Session {
         args: &[&[u8]],
         flags: RequestFlags,
     ) -> Handled {
-        let (on_primary, context) = (self.is_on_primary(), self.client.context());
+        let (node_state, context) = (self.node_state(), self.client.context());
         let (runner, client) = self.runner_and_client();
-        let job = ScriptRequest::new(command, request.args(args, &context), client, on_primary);
+        let job = ScriptRequest::new(command, request.args(args, &context), client, node_state);
         let ran = runner.run(&job, load_of(request), flags)?;
         let writes = job.writes();
         self.note_data_command(ran.map(|(position, ())| position), writes);

@@ -33,6 +33,7 @@ use crate::commands::sentinel;
 use crate::exec::jobs::{Queue, Watched};
 use crate::exec::misses::MAX_PARKS;
 use crate::exec::runner::{HeldBack, Pause, RequestFlags};
+use crate::scripting::NodeState;
 
 /// A request with more arguments or more bytes is too much work for a thread that
 /// has other clients.
@@ -271,6 +272,11 @@ impl Session {
     pub(crate) fn has_lost_primary(&self) -> bool {
         self.used_primary
             && (!self.is_on_primary() || self.client.server.primary_watch.is_stranded())
+    }
+
+    fn node_state(&self) -> NodeState {
+        let is_full = self.service.as_ref().is_some_and(|service| service.is_full());
+        NodeState { is_primary: self.is_on_primary(), is_full }
     }
 
     pub(crate) fn is_on_primary(&self) -> bool {

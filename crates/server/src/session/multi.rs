@@ -70,9 +70,9 @@ impl Session {
         let load = Load { bytes, large: bytes > QUICK_BLOCK_BYTES };
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let max_cpu = self.client.server.max_cpu;
-        let (client, on_primary) = (&self.client, self.is_on_primary());
+        let (client, node_state) = (&self.client, self.node_state());
         let context = &client.context();
-        let job = Block { queue: &self.queue, watched: &self.watched, client, context, on_primary };
+        let job = Block { queue: &self.queue, watched: &self.watched, client, context, node_state };
         let (account, held_back) = (&mut self.account, &mut self.held_back);
         let runner =
             Runner { service, output: &mut self.output, protocol, account, held_back, max_cpu };

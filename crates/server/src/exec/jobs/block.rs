@@ -11,7 +11,7 @@ use super::{Queue, Watched, declare, wipes};
 use crate::client::{Client, Settings, changed};
 use crate::commands::sentinel;
 use crate::exec::Job;
-use crate::scripting::ScriptRequest;
+use crate::scripting::{NodeState, ScriptRequest};
 
 /// `EXEC`: the whole queue, as one record or on one prefix.
 pub(crate) struct Block<'a> {
@@ -19,8 +19,7 @@ pub(crate) struct Block<'a> {
     pub(crate) watched: &'a Watched,
     pub(crate) client: &'a Client,
     pub(crate) context: &'a Context,
-    /// Whether it runs on a primary's service.
-    pub(crate) on_primary: bool,
+    pub(crate) node_state: NodeState,
 }
 
 impl Job for Block<'_> {
@@ -160,12 +159,17 @@ impl Block<'_> {
             }
             request.in_context(self.context, |args| match command.access {
                 Access::Server if command.script().is_some() => {
-                    let script = ScriptRequest::new(command, *args, self.client, self.on_primary);
+                    let script = ScriptRequest::new(command, *args, self.client, self.node_state);
                     script.in_block(self.writes()).run(view, reply)
                 }
                 Access::Server if command.server() == Some(ServerCommand::Role) => {
                     let Client { server, port, .. } = self.client;
-                    sentinel::role(&server.node.status(), *port, !self.on_primary, reply);
+                    sentinel::role(
+                        &server.node.status(),
+                        *port,
+                        !self.node_state.is_primary,
+                        reply,
+                    );
                     Ok(abreast_budget::step()?)
                 }
                 Access::Server => {
