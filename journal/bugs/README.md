@@ -262,3 +262,5 @@
 | [B257](257-jump-while-log-is-ahead.md) | one clock's jump ends keys early while the cluster waits for `reset-clock` | **open** | [1](../../tests/bugs/clock/jump_while_log_is_ahead.py) |
 | [B258](258-two-bad-headers-behind-a-hole.md) | a batch behind a long hole is not joined if both of its headers are damaged | mended |  |
 | [B259](259-slow-patterns-delay-messages.md) | slow patterns delay every subscriber of a node (open) | **open** | [1](../../tests/bugs/clients/slow_patterns_delay_messages.py) |
+| [B260](260-script-overruns-cpu-limit.md) | a script can overrun the CPU limit inside one instruction (open) | **open** | [1](../../tests/bugs/clients/script_overruns_cpu_limit.py) |
+| [B261](261-steady-subscriber-sets-pace.md) | a subscriber that nearly keeps up delays the others without end (open) | **open** | [1](../../tests/bugs/clients/steady_subscriber_sets_pace.py) |
