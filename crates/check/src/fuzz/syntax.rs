@@ -100,6 +100,11 @@ const SYNTAX: &str = "
     config: GET ( g )
     hello: [ 2|3|3|4 ( SETNAME x ) ]
     info: [ ( all|memory|replication|clients ) ]
+    subscribe ssubscribe unsubscribe sunsubscribe: news|albums [ ( k ) ]
+    psubscribe punsubscribe: *|n?ws [ ( g ) ]
+    publish spublish: news|albums v
+    pubsub: CHANNELS|SHARDCHANNELS|NUMPAT [ g ]
+    pubsub: NUMSUB|SHARDNUMSUB ( k )
     sentinel: masters|master|replicas|sentinels|get-master-addr-by-name [ abreast|other ]
 ";
 
