@@ -84,23 +84,26 @@ def publications(h: History) -> dict[str, Event]:
     return {op["id"]: op for op in h["transfer"] + h["publish"]}
 
 
-def subscribed_from(h: History, subscriber: Event) -> float:
+def subscribed_from(h: History, subscriber: Event, requests: list[Event]) -> float:
     """When it was confirmed; or, if its node was loading then, when that first served a read (docs/pubsub.md)."""
-    node, confirmed = subscriber["node"], float(subscriber["time"])
-    loading = [e["time"] for e in h["start"] if e["node"] == node]
-    loading += [op["sent"] for op in h.requests if op["node"] == node and op.get("error", "").startswith("LOADING")]
+    confirmed = float(subscriber["time"])
+    loading = [e["time"] for e in h["start"] if e["node"] == subscriber["node"]]
+    loading += [op["sent"] for op in requests if op.get("error", "").startswith("LOADING")]
     loaded_after = max((time for time in loading if time < confirmed), default=0)
-    served = (op["time"] for op in h.answered if op["node"] == node and op["sent"] > loaded_after)
+    served = (op["time"] for op in requests if op["outcome"] == "ok" and op["sent"] > loaded_after)
     return max(confirmed, min(served, default=math.inf))
 
 
 def inboxes(h: History) -> Iterator[tuple[Event, list[str]]]:
     """Each subscription, with the ids of its messages in the order in which they came."""
-    received = collections.defaultdict(list)
+    received, requests = collections.defaultdict(list), collections.defaultdict(list)
     for message in h["message"]:
         received[message["conn"]].append(message["id"])
+    for op in h.requests:
+        requests[op["node"]].append(op)
     for subscriber in h["listening"]:
-        yield {**subscriber, "from": subscribed_from(h, subscriber)}, received[subscriber["conn"]]
+        began = subscribed_from(h, subscriber, requests[subscriber["node"]])
+        yield {**subscriber, "from": began}, received[subscriber["conn"]]
 
 
 def messages_once(h: History) -> Iterator[str]:
