@@ -87,7 +87,8 @@ def publications(h: History) -> dict[str, Event]:
 def subscribed_from(h: History, subscriber: Event, requests: list[Event]) -> float:
     """When it was confirmed; or, if its node was loading then, when that first served a read (docs/pubsub.md)."""
     confirmed = float(subscriber["time"])
-    loading = [e["time"] for e in h["start"] if e["node"] == subscriber["node"]]
+    starts = h["start"] + [e for e in h["log"] if e["message"] == "starting"]  # a node may also restart by itself
+    loading = [e["time"] for e in starts if e["node"] == subscriber["node"]]
     loading += [op["sent"] for op in requests if op.get("error", "").startswith("LOADING")]
     loaded_after = max((time for time in loading if time < confirmed), default=0)
     served = (op["time"] for op in requests if op["outcome"] == "ok" and op["sent"] > loaded_after)
