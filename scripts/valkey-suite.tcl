@@ -18,7 +18,7 @@ set ::tuning [join {
 } |]
 set ::lacking [join {
     blpop brpop brpoplpush blmove blmpop bzpopmin bzpopmax bzmpop lcs
-    sort dump restore move swapdb object memory debug xadd xgroup pfadd publish
+    sort dump restore move swapdb object memory debug xadd xgroup publish
     sync replicaof slaveof save bgsave bgrewriteaof shutdown monitor "config set" "config resetstat"
 } |]
 set ::lacked ""

@@ -6,6 +6,7 @@
 - [The size of the allocator's arenas](arenas.md)
 - [Checkpoints and merges beside the log](background-work.md)
 - [What a backup is, and where it goes](backup.md)
+- [Bitmaps and HyperLogLogs are plain strings](bits-and-hyperloglog.md)
 - [A block cache of our own, or the page cache](block-cache.md)
 - [Which codec for blocks](block-codec.md)
 - [One profile, for the program and its tests](build.md)

@@ -15,6 +15,7 @@ mod flags;
 mod float;
 mod glob;
 mod handlers;
+mod hyperloglog;
 mod key_spec;
 mod layout;
 pub mod limits;

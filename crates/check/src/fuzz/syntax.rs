@@ -37,6 +37,11 @@ const SYNTAX: &str = "
     bitfield bitfield_ro: k ( GET i1|u8|u63|i64 i )
     bitfield: k [ OVERFLOW WRAP|SAT|FAIL ] ( SET|INCRBY i1|u8|u63|i64 i i )
     bitfield: k ( INCRBY u8|i64 #0|#1|#8388607|#67108863|#9223372036854775807 i )
+    pfadd: hll [ ( m ) ]
+    pfadd: k ( m )
+    pfcount pfmerge: ( k )
+    pfcount pfmerge: k [ ( hll ) ]
+    setrange: hll 4|15|16|17|18|100 v
     hdel hmget sadd smismember srem zmscore zrem lpush lpushx rpush rpushx: k ( m )
     hexists hget hstrlen sismember zscore: k m
     hincrby: k m i

@@ -6,6 +6,7 @@ pub(crate) mod bitfield;
 pub(crate) mod bits;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
+pub(crate) mod hyperloglog;
 pub(crate) mod keys;
 pub(crate) mod lists;
 pub(crate) mod maps;

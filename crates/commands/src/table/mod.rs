@@ -8,6 +8,7 @@
 mod bits;
 mod connection;
 mod hashes;
+mod hyperloglog;
 mod keyspace;
 mod lists;
 mod pubsub;
@@ -37,6 +38,7 @@ pub(crate) struct Group {
 pub(crate) static GROUPS: &[Group] = &[
     strings::GROUP,
     bits::GROUP,
+    hyperloglog::GROUP,
     hashes::GROUP,
     sets::GROUP,
     sorted_sets::GROUP,

@@ -14,14 +14,14 @@ use rand::prelude::*;
 const SEEDS: u64 = 60;
 const REQUESTS: usize = 1000;
 
-struct Redis {
+pub(crate) struct Redis {
     process: Child,
-    client: Remote<UnixStream>,
+    pub(crate) client: Remote<UnixStream>,
     _folder: tempfile::TempDir,
 }
 
 impl Redis {
-    fn start() -> Self {
+    pub(crate) fn start() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let process = Process::new("redis-server")
             .args(["--port", "0", "--save", "", "--unixsocket", "socket"])
@@ -79,6 +79,7 @@ impl Requests {
         let at = self.rng.random_range(1..=args.len());
         match self.rng.random_range(0..30) {
             _ if shape.contains("rank K M") || shape.contains("scan") => {}
+            1 if shape.starts_with("pf") => {}
             0 => args.truncate(at),
             1 => args.insert(at, "junk".to_owned()),
             2 => args[0].make_ascii_uppercase(),
@@ -115,6 +116,8 @@ impl Requests {
             "S" => "+inf|-inf|nan|1e400|1e-400|".to_owned(),
             "W" => "1|2|-1|0|inf|x".to_owned(),
             "B" => format!("-inf|+inf|(inf|{member}|({member}|-{member}|(1|1|(|x|1e400"),
+            // A HyperLogLog. No other command reads its header, where only Redis stores counts.
+            "H" => "p1|p2|p3".to_owned(),
             // A bit's offset; a bit field's type; its value.
             "O" if usual => format!("{member}|{member}|{}|{}", member * 7, member % 9),
             "O" => format!("#{member}|#{member}|#1|9000|-1|#-1|#|4294967296|{}", i64::MAX),

@@ -8,6 +8,7 @@ mod bits;
 mod cliffs;
 mod common;
 mod compatibility;
+mod hyperloglog;
 mod keys;
 mod streamed;
 mod table;
