@@ -64,3 +64,16 @@ The first version of that check had a race, which gave B89 no verdict in three r
 
 - The first measurement of memory missed the disks that scripts mount in their own namespaces, and put B45 at 1 GiB where it takes 10. It now looks through the scripts' own processes.
 - nextest has a fourth limiter to disable: the clients' tests installed their libraries once in each process. When the pinned versions changed, several cleared the same Python environment at once. The install script now takes a lock, and does not clear.
+
+## The first whole run
+
+On `a06b983`, from a fresh clone on 32 cores with the system's packages installed, it passed in 15 min 7 s.
+
+| stage | time |
+| --- | --- |
+| build, with tools (0:33), the second build (1:25) and lint (1:31) beside it | 3:26 |
+| 1,221 Rust tests | 4:13 |
+| doc tests and the testers' tests | 0:15 |
+| 404 bug cases | 7:12 |
+
+One case, `etcd_is_restored.py serving`, could not set its scene at first: it asked for a switchover before any backup was ready. That happened in 5 runs of 24, and in none of 24 once it waited for the sync set.
