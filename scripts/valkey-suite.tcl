@@ -17,7 +17,7 @@ set ::tuning [join {
     "config .et (save|hash-|set-|zset-|list-)"
 } |]
 set ::lacking [join {
-    blpop brpop brpoplpush blmove blmpop bzpopmin bzpopmax bzmpop lcs
+    blpop brpop brpoplpush blmove blmpop bzpopmin bzpopmax bzmpop
     sort dump restore move swapdb object memory debug xadd xgroup publish
     sync replicaof slaveof save bgsave bgrewriteaof shutdown monitor "config set" "config resetstat"
 } |]

@@ -33,6 +33,7 @@
 - [Fewer bytes on disk](fewer-bytes.md)
 - [The fuzzer, and a limit on a request's CPU time](fuzzer.md)
 - [How compaction knows where the garbage is](garbage-estimate.md)
+- [Geo searches use their own cover, and LCS keeps one bit for each cell](geo-and-lcs.md)
 - [The command table and the handlers' interface](handlers-interface.md)
 - [A hot partition was never merged](hot-partition-starved.md)
 - [One I/O governor](io-governor.md)

@@ -371,6 +371,9 @@ impl<'a> Planner<'a> {
             ("v", _) => words::value(rng),
             ("i", _) => words::integer(rng),
             ("f", _) => words::float(rng),
+            ("o", _) if rng.random_ratio(1, 8) => words::float(rng),
+            ("o", _) => one_of(rng, "0 13.5 -85.05112878 -85.05 85.05112878 180 -180"),
+            ("u", _) => one_of(rng, "m km ft mi"),
             ("p", _) => word(RELAY),
             ("b", _) => word(LIBRARY),
             ("g", _) => words::pattern(rng),
@@ -402,13 +405,12 @@ fn take_group<'t, 's>(tokens: &mut &'t [&'s str]) -> &'t [&'s str] {
 
 /// The place in [`TYPES`] of the type that a command is for, if it is for one.
 fn type_of(command: &Command) -> Option<usize> {
-    let is_of = |category: &str| {
-        command
-            .categories
-            .iter()
-            .any(|c| c == category || (category, &c[..]) == ("@string", "@bitmap"))
-    };
-    TYPES.iter().position(|(category, _)| is_of(category))
+    let kinds = command.categories.iter().map(|category| match &category[..] {
+        "@bitmap" => "@string",
+        "@geo" => "@sortedset",
+        other => other,
+    });
+    TYPES.iter().position(|(kind, _)| kinds.clone().any(|it| it == *kind))
 }
 
 /// The size of this many arguments with this many bytes in all.

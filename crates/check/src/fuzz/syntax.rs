@@ -12,6 +12,7 @@ use crate::wire::Reply;
 /// | `m`, `v` | a member, a value |
 /// | `i`, `f` | an integer, a float |
 /// | `s`, `l` | a bound on scores, a bound on members |
+/// | `o`, `u` | a longitude or a latitude, a unit of distance |
 /// | `g`, `c`, `x` | a glob pattern, a command's name, anything |
 /// | `p`, `b` | a script that runs its arguments as a command, a library of functions |
 /// | `#` | how often the next repeated group is repeated |
@@ -26,6 +27,7 @@ const SYNTAX: &str = "
     getex: k [ EX|PX|EXAT|PXAT i ] [ PERSIST ]
     getrange substr lrange ltrim zremrangebyrank: k i i
     getrange substr lrange zrange zrevrange: k 0 -1
+    lcs: k k [ LEN|IDX ] [ MINMATCHLEN i ] [ WITHMATCHLEN ]
     mset msetnx: ( k v )
     psetex setex setrange lset: k i v
     set: k v [ NX|XX ] [ GET ] [ EX|PX|EXAT|PXAT i ]
@@ -72,6 +74,17 @@ const SYNTAX: &str = "
     zrangebylex zrevrangebylex: k l l [ LIMIT i i ]
     zrangebyscore zrevrangebyscore: k s s [ WITHSCORES ] [ LIMIT i i ]
     zrank zrevrank: k m [ WITHSCORE ]
+    geoadd: k [ NX|XX|CH ] ( o o m )
+    geodist: k m m [ u ]
+    geohash geopos: k ( m )
+    georadius georadius_ro: k o o f u [ WITHDIST|WITHHASH|WITHCOORD ] [ COUNT i [ ANY ] ] [ ASC|DESC ]
+    georadiusbymember georadiusbymember_ro: k m f u [ WITHDIST|WITHCOORD ] [ COUNT i [ ANY ] ]
+    georadius: k o o f u [ COUNT i ] ( STORE|STOREDIST k )
+    georadiusbymember: k m f u STORE|STOREDIST k
+    geosearch: k FROMLONLAT o o BYBOX f f u [ WITHDIST|WITHHASH|WITHCOORD ] [ COUNT i [ ANY ] ]
+    geosearch: k ( FROMMEMBER m ) BYRADIUS f u [ ASC|DESC ]
+    geosearchstore: k k FROMMEMBER m BYBOX f f u [ COUNT i [ ANY ] ] [ STOREDIST ]
+    geosearchstore: k k FROMLONLAT o o BYRADIUS f u [ DESC ] [ STOREDIST ]
     linsert: k BEFORE|AFTER m v
     lmove: k k LEFT|RIGHT LEFT|RIGHT
     lmpop: # ( k ) LEFT|RIGHT [ COUNT i ]

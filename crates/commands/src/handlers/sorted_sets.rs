@@ -9,17 +9,17 @@ use super::maps::{ZSET, open};
 use super::{Shown, answer};
 use crate::args::{self, Words, float, keyword, multi_pop, pop_count};
 use crate::failure::{MEMBER_TOO_LONG, Outcome, SYNTAX, arity, error};
-use crate::layout::{Interval, Kind, Map, Rows, Score, Selection};
+use crate::layout::{Interval, Key, Kind, Map, Rows, Score, Selection};
 use crate::limits::sizes;
 use crate::request::Args;
 
 #[derive(Default)]
-struct AddOptions {
-    nx: bool,
-    xx: bool,
+pub(super) struct AddOptions {
+    pub(super) nx: bool,
+    pub(super) xx: bool,
     gt: bool,
     lt: bool,
-    count_changed: bool,
+    pub(super) count_changed: bool,
     increment: bool,
 }
 
@@ -76,14 +76,27 @@ impl AddOptions {
         for [score, _] in pairs.clone() {
             scores.push(float(score)?);
         }
-        let mut set = open::<ZSET>(view, args.key(1))?;
-        for [_, member] in pairs.clone() {
+        self.set_scores(view, args.key(1), pairs.map(|[_, member]| member), &scores, reply)
+    }
+
+    /// Gives each member its score, as far as the options allow, and replies as `ZADD` does.
+    #[inline]
+    pub(super) fn set_scores<'a>(
+        &self,
+        view: &mut dyn View,
+        key: Key<'_>,
+        members: impl Iterator<Item = &'a [u8]> + Clone,
+        scores: &[f64],
+        reply: &mut Reply,
+    ) -> Outcome {
+        let mut set = open::<ZSET>(view, key)?;
+        for member in members.clone() {
             if member.len() > sizes().sorted_member && !self.xx && !set.contains(view, member)? {
                 return Err(MEMBER_TOO_LONG);
             }
         }
         let (mut added, mut changed, mut last) = (0, 0, None);
-        for ([_, member], given) in pairs.zip(scores) {
+        for (member, &given) in members.zip(scores) {
             added += usize::from(set.update(view, member, |old| {
                 let old = old.map(|old| Score::decode(old).value());
                 last = self.apply(old, given)?;

@@ -7,6 +7,7 @@
 
 mod bits;
 mod connection;
+mod geo;
 mod hashes;
 mod hyperloglog;
 mod keyspace;
@@ -42,6 +43,7 @@ pub(crate) static GROUPS: &[Group] = &[
     hashes::GROUP,
     sets::GROUP,
     sorted_sets::GROUP,
+    geo::GROUP,
     lists::GROUP,
     keyspace::GROUP,
     pubsub::GROUP,

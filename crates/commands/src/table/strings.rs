@@ -3,8 +3,8 @@
 use super::{Group, delete, read, write};
 use crate::command::Command;
 use crate::flags::Flags;
-use crate::handlers::strings;
-use crate::key_spec::{ALL, ONE, PAIRS};
+use crate::handlers::{lcs, strings};
+use crate::key_spec::{ALL, ONE, PAIRS, TWO};
 
 pub(super) const GROUP: Group =
     Group { title: "Strings", name: "string", category: "@string", commands: COMMANDS };
@@ -24,6 +24,7 @@ const COMMANDS: &[Command] = &[
     write("incr", 2, ONE, strings::incrby, "Adds one to an integer."),
     write("incrby", 3, ONE, strings::incrby, "Adds to an integer."),
     write("incrbyfloat", 3, ONE, strings::incrbyfloat, "Adds to a decimal number."),
+    read("lcs", -3, TWO, lcs::lcs, "Finds the longest common subsequence of two strings. Takes LEN, IDX, MINMATCHLEN and WITHMATCHLEN.").costs("The product of the lengths, each plus one, is at most 2^27."),
     read("mget", -2, ALL, strings::mget, "Reads several strings."),
     write("mset", -3, PAIRS, strings::mset, "Sets several strings.").with(Flags::STREAMED),
     write("msetnx", -3, PAIRS, strings::msetnx, "Sets several strings, if none of the keys exists.").with(Flags::STREAMED),

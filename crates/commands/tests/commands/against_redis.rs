@@ -126,6 +126,16 @@ impl Requests {
             "X" => {
                 format!("{member}|-{member}|-1|127|128|-129|255|{0}|-{1}|x", i64::MAX, 1i64 << 62)
             }
+            // A geo index, or a key that is no sorted set; a longitude; a latitude; a distance; a unit.
+            "G" if usual => "g1|g2".to_owned(),
+            "G" => "k1|h1|g3".to_owned(),
+            "LON" | "LAT" if usual || shape.ends_with('+') => {
+                self.rng.random_range(-4.0..9.0_f64).to_string()
+            }
+            "LON" | "LAT" => "180.1|-200|inf|nan|x".to_owned(),
+            "D" if usual => format!("{member}|{member}0.5|300|900"),
+            "D" => "0|-1|x|1e400".to_owned(),
+            "U" => "km|km|km|km|KM|mi|mi|m|ft|x".to_owned(),
             _ => return part.to_owned(),
         };
         self.one_of(&choices).to_owned()
@@ -135,7 +145,8 @@ impl Requests {
 fn family(shape: &str) -> &str {
     let is = |prefixes: &[&str]| prefixes.iter().any(|prefix| shape.starts_with(prefix));
     match &shape[..1] {
-        _ if is(&["set", "strlen", "substr"]) => "k",
+        _ if is(&["set", "strlen", "substr", "lcs"]) => "k",
+        _ if is(&["geo"]) => "g",
         _ if is(&["rp"]) => "l",
         _ if is(&["copy", "rename", "expire", "del", "pexpire"]) => {
             ["h", "z", "l"][shape.len() % 3]
@@ -180,7 +191,16 @@ fn compare(redis: &mut impl Target, us: &mut impl Target, args: &[&str]) -> Resu
             assert_eq!(redis.call(&["srem", args[1], member]).texts(), ["1"]);
         }
     }
-    let [ours, theirs] = [ours, theirs].map(|value| normalize(&name, value));
+    let [mut ours, mut theirs] = [ours, theirs].map(|value| normalize(&name, value));
+    let has = |word| args.contains(&word);
+    let is_sorted = has("asc") || has("desc") || has("count") && !has("any");
+    if (name.starts_with("georadius") || name == "geosearch")
+        && !is_sorted
+        && let (Value::Many(_, ours), Value::Many(_, theirs)) = (&mut ours, &mut theirs)
+    {
+        ours.sort();
+        theirs.sort();
+    }
     if ours == theirs {
         Ok(())
     } else {
@@ -197,7 +217,9 @@ fn run<T: Target>(ours: &mut T, audit: fn(&mut T), protocol: Protocol) {
         seeds = SEEDS..2 * SEEDS;
     }
     let mut failures = Vec::new();
-    for seed in seeds {
+    // `SEED` moves all the seeds on, to try other requests by hand.
+    let first = std::env::var("SEED").map_or(0, |seed| seed.parse::<u64>().expect("a number"));
+    for seed in seeds.map(|seed| first + seed) {
         let members = [6, 20, 40, 300][seed as usize % 4];
         let mut requests = Requests { rng: StdRng::seed_from_u64(seed), shapes: shapes(), members };
         assert_eq!(redis.client.line("flushall"), ours.line("flushall"));
@@ -238,7 +260,7 @@ fn run_long_histories<T: Target>(ours: &mut T, audit: fn(&mut T)) {
     let mut redis = Redis::start();
     // A large map is scanned in several steps, which are not the same here as in Redis.
     let is_left_out = |shape: &str| ["store", " A", "scan"].iter().any(|it| shape.contains(it));
-    for (seed, kind) in ["z", "z", "z", "h", "s", "k", "l", "l", "l"].into_iter().enumerate() {
+    for (seed, kind) in ["z", "z", "z", "h", "s", "k", "l", "l", "l", "g"].into_iter().enumerate() {
         let mut shapes = shapes();
         shapes.retain(|shape| family(shape) == kind && !is_left_out(shape));
         let (rng, members) = (StdRng::seed_from_u64(seed as u64), [300, 1000, 60][seed % 3]);
