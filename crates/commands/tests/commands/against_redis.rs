@@ -12,7 +12,7 @@ use abreast_resp::Protocol;
 use rand::prelude::*;
 
 const SEEDS: u64 = 60;
-const REQUESTS: usize = 1000;
+const REQUESTS: usize = 1250;
 
 pub(crate) struct Redis {
     process: Child,
