@@ -7,6 +7,7 @@ The machine had 32 cores and a load of 30 to over 800, so the runs say little ab
 backups showed keys slightly too long (B110), and there were outages (B112, B143, B144).
 [The third](#the-third-series-b162-on) found [B189](../bugs/189-successor-refuses-deadlines.md), which the mend of B178 had brought.
 [The fourth](#the-fourth-series-b193-on) found nothing. [The fifth](#the-fifth-series-b226-on) met refused reads (B240, B246).
+[The sixth](#the-sixth-series-scripts-and-subscribers) added scripts and subscribers, and found that a small node refuses long reads more often than 0.2 did.
 
 ## What was added
 
@@ -425,3 +426,90 @@ The program that is called `443a787` here was built from that work half a minute
 
 None of these runs had `distant_backup` or a backlog, which met B246 and B240, so they say nothing of those. The reviewer ran no script of `tests/bugs`.
 The list gained P137 to P141. Three more of its rows now say **BROKEN**: P37 (B246), and P10 and P36 (B241).
+
+## The sixth series: scripts and subscribers
+
+The reviewer wrote none of the code, and read only the documents and the checkers. The programs were built with `--profile quick`. The machine's load was 60 to 180, and the data was in memory-backed files.
+No run lost a write or got a wrong answer.
+
+### What was added
+
+The recorded run has two more client processes, so a seed's load is heavier than before. They move money between eight accounts, take a lock, publish and subscribe.
+The older blocks learn their order from a journal key that every write appends to. That would make all scripts conflict, and hide a missed conflict on an undeclared key.
+So each account carries its own version, and a transfer returns the two states that it replaced. A quarter of the transfers are plain blocks.
+
+Seven checks judge that: `scripts_atomic`, `scripts_one_prefix`, `script_lock`, `messages_once`, `messages_in_order`, `messages_committed` and `messages_readable`. The self-test plants 19 violations for them, and each is caught.
+None has been tried on a program with a planted bug. `feature_checks.py` has seven staged scenes: the limits of scripts, stored scripts, subscribers, a slow subscriber, copied folders, a restored etcd, and cursors.
+
+### Before the last fixes
+
+| commit | seed | settings | faults played | requests | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `97b5eae` | 7101 | 40 s, etcd3, TLS peers,http, sharded × 8, 64 MiB, flush 0, crowd 5000 | freeze, kill_all, kill_primary, restart_primary_at_once | 38,390 | 5 | **failed** `messages_once` |
+| `97b5eae` | 7102 | 120 s, etcd3, TLS none, sharded × 2, 64 MiB, flush 0, crowd 2000 | etcd_paused, kill_primary, old_disk, sigterm, slow_link_and_late_clock | 49,820 | 5 | held |
+| `97b5eae` | 7103 | 120 s, etcd3, TLS peers,http, graph × 2, 256 MiB, flush 0, crowd 5000 | archive_at_failover, backups_without_etcd, cut_one_way, kill_backup, two_distant_backups, two_old_disks | 113,596 | 6 | held |
+| `97b5eae` | 7105 | 120 s, etcd3, TLS peers,http, graph × 2, 64 MiB, flush 0, crowd 2000 | damage_where_the_newest_writes_are, failover_with_a_backlog, freeze, kill_all, rebuild | 49,591 | 5 | held |
+| `97b5eae` | 7106 | 120 s, etcd3, TLS peers,http, sharded × 2, 32 MiB, flush 1, crowd 2000 | all_apart, cold_queue, down_to_two, stuck_primary, stutter, two_damaged_logs | 89,328 | 6 | held |
+| `97b5eae` | 7107 | 120 s, etcd3, TLS all, sharded × 8, 32 MiB, flush 1, crowd 0 | distant_primary, empty_disk, hiccups, old_value, one_write_damaged_twice, switchover, twin | 105,466 | 7 | held |
+| `97b5eae` | 7104 | 100 s, etcd3, TLS all, graph × 8, 64 MiB, flush 0, crowd 0 | damaged_disk, greedy_neighbour, halves, hot_backlog, primary_without_etcd, replace_member, restart_primary_at_once, storm | 251,733 | 8 | held |
+
+Seed 7104 first ended in its first fault, which could not be set up (below). Its row is the run after that was mended.
+
+| commit | check | result |
+| --- | --- | --- |
+| `97b5eae` | `spot_checks.py` | 25 scenes held. `large_things` **failed**. `long_absence` and `full_disks` could not be set up, and held once that was mended. |
+| `97b5eae` | `feature_checks.py`, and an upgrade from `c0f0f06` under four writers | held |
+| `97b5eae` | `abreast-check run`, 150 s: seeds 7111 and 7112 (`--large`, a file coordinator) | passed: 596,185 operations, 48 faults |
+
+### On the merged work
+
+| commit | seed | settings | faults played | requests | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `8601f52` | 7201 | 150 s, etcd3, TLS peers,http, serial × 2, 256 MiB, flush 0, crowd 5000 | damaged_logs_apart, distant_backup, etcd_paused, isolate, kill_primary, old_disk, sigterm, slow_link_and_late_clock | 220,262 | 10 | held |
+| `8601f52` | 7202 | 150 s, etcd3, TLS peers,http, sharded × 2, 32 MiB, flush 0, crowd 2000 | archive_at_failover, backups_without_etcd, cut_one_way, kill_backup, sigterm_all, torn_write, two_distant_backups, two_old_disks | 221,666 | 13 | held |
+| `8601f52` | 7203 | 150 s, etcd3, TLS none, sharded × 2, 64 MiB, flush 0, crowd 5000 | backups_without_etcd, distant_primary, down_to_two, empty_disk, etcd_value_lost, failover_with_a_backlog, kill_backup, kill_primary, old_disk, stuck_primary, stutter, two_damaged_logs | 277,234 | 12 | **failed** `serving` |
+| `8601f52` | 7204 | 150 s, etcd3, TLS all, sharded × 8, 256 MiB, flush 1, crowd 0 | damaged_disk, greedy_neighbour, halves, hot_backlog, primary_without_etcd, replace_member, restart_primary_at_once, storm | 229,916 | 10 | held |
+| `8601f52` | 7205 | 150 s, etcd3, TLS none, sharded × 8, 64 MiB, flush 0, crowd 5000 | damage_where_the_newest_writes_are, etcd_member_and_primary, failover_with_a_backlog, freeze, kill_all, primary_reaches_one_backup, rebuild, slow_backup | 248,025 | 11 | held |
+| `8601f52` | 7206 | 150 s, etcd3, TLS all, sharded × 8, 64 MiB, flush 1, crowd 0 | failover_with_a_backlog, freeze, greedy_neighbour, hot_backlog, kill_backup, sigterm, slow_backup, small_clock_error, stuck_primary, twin | 287,984 | 10 | held |
+| `8601f52` | 7207 | 150 s, etcd3, TLS none, sharded × 8, 32 MiB, flush 0, crowd 2000 | all_apart, cold_queue, down_to_two, etcd_value_lost, operator_errs, stuck_primary, stutter, two_damaged_logs | 273,377 | 8 | **failed** `messages_once` |
+| `8601f52` | 7208 | 150 s, etcd3, TLS all, sharded × 2, 64 MiB, flush 0, crowd 0 | distant_primary, empty_disk, hiccups, old_value, one_write_damaged_twice, small_clock_error, switchover, twin | 243,518 | 11 | held |
+| `8601f52` | 7209 | 150 s, file, TLS all, sharded × 2, 64 MiB, flush 0, crowd 0 | all_apart, cold_queue, distant_primary, empty_disk, isolate, primary_reaches_one_backup, rebuild, replace_member, sigterm, sigterm_all, small_clock_error, torn_write, two_old_disks | 322,248 | 13 | held |
+| `59940df` | 7301 | 100 s, etcd3, TLS all, sharded × 2, 64 MiB, flush 0, crowd 0 | kill_primary | 332,896 | 12 | held |
+| `8d36d47` | 7401 | 75 s, etcd1, TLS none, graph × 8, 64 MiB, flush 1, crowd 2000 | archive_at_failover, damaged_disk, down_to_two, etcd_paused, etcd_value_lost, kill_all, old_disk, twin | 159,894 | 8 | held |
+
+| commit | check | result |
+| --- | --- | --- |
+| `8601f52` | `spot_checks.py`, and the upgrade from `c0f0f06` | held: all 105 checks; 37,652 writes |
+| all three | `feature_checks.py` | held: all 22 checks |
+| `8601f52` | `abreast-check run`: seeds 7211 and 7212 (`--large`, a file coordinator) for 240 s, and 7213 (six nodes, `--crowd "--rate 10000"`) for 180 s | passed: 3,465,870 operations, 136 faults |
+| `8d36d47` | `abreast-check run --seed 7411 --seconds 120 --large` | passed: 597,633 operations, 29 faults |
+
+### Long reads on a small node
+
+In seed 7203 a settled backup of 64 MiB refused one `SDIFF` after 0.74 s, with `TRYAGAIN the command could not finish on one prefix`. It had just logged that its checkpoints were behind.
+The documents allow that, and did in 0.2. The check was left as it is. To compare the builds, a scene made two equal sets of 200,000 members. Three connections then wrote values of 1 MiB
+flat out, while two ran `SDIFF` of the sets on one backup. Each pair ran side by side for 25 s, with four nodes each.
+
+| `--memory` | `c0f0f06` refused | `8d36d47` refused | writes of each |
+| --- | --- | --- | --- |
+| 64 MiB | 6 of 275 | **131 of 211** | 4,063 and 3,703 |
+| 64 MiB | 7 of 328 | **143 of 233** | 4,437 and 4,016 |
+| 256 MiB | 6 of 414 | 4 of 359 | 5,491 and 4,788 |
+| 256 MiB | 2 of 481 | 2 of 379 | 6,437 and 5,801 |
+| 1 GiB | 0 of 533 | 0 of 444 | 10,573 and 8,767 |
+
+Two earlier pairs at 64 MiB ran one after the other, for 40 s. `c0f0f06` refused 4% and 15%, and `8d36d47` 55% and 94%. The newer program was a `quick` build and the older a release build,
+which may explain its lower rates and some of the refusals. The cause was not looked for. A guess is that a backup's replay no longer waits for checkpoints, so they come due sooner.
+
+### Large writes at once
+
+`large_things` sends 48 writes of 8 MiB at once, over TLS, and wants none refused. At a load of 150, 12 got `TRYAGAIN the primary is overloaded`.
+In three more runs beside `c0f0f06`, `97b5eae` refused 0, 0 and 5, and `c0f0f06` refused 4, 0 and 3. So it is not new. The promise that such writes are only slowed conflicts with the one that no write waits over 3 s. The scene is unchanged.
+
+### The failures that were the checkers'
+
+- **A subscription on a loading node** is confirmed at once, and misses what is published until the node serves: up to 15 messages in seed 7101. The documents say so, and the first `messages_once` did not allow for it.
+  It now counts from the node's first served read. Seed 7207 failed in the same way, since the check knew the operator's starts but not a node's own restart after `abreast recover`.
+  Both histories pass the mended check, and neither seed was run again. A subscriber cannot see this gap unless it asks `INFO`; a `LOADING` error would be safer.
+- **Two scenes and the fault `greedy_neighbour` moved killed nodes' folders** to a small disk. Such copies now count as having lost data, so the cluster rightly stopped.
+  They now stop the nodes with SIGTERM before the move. The fault still kills all nodes twice, and now also requires them to recover before each move.
