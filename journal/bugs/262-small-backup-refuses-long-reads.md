@@ -1,0 +1,27 @@
+# B262: a small backup refuses most long reads under heavy writes (open)
+
+Found by the check of the promises. It came with the changes that ended the stall of replay.
+
+## How it shows
+
+Three connections write values of 1 MiB flat out, and two run `SDIFF` of two sets of 200,000 members on a backup of 64 MiB. Most of the reads get `TRYAGAIN the command could not finish on one prefix`.
+No answer is wrong. With 256 MiB both builds refuse about 1%, and with 1 GiB none: see [the side-by-side runs](../measurements/promise-checks.md#long-reads-on-a-small-node).
+
+## What was tried
+
+A checkpoint waits up to 5 s for a slow reader, but not while replay is slowed. On so small a node replay is slowed often for the evictor alone, which gains nothing from an earlier checkpoint. That was the first guess at the cause.
+
+| build, in one or two runs of 15 s | reads refused |
+| --- | --- |
+| 0.2, release profile | 18%; 6% |
+| `8d36d47`, quick profile | 76% |
+| A checkpoint stops waiting for readers only if replay is slowed by piled-up or overlong checkpoints | 46%; 46% |
+| It also goes flat out only then | 45% |
+
+So the guess explains about half, and the second change nothing. Neither was kept: the first lets a reader delay a checkpoint while replay is slowed, and needs the memory tests and a run at full size.
+
+**Next:** log why each checkpoint stopped waiting. The other reason is a backlog above `NO_SLACK`. Replay now goes on where it used to stop, so a backup's backlog may stay above that under overload.
+
+## Test
+
+`tests/bugs/replay/small_backup_refuses_long_reads.py` is expected to fail.
