@@ -2,6 +2,7 @@
 
 **Decision, in force: the partition with the most runs is merged first. As a partition fills, its merges get smaller and compaction hurries. In overload, each checkpoint waits for a bounded amount of merging, and not for a merge to end.**
 [Large merges are divided among threads](divided-merges.md), and [replay outlasts a late checkpoint](replay-paced-by-memory.md).
+[At full size](../measurements/replay-stall-at-full-size.md), no partition passed 42 runs, and no backup refused a read.
 
 ## The problem
 

@@ -12,6 +12,7 @@
 - [Thousands of connections](many-connections.md)
 - [Checks of the promises, after the fixes](promise-checks.md)
 - [Trials of recovery, copied folders and the clock, by somebody who wrote none of them](recovery-and-clock-trials.md)
+- [The replay stall, at full size](replay-stall-at-full-size.md)
 - [RocksDB at its best](rocksdb-tuned.md)
 - [Saturated disks](saturated-disks.md)
 - [What the simulator found](simulator.md)
