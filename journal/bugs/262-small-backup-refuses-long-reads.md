@@ -20,6 +20,9 @@ A checkpoint waits up to 5 s for a slow reader, but not while replay is slowed. 
 
 So the guess explains about half, and the second change nothing. Neither was kept: the first lets a reader delay a checkpoint while replay is slowed, and needs the memory tests and a run at full size.
 
+With both in the release profile, side by side on an idle machine, `dd71895` refused 52%, 85% and 71%, and 0.2 refused 7%, 54% and 29%. So it is worse in every pair, but 0.2 has the fault too when writes are fast enough.
+The script did not show it in one whole CI run, so its verdict varies with the machine's load.
+
 **Next:** log why each checkpoint stopped waiting. The other reason is a backlog above `NO_SLACK`. Replay now goes on where it used to stop, so a backup's backlog may stay above that under overload.
 
 ## Test
