@@ -75,6 +75,7 @@
 - [Steady clocks: three rules for the cluster's time](steady-clocks.md)
 - [Where the objects live](storage.md)
 - [Each backup is waited for out of a credit](straggler-credit.md)
+- [How a stream is stored](streams.md)
 - [Two fault tests that had been eased](strict-tests.md)
 - [Tests that failed now and then](tests-that-raced.md)
 - [Three workers at one claim](three-workers-at-one-claim.md)

@@ -31,6 +31,12 @@ pub const MOST_MERGED_BYTES: usize = 1 << 20;
 /// The most bytes of members that one deletion moves away from tombstones.
 pub const MOST_MOVED_BYTES: usize = 64 << 10;
 
+/// The most bytes in a chunk of a stream, unless it has only one entry.
+pub const STREAM_CHUNK_BYTES: usize = 16 << 10;
+
+/// The longest name of a stream's group or consumer.
+pub const MAX_STREAM_NAME_BYTES: usize = 1 << 10;
+
 /// The sizes of the parts that large values are made of.
 #[derive(Clone, Copy, Debug)]
 pub struct Sizes {
@@ -50,6 +56,10 @@ pub struct Sizes {
     pub fan_out: usize,
     /// The deletions from one step of rehashing to the next.
     pub rehash_step: usize,
+    /// The entries in a chunk of a stream. At most 127.
+    pub stream_chunk: u8,
+    /// The bytes beyond which a node of one of a stream's trees is split.
+    pub stream_node: usize,
 }
 
 impl Sizes {
@@ -62,6 +72,8 @@ impl Sizes {
         chunk: 96,
         fan_out: 64,
         rehash_step: 16,
+        stream_chunk: 100,
+        stream_node: 384,
     };
 
     /// For tests. With these a few dozen members or bytes reach every case of every layout.
@@ -72,6 +84,8 @@ impl Sizes {
         chunk: 6,
         fan_out: 4,
         rehash_step: 1,
+        stream_chunk: 3,
+        stream_node: 1,
         ..Self::USUAL
     };
 
@@ -83,8 +97,9 @@ impl Sizes {
 
 thread_local!(static SIZES: Cell<Sizes> = const { Cell::new(Sizes::USUAL) });
 
+/// The sizes that this thread uses.
 #[inline]
-pub(crate) fn sizes() -> Sizes {
+pub fn sizes() -> Sizes {
     SIZES.get()
 }
 

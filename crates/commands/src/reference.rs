@@ -12,7 +12,9 @@ pub fn reference_page() -> String {
         page += "| command | runs on | does | cost, where it is not Redis's |\n";
         page += "| --- | --- | --- | --- |\n";
         for command in group.commands {
-            let node = if command.access == Access::Write { "primary" } else { "any node" };
+            let mut rows = command.subcommands.iter().chain([command]);
+            let writes = rows.any(|row| row.access == Access::Write);
+            let node = if writes { "primary" } else { "any node" };
             let (name, cost) = (command.name.to_uppercase(), command.cost.unwrap_or_default());
             page += &format!("| `{name}` | {node} | {} | {cost} |\n", command.summary);
         }

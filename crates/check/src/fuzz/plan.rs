@@ -30,12 +30,13 @@ const MAX_PIPELINE_WORK: usize = 256 << 20;
 const HUGE: usize = 240 << 20;
 
 /// The type of each of a round's keys, as an access category, and the command that fills it.
-const TYPES: [(&str, &str); 5] = [
+const TYPES: [(&str, &str); 6] = [
     ("@string", "set"),
     ("@hash", "hset"),
     ("@set", "sadd"),
     ("@sortedset", "zadd"),
     ("@list", "rpush"),
+    ("@stream", "xadd"),
 ];
 
 /// Draws one round's bursts.
@@ -111,6 +112,8 @@ impl<'a> Planner<'a> {
             return vec![write([word("setrange"), key, word(extent(rng, 60 << 20)), word("x")])];
         } else if command == "set" {
             return vec![write([word(command), key, words::value(rng)])];
+        } else if command == "xadd" {
+            return self.fill_stream(&key);
         }
         let (value, tied) = (words::value(rng), rng.random_bool(0.3));
         let row = |n: usize| match command {
@@ -125,6 +128,20 @@ impl<'a> Planner<'a> {
         let head = [word(command), key];
         let parts = rows.chunks(count.div_ceil(magnitude(rng, 64)));
         parts.map(|rows| write(head.iter().chain(rows.iter().flatten()).cloned())).collect()
+    }
+
+    /// Entries whose IDs count from 1, and a group in which some of them are pending.
+    fn fill_stream(&mut self, key: &Word) -> Vec<Request> {
+        let (field, value) = (self.members.name(0), words::value(&mut self.rng));
+        let add = |id| write([word("xadd"), key.clone(), word(id), field.clone(), value.clone()]);
+        let count = extent(&mut self.rng, MAX_BUILT / 2 / add(0).size() as usize);
+        self.population = self.population.max(count);
+        let pending = extent(&mut self.rng, count);
+        let read = format!("xreadgroup group workers ann count {pending} streams k >");
+        let with_key = |line: &str| {
+            write(line.split(' ').map(|it| if it == "k" { key.clone() } else { word(it) }))
+        };
+        (1..=count).map(add).chain(["xgroup create k workers 0", &read].map(with_key)).collect()
     }
 
     /// A burst of hostile requests.
@@ -348,7 +365,7 @@ impl<'a> Planner<'a> {
         for nth in 1..draft.repeats {
             draft.nth = (!few).then_some(nth);
             for (token, first) in group.iter().zip(&first) {
-                let varies = matches!(*token, "k" | "m") && (few || !same);
+                let varies = matches!(*token, "k" | "m" | "e") && (few || !same);
                 let word = if varies { self.word(token, draft) } else { first.clone() };
                 draft.words.push(word);
             }
@@ -368,6 +385,9 @@ impl<'a> Planner<'a> {
             }),
             ("m", None) if rng.random_ratio(1, 20) => word(""),
             ("m", None) => self.members.name(rng.random_range(0..=self.population)),
+            ("e", Some(nth)) => word(nth),
+            ("e", None) if rng.random() => word(rng.random_range(0..=self.population)),
+            ("e", None) => [words::integer(rng), word("-"), words::integer(rng)].concat().into(),
             ("v", _) => words::value(rng),
             ("i", _) => words::integer(rng),
             ("f", _) => words::float(rng),

@@ -12,6 +12,7 @@ use crate::wire::Reply;
 /// | `m`, `v` | a member, a value |
 /// | `i`, `f` | an integer, a float |
 /// | `s`, `l` | a bound on scores, a bound on members |
+/// | `e` | the ID of a stream's entry |
 /// | `o`, `u` | a longitude or a latitude, a unit of distance |
 /// | `g`, `c`, `x` | a glob pattern, a command's name, anything |
 /// | `p`, `b` | a script that runs its arguments as a command, a library of functions |
@@ -90,6 +91,28 @@ const SYNTAX: &str = "
     lmpop: # ( k ) LEFT|RIGHT [ COUNT i ]
     lpos: k m [ RANK i ] [ COUNT i ] [ MAXLEN i ]
     lrem: k i m
+    xadd: k [ NOMKSTREAM ] [ MAXLEN|MINID [ ~|= ] i [ LIMIT i ] ] * ( m v )
+    xadd: k e ( m v )
+    xtrim: k MAXLEN|MINID [ ~|= ] i [ LIMIT i ]
+    xdel: k ( e )
+    xrange xrevrange: k -|+|(1 -|+ [ COUNT i ]
+    xrange xrevrange: k e e [ COUNT i ]
+    xsetid: k e [ ENTRIESADDED i ] [ MAXDELETEDID e ]
+    xread: [ COUNT i ] [ BLOCK 1|-1 ] STREAMS ( k ) ( 0|$|1 )
+    xreadgroup: GROUP workers ann|bob [ COUNT i ] [ BLOCK 1|-1 ] [ NOACK ] STREAMS ( k ) ( >|0 )
+    xreadgroup: GROUP workers m [ COUNT i ] STREAMS k >|0
+    xack: k workers ( e )
+    xpending: k workers [ [ IDLE i ] - + i [ ann|bob ] ]
+    xclaim: k workers ann|bob 0|1 ( e ) [ IDLE|TIME|RETRYCOUNT i ] [ FORCE ] [ JUSTID ] [ LASTID e ]
+    xautoclaim: k workers m i e [ COUNT i ] [ JUSTID ]
+    xgroup: CREATE k m e [ MKSTREAM ] [ ENTRIESREAD i ]
+    xgroup: SETID k workers e [ ENTRIESREAD i ]
+    xgroup: CREATECONSUMER|DELCONSUMER k workers ann|bob
+    xgroup: DESTROY k workers
+    xinfo: STREAM k [ FULL [ COUNT i ] ]
+    xinfo: GROUPS|CONSUMERS k [ workers ]
+    sort sort_ro: k [ BY g ] [ LIMIT i i ] [ ( GET #|*|*->x|x ) ] [ DESC ] ALPHA|ALPHA|ASC
+    sort: k [ BY nosort|* ] [ GET g ] ALPHA STORE k
     copy: k k [ REPLACE ]
     expire expireat pexpire pexpireat: k i [ NX|XX|GT|LT ]
     flushall flushdb: [ SYNC|ASYNC ]

@@ -16,7 +16,9 @@ pub(crate) mod publish;
 pub(crate) mod ranges;
 pub(crate) mod scans;
 pub(crate) mod sets;
+pub(crate) mod sort;
 pub(crate) mod sorted_sets;
+pub(crate) mod streams;
 pub(crate) mod strings;
 
 use abreast_resp::{Protocol, Reply};

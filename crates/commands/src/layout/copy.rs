@@ -1,5 +1,8 @@
 //! Copying a key. A collection is read through its own type and built anew, so the copy neither
-//! steps over the original's deleted members nor takes over its history.
+//! steps over the original's deleted members nor takes over its history. A stream has few objects,
+//! and they are copied as they are.
+
+use std::ops::Bound::Unbounded;
 
 use abreast_view::{Direction, View};
 
@@ -15,6 +18,9 @@ impl<'k> Entry<'k> {
         }
         let mut target = target.reset(view, self.kind);
         target.deadline = self.deadline;
+        if self.kind == Kind::Stream {
+            return self.copy_objects_to(view, target).map(|()| self);
+        }
         let (kind, source, target) = (self.kind, Collection::new(self), Collection::new(target));
         if kind == Kind::List {
             let (source, mut target) = (List::new(source), List::new(target));
@@ -31,5 +37,15 @@ impl<'k> Entry<'k> {
         };
         Map::new(target).fill(view, &rows)?;
         Ok(source.collection.entry)
+    }
+
+    fn copy_objects_to(&self, view: &mut dyn View, mut target: Entry) -> Outcome {
+        let (key, all) = (self.key.hashed(), (Unbounded, Unbounded));
+        let objects =
+            Rows::collect(|visit| view.read_members(key, all, Direction::Forward, visit))?;
+        objects.iter().for_each(|(field, value)| view.write(target.key.hashed(), field, &[value]));
+        target.spilled = true;
+        target.save_with_body(view, &self.body);
+        Ok(())
     }
 }

@@ -25,16 +25,18 @@ pub(crate) enum Kind {
     Set = 2,
     SortedSet = 3,
     List = 4,
+    Stream = 5,
 }
 
 impl Kind {
     #[inline]
     pub(crate) fn numbered(number: u8) -> Self {
-        [Self::String, Self::Hash, Self::Set, Self::SortedSet, Self::List][usize::from(number)]
+        [Self::String, Self::Hash, Self::Set, Self::SortedSet, Self::List, Self::Stream]
+            [usize::from(number)]
     }
 
     pub(crate) fn name(self) -> &'static str {
-        ["string", "hash", "set", "zset", "list"][self as usize]
+        ["string", "hash", "set", "zset", "list", "stream"][self as usize]
     }
 }
 

@@ -16,6 +16,7 @@
 //! | sorted set | hash, member | score | `hashed` |
 //! | | score, member | nothing | `order` |
 //! | list | index | element | `runs` |
+//! | stream | several kinds | chunks of entries, groups, consumers | `stream` |
 //!
 //! The hash is 31 bits of the cluster's keyed hash, in four bytes. Members in its order make a
 //! scan's cursor a plain number that means the same on any node, and a random member one seek away.
@@ -59,6 +60,7 @@ mod runs;
 mod sample;
 mod score;
 mod sorted;
+pub(crate) mod stream;
 mod string;
 
 pub(crate) use header::{Entry, Head, Kind};

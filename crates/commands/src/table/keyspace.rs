@@ -3,8 +3,8 @@
 use super::{Group, delete, read, write};
 use crate::command::Command;
 use crate::flags::Flags;
-use crate::handlers::{expiry, keys, scans};
-use crate::key_spec::{ALL, ONE, TWO, WHOLE};
+use crate::handlers::{expiry, keys, scans, sort};
+use crate::key_spec::{ALL, KeySpec, ONE, TWO, WHOLE};
 
 pub(super) const GROUP: Group =
     Group { title: "Keys", name: "generic", category: "@keyspace", commands: COMMANDS };
@@ -15,6 +15,10 @@ const MEETS_DELETED: &str =
 const COPIES: &str = "Writes every member again, and must fit in one record.";
 const RENAMES: &str = "Not constant: it copies every member, at 2 to 5 s for a million, and must fit in one \
     record and in the memory budget. To swap in a large key, keep its name in a small one.";
+const SORTS: &str =
+    "Locks the keys that `BY` and `GET` lead to. What `STORE` writes must fit in one record.";
+
+const SORT_KEYS: KeySpec = KeySpec::Found { find: sort::key_places, has_first: true };
 
 #[rustfmt::skip]
 const COMMANDS: &[Command] = &[
@@ -37,6 +41,8 @@ const COMMANDS: &[Command] = &[
     write("rename", 3, TWO, keys::rename, "Renames a key.").costs(RENAMES),
     write("renamenx", 3, TWO, keys::renamenx, "Renames a key, if the new name is free.").costs(RENAMES),
     read("scan", -2, WHOLE, scans::scan, "Lists some keys, from a cursor.").costs(MEETS_DELETED),
+    write("sort", -2, SORT_KEYS, sort::sort, "Sorts a list, a set or a sorted set. ALPHA compares bytes, whatever the locale.").costs(SORTS).with(Flags::FINDS_KEYS),
+    read("sort_ro", -2, ONE, sort::sort_ro, "The same, without STORE.").with(Flags::FINDS_KEYS),
     read("touch", -2, ALL, keys::exists, "The same as EXISTS."),
     read("ttl", 2, ONE, expiry::ttl, "Reads a deadline, in seconds from now."),
     read("type", 2, ONE, keys::kind, "Gives a key's type."),

@@ -16,6 +16,7 @@ mod pubsub;
 mod scripting;
 mod sets;
 mod sorted_sets;
+mod streams;
 mod strings;
 mod transactions;
 
@@ -45,6 +46,7 @@ pub(crate) static GROUPS: &[Group] = &[
     sorted_sets::GROUP,
     geo::GROUP,
     lists::GROUP,
+    streams::GROUP,
     keyspace::GROUP,
     pubsub::GROUP,
     transactions::GROUP,

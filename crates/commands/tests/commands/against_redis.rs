@@ -6,13 +6,13 @@ use std::process::{Child, Command as Process, Stdio};
 use std::time::{Duration, Instant};
 
 use crate::common::{Local, Remote, Target, Value};
-use abreast_commands::limits::Sizes;
+use abreast_commands::limits::{Sizes, sizes};
 use abreast_commands::{Access, Command};
 use abreast_resp::Protocol;
 use rand::prelude::*;
 
 const SEEDS: u64 = 60;
-const REQUESTS: usize = 1250;
+const REQUESTS: usize = 1500;
 
 pub(crate) struct Redis {
     process: Child,
@@ -25,6 +25,10 @@ impl Redis {
         let folder = tempfile::tempdir().unwrap();
         let process = Process::new("redis-server")
             .args(["--port", "0", "--save", "", "--unixsocket", "socket"])
+            // With these, approximate trimming removes the same entries.
+            .args(["--stream-node-max-bytes", "0", "--stream-node-max-entries"])
+            .arg(sizes().stream_chunk.to_string())
+            .env("LC_ALL", "C")
             .current_dir(folder.path())
             .stdout(Stdio::null())
             .spawn()
@@ -58,9 +62,15 @@ struct Requests {
     shapes: Vec<&'static str>,
     /// How many members there are to choose from, which decides whether collections spill.
     members: i32,
+    /// The time in the newest stream ID.
+    clock: i32,
 }
 
 impl Requests {
+    fn new(seed: u64, shapes: Vec<&'static str>, members: i32) -> Self {
+        Self { rng: StdRng::seed_from_u64(seed), shapes, members, clock: 0 }
+    }
+
     fn next(&mut self) -> Vec<String> {
         let shape = *self.shapes.choose(&mut self.rng).unwrap();
         let mut args = Vec::new();
@@ -79,6 +89,8 @@ impl Requests {
         let at = self.rng.random_range(1..=args.len());
         match self.rng.random_range(0..30) {
             _ if shape.contains("rank K M") || shape.contains("scan") => {}
+            // Without STORE, Redis leaves a set unsorted, and compares texts only up to a zero byte.
+            0 if shape.starts_with("sort") && shape.contains(" store ") => {}
             1 if shape.starts_with("pf") => {}
             0 => args.truncate(at),
             1 => args.insert(at, "junk".to_owned()),
@@ -136,6 +148,27 @@ impl Requests {
             "D" if usual => format!("{member}|{member}0.5|300|900"),
             "D" => "0|-1|x|1e400".to_owned(),
             "U" => "km|km|km|km|KM|mi|mi|m|ft|x".to_owned(),
+            // For streams: a new ID; a recent one; an old one; a bound on IDs; a length; a large value.
+            "NEXT" => {
+                self.clock += i32::from(member % 4 > 0);
+                format!("{}-*", self.clock)
+            }
+            "ID" if usual || shape.contains("ID+") => {
+                format!("{0}|{0}-0|{0}-1", (self.clock - member).max(0))
+            }
+            "ID" => format!("0|0-0|-|+|1-|x|1-2-3|1--1| +07-01|1-{0}|1-{0}0|3-*", u64::MAX),
+            "OLD" => (self.clock - self.members - member).to_string(),
+            "FROM" => format!("{0}|({0}", self.fill("ID", shape)),
+            "LEN" => (self.members / 2 + member).to_string(),
+            "WIDE" => format!("{}|{}", "w".repeat(4000), "w".repeat(5000)),
+            // A group; a consumer; a time that no delivery is idle for, unless it is made to be.
+            "GROUP" if usual => "g|g|streams".to_owned(),
+            "WHO" if member % 2 == 0 => "ann|bob|".to_owned(),
+            "GROUP" | "WHO" => format!("m{member}"),
+            "AGE" => "0|0|0|-1|1000000000|1000000000|x".to_owned(),
+            // For `SORT`: a collection of numbers; one of those.
+            "SORTED" => "nl|ns|nz".to_owned(),
+            "DIGIT" => format!("{0}|{0}|{0}|{member}|0{0}| {0}|-{0}.5|", member % 8),
             _ => return part.to_owned(),
         };
         self.one_of(&choices).to_owned()
@@ -146,12 +179,13 @@ fn family(shape: &str) -> &str {
     let is = |prefixes: &[&str]| prefixes.iter().any(|prefix| shape.starts_with(prefix));
     match &shape[..1] {
         _ if is(&["set", "strlen", "substr", "lcs"]) => "k",
+        _ if is(&["sort", "rpush nl", "sadd ns", "zadd nz", "mset w", "hset row"]) => "sort",
         _ if is(&["geo"]) => "g",
         _ if is(&["rp"]) => "l",
         _ if is(&["copy", "rename", "expire", "del", "pexpire"]) => {
             ["h", "z", "l"][shape.len() % 3]
         }
-        family @ ("h" | "s" | "z" | "l") => family,
+        family @ ("h" | "s" | "z" | "l" | "x") => family,
         _ => "k",
     }
 }
@@ -164,6 +198,9 @@ fn normalize(name: &str, value: Value) -> Value {
         Value::Text(marker, text) if text == "-0" => Value::Text(marker, "0".to_owned()),
         Value::Many(marker, values) => {
             let mut values: Vec<_> = values.into_iter().map(|v| normalize(name, v)).collect();
+            if name == "xinfo" || name == "xpending" {
+                hide_times_and_nodes(&mut values);
+            }
             let is_page = matches!(values[..], [_, Value::Many(..)]);
             match name {
                 "hgetall" | "hscan" | "zscan" if !is_page => values.as_chunks_mut::<2>().0.sort(),
@@ -178,10 +215,27 @@ fn normalize(name: &str, value: Value) -> Value {
     }
 }
 
+/// In one level of a stream's description.
+fn hide_times_and_nodes(values: &mut [Value]) {
+    if let [.., time @ Value::Text(':', _), Value::Text(':', _)] = values {
+        *time = Value::Null(':');
+    }
+    for [name, value] in values.as_chunks_mut().0 {
+        let hidden = ["idle", "seen-time", "radix-tree-keys", "radix-tree-nodes"];
+        if hidden.iter().any(|it| name.texts() == [*it]) {
+            *value = Value::Null(':');
+        }
+    }
+}
+
 fn compare(redis: &mut impl Target, us: &mut impl Target, args: &[&str]) -> Result<(), String> {
     let name = args[0].to_lowercase();
     if name == "spop" {
         redis.call(&["copy", args.get(1).unwrap_or(&""), "backup"]);
+    }
+    if name.starts_with("sort") {
+        // Redis's SORT trips over the `errno` of an earlier command. Parsing a score clears that.
+        redis.line("zadd absent xx 0.5 m");
     }
     let (ours, theirs) = (us.call(args), redis.call(args));
     if name == "spop" && redis.line("exists backup") == "1" {
@@ -221,7 +275,7 @@ fn run<T: Target>(ours: &mut T, audit: fn(&mut T), protocol: Protocol) {
     let first = std::env::var("SEED").map_or(0, |seed| seed.parse::<u64>().expect("a number"));
     for seed in seeds.map(|seed| first + seed) {
         let members = [6, 20, 40, 300][seed as usize % 4];
-        let mut requests = Requests { rng: StdRng::seed_from_u64(seed), shapes: shapes(), members };
+        let mut requests = Requests::new(seed, shapes(), members);
         assert_eq!(redis.client.line("flushall"), ours.line("flushall"));
         let outcome = (0..REQUESTS).try_for_each(|step| {
             if step % 20 == 0 {
@@ -260,11 +314,10 @@ fn run_long_histories<T: Target>(ours: &mut T, audit: fn(&mut T)) {
     let mut redis = Redis::start();
     // A large map is scanned in several steps, which are not the same here as in Redis.
     let is_left_out = |shape: &str| ["store", " A", "scan"].iter().any(|it| shape.contains(it));
-    for (seed, kind) in ["z", "z", "z", "h", "s", "k", "l", "l", "l", "g"].into_iter().enumerate() {
+    for (seed, kind) in "z z z h s k l l l g x x x".split(' ').enumerate() {
         let mut shapes = shapes();
         shapes.retain(|shape| family(shape) == kind && !is_left_out(shape));
-        let (rng, members) = (StdRng::seed_from_u64(seed as u64), [300, 1000, 60][seed % 3]);
-        let mut requests = Requests { rng, shapes, members };
+        let mut requests = Requests::new(seed as u64, shapes, [300, 1000, 60][seed % 3]);
         assert_eq!(redis.client.line("flushall"), ours.line("flushall"));
         for _ in 0..4000 {
             let args = requests.next();
@@ -313,7 +366,7 @@ fn an_interrupted_command_says_so_and_leaves_no_reply() {
 }
 
 fn interrupt_at_every_read() {
-    let mut requests = Requests { rng: StdRng::seed_from_u64(0), shapes: shapes(), members: 40 };
+    let mut requests = Requests::new(0, shapes(), 40);
     let mut local = Local::default();
     for _ in 0..5000 {
         let args = requests.next();

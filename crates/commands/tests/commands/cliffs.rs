@@ -317,3 +317,63 @@ fn pops_from_a_list_with_many_cuts_do_not_each_write_its_table() {
         }
     }
 }
+
+#[test]
+fn a_stream_costs_the_same_with_many_entries_groups_consumers_and_deliveries() {
+    let mut local = Local::default();
+    repeat(&mut local, "xadd s # n #", 1..=100_050);
+    repeat(&mut local, "xgroup create s g# 0", 0..20_000);
+    repeat(&mut local, "xreadgroup group g7 c# count 1 streams s >", 0..20_000);
+    local.line("xreadgroup group g7 big count 70000 streams s >");
+    let script = [
+        ("xadd s 100051 n x", "100051-0"),
+        ("xadd s maxlen 100051 100052 n x", "100052-0"),
+        ("xadd s maxlen ~ 99900 100053 n x", "100053-0"),
+        ("xrange s 50000 + count 2", "50000-0 n 50000 50001-0 n 50001"),
+        ("xrevrange s 50001 - count 2", "50001-0 n 50001 50000-0 n 50000"),
+        ("xread streams s 100052", "s 100053-0 n x"),
+        ("xdel s 60000", "1"),
+        ("xreadgroup group g7 big count 1 streams s >", "s 90001-0 n 90001"),
+        ("xreadgroup group g7 big count 1 streams s 50000", "s 50001-0 n 50001"),
+        ("xack s g7 50001", "1"),
+        ("xclaim s g7 new 0 50002 justid", "50002-0"),
+        ("xautoclaim s g7 c5 0 70000 count 1", "70001-0 70000-0 n 70000"),
+        ("xpending s g7 - + 10 c5", "6-0 c5 0 1 70000-0 c5 0 2"),
+        ("xgroup delconsumer s g7 c5", "2"),
+        ("xgroup create s another $", "OK"),
+        ("xgroup destroy s g8", "1"),
+        ("xinfo stream s", "?"),
+        ("xsetid s 200000", "OK"),
+    ];
+    for step in script {
+        check(&mut local, (30, 2500), &[step]);
+        assert!(local.wear.bytes_read <= 10_000, "{step:?} read {}", local.wear.bytes_read);
+    }
+    // About one object for each hundred entries, and for each ten pending ones.
+    check(&mut local, (1200, 10_000), &[("xtrim s minid 100000", "99898")]);
+    check(&mut local, (7000, 60_000), &[("xgroup delconsumer s g7 big", "69998")]);
+    local.audit();
+}
+
+#[test]
+fn a_stream_forgets_what_was_deleted_behind_an_entry_that_is_stuck() {
+    let mut local = Local::default();
+    local.line("xgroup create s g 0 mkstream");
+    for n in 1..=20_000 {
+        repeat(&mut local, "xadd s # n #", n..=n);
+        repeat(&mut local, "xreadgroup group g c# streams s >", n..=n);
+        if n != 1 && n != 20_000 {
+            repeat(&mut local, "xgroup delconsumer s g c#", n..=n);
+            repeat(&mut local, "xdel s #", n..=n);
+        }
+    }
+    let script = [
+        ("xrange s - +", "1-0 n 1 20000-0 n 20000"),
+        ("xrevrange s + -", "20000-0 n 20000 1-0 n 1"),
+        ("xpending s g", "2 1-0 20000-0 c1 1 c20000 1"),
+        ("xautoclaim s g c1 0 0 justid", "0-0 1-0 20000-0"),
+        ("xinfo stream s full", "?"),
+    ];
+    check(&mut local, (20, 200), &script);
+    local.audit();
+}

@@ -13,4 +13,5 @@ mod hyperloglog;
 mod keys;
 mod lcs;
 mod streamed;
+mod streams;
 mod table;

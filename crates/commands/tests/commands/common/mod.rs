@@ -131,6 +131,12 @@ impl Local {
             Some(command) if command.name.starts_with("command") => {
                 abreast_commands::describe(&args, &mut reply);
             }
+            Some(command) if command.lacks_subcommand(args.len()) => {
+                abreast_commands::unknown_subcommand(&args, &mut reply);
+            }
+            Some(command) if command.access == Access::Server && !command.accepts(args.len()) => {
+                abreast_commands::wrong_arity(command.name, &mut reply);
+            }
             Some(command) => {
                 let writable = command.access == Access::Write || self.reads_may_write;
                 // As a server does, it hashes the keys beforehand. The view checks the hashes.
@@ -169,12 +175,15 @@ impl Local {
                 "hash" => ("hlen", 1),
                 "set" => ("scard", 1),
                 "zset" => ("zcard", 2),
+                "stream" => ("xlen", 0),
                 _ => ("llen", 1),
             };
             let len: usize = timeless.call(&[counter, key]).texts()[0].parse().unwrap();
             let members = fields.iter().filter(|(field, _)| *field != HEADER);
             if counter == "strlen" {
                 assert!([0, len].contains(&end_of_pieces(members)), "{key} has strays");
+            } else if counter == "xlen" {
+                Self { map: timeless.map.clone(), ..Self::default() }.drain_stream(key, len);
             } else {
                 // A sorted set's nodes have an audit of their own, and a list's table is checked below.
                 let extra = [("zcard", 0x81), ("llen", 0x89)];
@@ -204,6 +213,20 @@ impl Local {
         }
         assert_eq!(self.map.expiries.len() as i64, totals.expiring);
         assert_eq!(self.map.totals, totals);
+    }
+
+    /// Checks that a stream has `len` entries, and no object is left once they and its groups have gone.
+    fn drain_stream(&mut self, key: &str, len: usize) {
+        let mut list = |request: &[&str]| match self.call(request) {
+            Value::Many(_, items) => items,
+            other => panic!("{request:?} gave {other:?}"),
+        };
+        assert_eq!(list(&["xrange", key, "-", "+"]).len(), len, "{key}");
+        for group in list(&["xinfo", "groups", key]) {
+            self.call(&["xgroup", "destroy", key, &group.texts()[1]]);
+        }
+        self.call(&["xtrim", key, "maxlen", "0"]);
+        assert_eq!(self.map.objects[key.as_bytes()].len(), 1, "{key} has strays");
     }
 }
 

@@ -149,6 +149,11 @@ impl View for StrictView<'_> {
         self.map.totals
     }
 
+    fn declare(&mut self, key: HashedKey<'_>) -> Result<(), Interrupted> {
+        self.declared.iter_mut().for_each(|declared| declared.push(key.bytes().to_vec()));
+        Ok(())
+    }
+
     fn is_writable(&self) -> bool {
         self.writable
     }

@@ -114,8 +114,8 @@ impl Block<'_> {
         early.places.resize(self.queue.count(), None);
         let commands = self.queue.unpacked().zip(&mut early.places);
         for ((command, request), place) in commands.filter(|(_, place)| place.is_none()) {
-            // A script may touch any key, so nothing may pass it.
-            if command.script().is_some() {
+            // These may touch any key, so they pass nothing, and nothing passes them.
+            if command.script().is_some() || command.has(Flags::FINDS_KEYS) {
                 break;
             }
             let (start, mut locked, mut unlocked) = (reply.mark(), false, false);

@@ -1,0 +1,38 @@
+# How a stream is stored
+
+**Decision: entries are written one by one into reusable slots, and sealed into chunks of 100. Chunks, groups, consumers and pending entries are ordered by small B+ trees whose nodes are read by exact field.**
+
+**Problem.** A stream may have millions of entries, groups, consumers or pending entries, and no command should cost more for that. Two things in the store make this hard.
+
+- There is no deletion of a range. Each deleted object is a write in a record of at most 64 MiB.
+- A scan steps over tombstones until a compaction drops them. Queues make the worst pattern: one stuck entry, and behind it millions that were acknowledged or deleted.
+
+## Options
+
+Only the chosen layout was built. The figures for the others are counts of objects, not measurements.
+
+| for | option | verdict |
+| --- | --- | --- |
+| entries | an object each, under its ID | Trimming ten million entries is ten million deletions, which fit in no record. Deferring them leaves garbage in a stream that is never written again. |
+| | append to a chunk in place, as Redis does | Each `XADD` logs half a chunk on average: 2 KB for an entry of 40 bytes. |
+| | **slots, then a sealed chunk** | `XADD` writes two objects. Each entry is logged twice, unless it has 4 KiB or more. The engine holds a hundredth of the objects, and the slots leave no tombstones, since they are overwritten. |
+| pending entries | an object each, scanned in order | `XPENDING` and `XAUTOCLAIM` step over everything that was acknowledged behind a stuck entry. |
+| | a doubly linked list | Three objects for each change in each of two lists, and starting from an arbitrary ID still needs a scan. |
+| | the sorted set's order, with its generations | It is tied to one set for each key, and to scores. |
+| | **a B+ tree with the rows in its leaves** | No scans at all. A change logs a leaf of up to 384 bytes in each of two trees. A small tree lies wholly in its owner's object. |
+
+## What still grows
+
+| command | cost | in Redis |
+| --- | --- | --- |
+| `XTRIM` | one deletion for each chunk removed | one free for each node |
+| `XGROUP DELCONSUMER`, `DESTROY` | about one object for each ten pending entries, and one for each consumer | one free for each |
+| `XPENDING` without a range, `XINFO CONSUMERS` | one read for each consumer | the same |
+| `COPY`, `RENAME` | every object, and the tombstones of trimmed chunks | `RENAME` is constant |
+
+`cliffs.rs` holds every other command to 30 objects and 2,500 bytes written, with 100,000 entries, 20,000 groups, 20,000 consumers and 90,000 pending entries.
+
+## What the comparison with Redis showed
+
+- An exact `MINID` trim in Redis can leave a node with no live entry, and `radix-tree-keys` counts it. We delete such a chunk, so the comparison ignores that field.
+- Redis 7.0's `SORT` tests `errno` without clearing it. After any command that overflowed a float, it refuses good numbers. The comparison clears it first.
