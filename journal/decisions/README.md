@@ -12,6 +12,7 @@
 - [One profile, for the program and its tests](build.md)
 - [Large values and long histories](cliffs.md)
 - [The time that keys expire by](cluster-clock.md)
+- [Serving Redis Cluster's clients](cluster-port.md)
 - [How a collection is stored](collections.md)
 - [Noticing a restored coordinator, and recovering its value](coordinator-recovery.md)
 - [Noticing a folder that was put back from a copy](copied-folders.md)

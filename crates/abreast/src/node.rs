@@ -83,6 +83,14 @@ pub(crate) struct Args {
     /// Where to answer as a Sentinel, for clients that insist on a port of its own.
     #[arg(long, value_name = "HOST:PORT", env = "ABREAST_SENTINEL_LISTEN")]
     sentinel_listen: Option<String>,
+    /// The name by which Sentinel's clients ask for the master. Give every node the same.
+    #[arg(long, value_name = "NAME", default_value = "abreast", value_parser = master_name, env = "ABREAST_SENTINEL_NAME")]
+    sentinel_name: String,
+    // Off by default, since it is one more port. Set it for applications that were written for Redis
+    // Cluster. There is no gain in speed to measure. See journal/decisions/cluster-port.md.
+    /// Where to answer Redis Cluster's clients, as one shard that owns every slot. Give it to every node.
+    #[arg(long, value_name = "HOST:PORT", env = "ABREAST_CLUSTER_LISTEN")]
+    cluster_listen: Option<String>,
     /// Connections beyond this many are refused.
     #[arg(long, value_name = "N", default_value_t = 50_000, env = "ABREAST_MAX_CLIENTS")]
     max_clients: usize,
@@ -130,7 +138,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
     ensure!(memory >= MIN_MEMORY, "--memory must be at least {MIN_MEMORY}");
     ensure!(args.rebuild_rate >= ByteSize::mib(1), "--rebuild-rate must be at least 1MiB");
     allocator::tune(memory.as_u64())?;
-    let others = args.sentinel_listen.iter().chain(&args.http_listen);
+    let others = args.sentinel_listen.iter().chain(&args.cluster_listen).chain(&args.http_listen);
     for address in [&args.listen, &args.peer_listen].into_iter().chain(others) {
         args.security.permit_listening(address)?;
     }
@@ -138,17 +146,21 @@ fn serve(args: Args) -> anyhow::Result<()> {
     abreast_cluster::wait_for_balancers(&args.dir);
     let listener = listen(&args.listen)?;
     let sentinel_listener = args.sentinel_listen.as_deref().map(listen).transpose()?;
+    let cluster_listener = args.cluster_listen.as_deref().map(listen).transpose()?;
     let http_listener = args.http_listen.as_deref().map(listen).transpose()?;
     let threads = args.client_threads()?;
     let client_address = args.client_address(&listener)?;
     let host = client_address.rsplit_once(':').map_or("", |(host, _)| host);
-    let sentinel_port = sentinel_listener.as_ref().map(TcpListener::local_addr).transpose()?;
+    let advertised = |it: &TcpListener| it.local_addr().map(|at| format!("{host}:{}", at.port()));
+    let sentinel_address = sentinel_listener.as_ref().map(advertised).transpose()?;
+    let cluster_address = cluster_listener.as_ref().map(advertised).transpose()?;
 
     let node = Node::start(abreast_cluster::Options {
         name: args.name,
         dir: args.dir,
         peer_listen: args.peer_listen,
-        sentinel_address: sentinel_port.map(|at| format!("{host}:{}", at.port())),
+        sentinel_address,
+        cluster_address,
         client_address,
         coordinator: args.coordinator.url()?,
         memory: memory.as_u64(),
@@ -170,6 +182,8 @@ fn serve(args: Args) -> anyhow::Result<()> {
     let serving = abreast_server::Options {
         listener,
         sentinel_listener,
+        cluster_listener,
+        sentinel_name: args.sentinel_name,
         threads,
         memory: memory.as_u64(),
         max_clients: args.max_clients.min(machine::descriptors_for_clients()),
@@ -228,6 +242,13 @@ impl Args {
             None => bound.to_string(),
         })
     }
+}
+
+/// Sentinel's events and `INFO` separate their words with spaces and commas.
+fn master_name(name: &str) -> anyhow::Result<String> {
+    let is_plain = |byte: u8| byte.is_ascii_graphic() && byte != b',';
+    ensure!(!name.is_empty() && name.bytes().all(is_plain), "use ASCII with no spaces or commas");
+    Ok(name.to_owned())
 }
 
 fn listen(address: &str) -> anyhow::Result<TcpListener> {

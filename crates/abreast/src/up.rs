@@ -32,6 +32,9 @@ pub(crate) struct Args {
     /// The first node's client port. The others follow it.
     #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..65_000))]
     port: u16,
+    /// The first node's port for Redis Cluster's clients. The others follow it [default: none]
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..65_000))]
+    cluster_port: Option<u16>,
     /// How many backups a new cluster has [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=15))]
     backups: Option<u16>,
@@ -143,6 +146,9 @@ impl Args {
             .args(["--http-listen", &http_address])
             .args(self.config.iter().flat_map(|path| ["--config".as_ref(), path.as_os_str()]))
             .args(&self.node_options);
+        if let Some(first) = self.cluster_port {
+            command.arg(format!("--cluster-listen={HOST}:{}", first + (port - self.port)));
+        }
         let options = options_of(&command)?;
         // The nodes share the machine, and leave most of it to the page cache, which holds the stores.
         if options.memory.is_none() {

@@ -26,6 +26,8 @@ pub struct Options {
     pub client_address: String,
     /// `HOST:PORT` at which it answers as a Sentinel, if it has a port for that.
     pub sentinel_address: Option<String>,
+    /// Where Redis Cluster's clients reach this node, if anywhere.
+    pub cluster_address: Option<String>,
     /// Where the cluster's members and epoch are kept.
     pub coordinator: Url,
     /// Bytes for the store and the end of the log together.

@@ -37,4 +37,6 @@ pub use glob::{Glob, KeptGlob};
 pub use layout::{Key, deadline, key_name, likely_deadline, stored_key};
 pub use reference::reference_page;
 pub use request::{Args, Unlisted};
-pub use server_command::{ClientCommand, ScriptCommand, ScriptKind, ServerCommand, Subscription};
+pub use server_command::{
+    ClientCommand, ClusterCommand, ScriptCommand, ScriptKind, ServerCommand, Subscription,
+};

@@ -9,6 +9,7 @@ pub enum ServerCommand {
     At,
     Auth,
     Client(ClientCommand),
+    Cluster(ClusterCommand),
     ConfigGet,
     /// A command that only has subcommands, and was given none of them.
     Container,
@@ -25,11 +26,11 @@ pub enum ServerCommand {
     KillClients,
     KillScript(ScriptKind),
     Multi,
-    /// A command that is accepted and has no effect here.
-    Nothing,
     Ping,
     Position,
     Quit,
+    /// `READONLY` if true, or else `READWRITE`.
+    ReadBackups(bool),
     Reset,
     Role,
     Script(ScriptCommand),
@@ -60,6 +61,19 @@ pub enum ClientCommand {
     MaxDelay,
     SetInfo,
     SetName,
+}
+
+/// The subcommands of `CLUSTER`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "they are named after their subcommands")]
+pub enum ClusterCommand {
+    Info,
+    KeySlot,
+    MyId,
+    Nodes,
+    Replicas,
+    Shards,
+    Slots,
 }
 
 /// What a client subscribes to.

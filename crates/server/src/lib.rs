@@ -50,6 +50,10 @@ pub struct Options {
     pub listener: TcpListener,
     /// Where clients connect that want a Sentinel and nothing else.
     pub sentinel_listener: Option<TcpListener>,
+    /// Where Redis Cluster's clients connect.
+    pub cluster_listener: Option<TcpListener>,
+    /// The master's name, by which Sentinel's clients ask for the primary.
+    pub sentinel_name: String,
     /// How many threads serve them.
     pub threads: usize,
     /// The node's memory bound, a share of which is for requests and replies.
@@ -71,6 +75,7 @@ struct Server {
     node: Arc<Node>,
     budget: &'static Budget,
     primary_watch: PrimaryWatch,
+    sentinel_name: String,
     /// It lasts as long as the process, as the budget does.
     broker: &'static pubsub::Broker,
     holdings: commands::wait::Holdings,
@@ -116,6 +121,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         lobby: net::handshake::lobby(&options)?,
         budget: client::memory::budget_for(options.memory),
         primary_watch: PrimaryWatch::new(),
+        sentinel_name: options.sentinel_name,
         broker: Box::leak(Box::default()),
         holdings: commands::wait::Holdings::default(),
         started: Instant::now(),
@@ -131,14 +137,20 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
     let threads = options.threads.max(1);
     let workers = (0..threads).map(|_| Worker::spawn(server.clone(), threads));
     let workers = workers.collect::<io::Result<Vec<_>>>()?;
-    let ports = [(Some(options.listener), Port::Data), (options.sentinel_listener, Port::Sentinel)];
+    let ports = [
+        (Some(options.listener), Port::Data),
+        (options.sentinel_listener, Port::Sentinel),
+        (options.cluster_listener, Port::Cluster),
+    ];
     for (listener, port) in ports {
         if let Some(listener) = listener {
             let workers = workers.clone();
             spawn("accept", &server, move |server| accept(server, &listener, port, &workers))?;
         }
     }
-    spawn("announce", &server, |server| server.primary_watch.run(&server.node, server.broker))?;
+    spawn("announce", &server, |server| {
+        server.primary_watch.run(&server.node, server.broker, &server.sentinel_name)
+    })?;
     spawn("publish", &server, pubsub::feed::run)?;
     spawn("expire", &server, |server| exec::expiry::run(&server.node))?;
     Ok(Serving(server))

@@ -1,4 +1,5 @@
 // follow.js PACKAGE OPTIONS HOST:PORT…: adds 1, 2, … to a set through ioredis, printing each once saved.
+// OPTIONS is JSON for its Sentinel mode, or `cluster`.
 
 const assert = require("node:assert");
 const { setTimeout: sleep } = require("node:timers/promises");
@@ -6,7 +7,8 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const [library, options, ...nodes] = process.argv.slice(2);
 const Redis = require(library);
 const sentinels = nodes.map((node) => node.split(":")).map(([host, port]) => ({ host, port: +port }));
-const primary = new Redis({ name: "abreast", sentinels, ...JSON.parse(options) });
+const primary =
+  options == "cluster" ? new Redis.Cluster(sentinels) : new Redis({ name: "abreast", sentinels, ...JSON.parse(options) });
 primary.on("error", (error) => console.error(error.message));
 
 async function main() {

@@ -40,6 +40,14 @@ fn python() -> Command {
     python
 }
 
+/// Runs a script of this folder.
+fn node(script: &str) -> Command {
+    let mut node = Command::new("node");
+    node.env("NODE_PATH", LIBRARIES.join("node_modules"));
+    node.arg(in_repository("crates/abreast/tests/clients").join(script));
+    node
+}
+
 /// Takes the role from one primary after another, and sees each time that `saved` goes on growing.
 fn endure(cluster: &mut Cluster, faults: &[Fault], mut saved: impl FnMut() -> usize) {
     let mut see_progress = |when: &str| {
@@ -75,9 +83,24 @@ impl Drop for Program {
 /// Runs a program that takes the nodes' addresses, and prints a line for each member that it has
 /// added to what `count` counts. Returns those lines.
 fn follows(program: &mut Command, faults: &[Fault], count: &str) -> Vec<String> {
-    let mut cluster = Cluster::start(3);
+    let cluster = Cluster::start(3);
+    follows_in(program.args([0, 1, 2].map(|node| cluster.address(node))), cluster, faults, count)
+}
+
+/// The same for a client of Redis Cluster.
+fn follows_by_cluster_ports(program: &mut Command) {
+    let cluster = Cluster::start_with_cluster_ports(3);
+    program.args([0, 1, 2].map(|node| cluster.ports.cluster(node).to_string()));
+    follows_in(program, cluster, &[Fault::Switchover, Fault::Kill], "SCARD numbers");
+}
+
+fn follows_in(
+    program: &mut Command,
+    mut cluster: Cluster,
+    faults: &[Fault],
+    count: &str,
+) -> Vec<String> {
     let [output, errors] = ["output", "client.log"].map(|name| cluster.dir().join(name));
-    program.args([0, 1, 2].map(|node| cluster.address(node)));
     program.stdout(File::create(&output).unwrap()).stderr(File::create(errors).unwrap());
     let mut program = Program(program.spawn().unwrap());
     let lines = || {
@@ -110,11 +133,23 @@ fn redis_py_follows_on_resp3() {
     redis_py_follows("3");
 }
 
+#[test]
+fn redis_pys_cluster_client_follows() {
+    for protocol in ["2", "3"] {
+        let script = in_repository("crates/abreast/tests/clients/follow_cluster.py");
+        follows_by_cluster_ports(python().arg(script).arg(protocol));
+    }
+}
+
+#[test]
+fn the_cluster_client_of_ioredis_follows() {
+    for package in ["ioredis5", "ioredis6"] {
+        follows_by_cluster_ports(node("follow.js").args([package, "cluster"]));
+    }
+}
+
 fn ioredis_follows(package: &str, options: &str, faults: &[Fault]) {
-    let mut node = Command::new("node");
-    node.env("NODE_PATH", LIBRARIES.join("node_modules"));
-    node.arg(in_repository("crates/abreast/tests/clients/follow.js")).args([package, options]);
-    follows(&mut node, faults, "SCARD numbers");
+    follows(node("follow.js").args([package, options]), faults, "SCARD numbers");
 }
 
 #[test]
@@ -146,10 +181,7 @@ fn ioredis_6_leaves_a_frozen_primary_on_the_news() {
 
 #[test]
 fn node_redis_follows_with_its_defaults() {
-    let mut node = Command::new("node");
-    node.env("NODE_PATH", LIBRARIES.join("node_modules"));
-    node.arg(in_repository("crates/abreast/tests/clients/follow-node-redis.js"));
-    follows(&mut node, &[Fault::Switchover, Fault::Kill], "SCARD numbers");
+    follows(&mut node("follow-node-redis.js"), &[Fault::Switchover, Fault::Kill], "SCARD numbers");
 }
 
 /// Its blocking Sentinel client has no timeouts, so it is not frozen.

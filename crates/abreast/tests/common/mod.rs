@@ -117,6 +117,8 @@ pub struct Cluster {
     /// The arguments of the `AUTH` that each connection from here starts with.
     pub login: Option<Vec<String>>,
     pub ports: Ports,
+    /// Whether the nodes have a port for Redis Cluster's clients, in the place of Sentinel's.
+    has_cluster_ports: bool,
     /// None while a node is not running.
     nodes: Vec<Option<Child>>,
     paused: Vec<usize>,
@@ -141,6 +143,15 @@ impl Cluster {
         (0..5).map(start).find(|cluster| cluster.primary() == 0).expect("n0 wins an election")
     }
 
+    /// Starts nodes that serve Redis Cluster's clients, and waits until they know each other.
+    pub fn start_with_cluster_ports(size: usize) -> Self {
+        let mut cluster = Self::create(size);
+        cluster.has_cluster_ports = true;
+        cluster.start_all();
+        cluster.wait_acquainted();
+        cluster
+    }
+
     /// Runs `abreast init`, and starts nothing.
     pub fn create(size: usize) -> Self {
         Self::create_in(&std::env::temp_dir(), size)
@@ -152,7 +163,17 @@ impl Cluster {
         let (ports, dir) = (Ports::claim(), TempDir::new_in(parent).unwrap());
         let nodes = (0..size).map(|_| None).collect();
         let program = env!("CARGO_BIN_EXE_abreast").into();
-        let cluster = Self { program, options, environment, login, ports, nodes, paused, dir };
+        let cluster = Self {
+            program,
+            options,
+            environment,
+            login,
+            ports,
+            has_cluster_ports: false,
+            nodes,
+            paused,
+            dir,
+        };
         let members: Vec<_> = (0..size).map(|node| cluster.member(node)).collect();
         cli(&["init", "--coordinator", &cluster.coordinator(), "--members", &members.join(",")])
             .success();
@@ -200,11 +221,12 @@ impl Cluster {
     /// The command line that runs a node.
     pub fn node_command(&self, node: usize) -> Command {
         let mut command = command_of(&self.program);
+        let extra = if self.has_cluster_ports { "--cluster-listen" } else { "--sentinel-listen" };
         command
             .args(["node", "--name", &format!("n{node}"), "--coordinator", &self.coordinator()])
             .args(["--listen", &self.address(node)])
             .args(["--peer-listen", &self.ports.peer(node).to_string()])
-            .args(["--sentinel-listen", &self.ports.sentinel(node).to_string()])
+            .args([extra, &self.ports.sentinel(node).to_string()])
             .args(["--http-listen", &self.ports.http(node).to_string()])
             .args(["--memory", "256MiB", "--threads", "2", "--replay-threads", "2", "--dir"])
             .arg(self.node_dir(node))

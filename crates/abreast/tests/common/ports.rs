@@ -61,6 +61,11 @@ impl Ports {
         self.at(200, node)
     }
 
+    /// A cluster that uses these has no ports for Sentinel.
+    pub fn cluster(&self, node: usize) -> SocketAddr {
+        self.sentinel(node)
+    }
+
     pub fn http(&self, node: usize) -> SocketAddr {
         self.at(300, node)
     }

@@ -6,6 +6,7 @@ mod common;
 mod answers;
 mod client_list;
 mod clocks;
+mod cluster_port;
 mod cold;
 mod connections;
 mod copied_folders;

@@ -161,3 +161,18 @@ fn once_the_old_primary_closes_a_connection_no_node_names_it() {
         assert!(!is_old || waited.as_millis() >= 900);
     }
 }
+
+#[test]
+fn the_master_has_the_name_that_was_chosen() {
+    let cluster = Cluster::start_with(2, &["--sentinel-name", "mymaster"]);
+    cluster.wait_acquainted();
+    let mut sentinel = Connection::open(cluster.ports.sentinel(1)).unwrap();
+    assert_eq!(field(&sentinel.ask("SENTINEL master mymaster"), "name"), "mymaster");
+    assert_eq!(sentinel.ask("SENTINEL master abreast"), "-ERR No such master with that name");
+    assert_eq!(sentinel.ask("ROLE"), "[sentinel [mymaster]]");
+    let info = sentinel.ask("INFO").to_string();
+    assert!(info.contains("redis_mode:sentinel") && info.contains("name=mymaster,"), "{info}");
+    sentinel.ask("SUBSCRIBE +switch-master");
+    cluster.admin("switchover", &[]).success();
+    assert!(sentinel.receive().list()[2].to_string().starts_with("mymaster "));
+}

@@ -138,6 +138,7 @@ const SYNTAX: &str = "
     command: DOCS|INFO ( c )
     command: GETKEYS c ( x )
     command: LIST FILTERBY PATTERN|ACLCAT g
+    cluster: INFO|KEYSLOT|NODES|REPLICAS|SHARDS|SLOTS [ k ]
     config: GET ( g )
     hello: [ 2|3|3|4 ( SETNAME x ) ]
     info: [ ( all|memory|replication|clients ) ]

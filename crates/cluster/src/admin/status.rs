@@ -58,6 +58,9 @@ pub struct MemberStatus {
     pub client_address: Option<String>,
     /// `HOST:PORT` at which it answers as a Sentinel.
     pub sentinel_address: Option<String>,
+    /// Its port for Redis Cluster's clients, if it has one.
+    #[serde(default)]
+    pub cluster_address: Option<String>,
     /// The version of Abreast that it runs, once this node has heard from it.
     pub version: Option<String>,
     /// The newest format level that it supported at its last start. None if it has never started.
@@ -149,6 +152,7 @@ impl Gossip {
             snag,
             store_bytes: Some(store.disk_bytes()),
             sentinel_address: shared.options.sentinel_address.clone(),
+            cluster_address: shared.options.cluster_address.clone(),
             holdup: shared.replayer.holdup(),
             sync_latency: shared.disk.syncs.lock().latency(clock::now()),
             store_times: store.write_times().map(|times| Some(times?.mean)),
@@ -263,6 +267,7 @@ fn describe(
         peer_address: member.peer_address.clone(),
         client_address: member.client_address.clone(),
         sentinel_address: gossip.sentinel_address,
+        cluster_address: gossip.cluster_address,
         version: gossip.version,
         newest_format_level: member.incarnation.map(|_| member.newest_level),
         reachable,

@@ -52,6 +52,7 @@ impl Watched {
             peer_listen: address.clone(),
             client_address: format!("{name}:1"),
             sentinel_address: None,
+            cluster_address: None,
             coordinator: coordinator.clone(),
             memory: 32 << 20,
             replay: abreast_replay::Options { threads: 1, ..Default::default() },

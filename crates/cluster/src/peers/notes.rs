@@ -44,6 +44,8 @@ pub(crate) struct Gossip {
     /// The version of its program.
     pub(crate) version: Option<String>,
     pub(crate) sentinel_address: Option<String>,
+    #[serde(default)]
+    pub(crate) cluster_address: Option<String>,
     pub(crate) holdup: Option<Holdup>,
     pub(crate) congested: bool,
     /// See [`crate::Options::memory`].

@@ -210,6 +210,7 @@ impl Cluster {
             storage: Default::default(),
             peer_listen: self.listens[index].clone(),
             client_address: format!("client-{index}:1"),
+            cluster_address: None,
             sentinel_address: Some(format!("sentinel-{index}:1")),
             coordinator: Url::File(self.coordinator_dir()),
             memory: 32 << 20,

@@ -3,8 +3,8 @@
 use super::{ALONE, Group, UNQUEUED, server};
 use crate::command::Command;
 use crate::flags::Flags;
-use crate::server_command::ClientCommand;
 use crate::server_command::ServerCommand::*;
+use crate::server_command::{ClientCommand, ClusterCommand};
 
 pub(super) const GROUP: Group = Group {
     title: "The connection and the cluster",
@@ -20,6 +20,7 @@ const COMMANDS: &[Command] = &[
     server("abreast", -2, Abreast, "Administers the cluster.").with(ALONE).with(Flags::ADMIN).with_subcommands(ABREAST),
     server("auth", -2, Auth, "Signs in.").with(ALONE).with(SIGNS_IN),
     server("client", -2, Container, "Names, lists and closes connections.").with_subcommands(CLIENT),
+    server("cluster", -2, Container, "On [the cluster port](clients.md#clients-for-redis-cluster), has INFO, KEYSLOT, MYID, NODES, REPLICAS, SHARDS and SLOTS.").with_subcommands(CLUSTER),
     server("command", -1, Describe, "Describes commands. Has COUNT, DOCS, GETKEYS, INFO and LIST.").with_subcommands(COMMAND),
     server("config", -2, Container, "Reads settings.").with_subcommands(CONFIG),
     server("echo", 2, Echo, "Answers with its argument."),
@@ -27,8 +28,8 @@ const COMMANDS: &[Command] = &[
     server("info", -1, Info, "Describes the node."),
     server("ping", -1, Ping, "Answers PONG."),
     server("quit", -1, Quit, "Closes the connection.").with(UNQUEUED).with(Flags::NO_AUTH),
-    server("readonly", 1, Nothing, "Does nothing: a backup always serves reads."),
-    server("readwrite", 1, Nothing, "Does nothing."),
+    server("readonly", 1, ReadBackups(true), "On the cluster port, lets a backup serve reads. On the client port it always does."),
+    server("readwrite", 1, ReadBackups(false), "Undoes READONLY."),
     server("reset", 1, Reset, "Makes the connection as new.").with(UNQUEUED).with(SIGNS_IN),
     server("role", 1, Role, "Says whether the node is the primary.").with(Flags::NO_SCRIPT),
     server("select", 2, Select, "Chooses database 0, the only one.").with(Flags::CHANGES_CONTEXT),
@@ -55,6 +56,19 @@ const CLIENT: &[Command] = &[
     client("client|no-touch", 3, ClientCommand::IgnoredSwitch, "Does nothing."),
     client("client|setinfo", 4, ClientCommand::SetInfo, "Names the client's library or its version."),
     client("client|setname", 3, ClientCommand::SetName, "Names the connection."),
+];
+
+#[rustfmt::skip]
+const CLUSTER: &[Command] = &[
+    server("cluster|help", 2, Help, "Lists the subcommands."),
+    server("cluster|info", 2, Cluster(ClusterCommand::Info), "Says whether there is a primary."),
+    server("cluster|keyslot", 3, Cluster(ClusterCommand::KeySlot), "Gives a key's slot."),
+    server("cluster|myid", 2, Cluster(ClusterCommand::MyId), "Gives this node's id."),
+    server("cluster|nodes", 2, Cluster(ClusterCommand::Nodes), "Describes every node."),
+    server("cluster|replicas", 3, Cluster(ClusterCommand::Replicas), "Describes the backups, given the primary's id."),
+    server("cluster|shards", 2, Cluster(ClusterCommand::Shards), "Describes the one shard."),
+    server("cluster|slaves", 3, Cluster(ClusterCommand::Replicas), "The same as REPLICAS."),
+    server("cluster|slots", 2, Cluster(ClusterCommand::Slots), "Names the nodes that serve the slots."),
 ];
 
 #[rustfmt::skip]

@@ -37,6 +37,8 @@ pub(crate) struct Settings {
     pub(crate) library_version: String,
     /// How long the node may be behind with its requests before it refuses them. None is for ever.
     pub(crate) max_delay: Option<Duration>,
+    /// It has said `READONLY`, which matters only on the cluster port.
+    pub(crate) reads_backups: bool,
 }
 
 /// A client's settings as the commands so far have left them. They are copied on the first change.
@@ -108,7 +110,7 @@ impl Client {
         self.role = self.server.users.anonymous();
         self.entry.details.lock().user = DEFAULT_USER.to_owned();
         let (name, max_delay) = (String::new(), self.server.max_delay);
-        self.adopt(Settings { name, max_delay, ..self.settings.clone() });
+        self.adopt(Settings { name, max_delay, reads_backups: false, ..self.settings.clone() });
     }
 
     /// What its next request runs in.

@@ -89,6 +89,18 @@ impl Output {
         self.unhurried = Some(self.end());
     }
 
+    /// Removes the reply at `offset`, the last one, if it is one of these errors and is not held.
+    pub(crate) fn take_back_refusal(&mut self, offset: usize, errors: &[&str]) -> bool {
+        let start = offset - self.base;
+        let is_refusal = self.holds.back().is_none_or(|hold| hold.reply.end <= offset)
+            && matches!(&self.bytes[start..], [b'-', text @ .., b'\r', b'\n']
+                if errors.iter().any(|error| error.as_bytes() == text));
+        if is_refusal {
+            self.bytes.truncate(start);
+        }
+        is_refusal
+    }
+
     /// Keeps back the reply at `offset`, the last one, until `position` is committed.
     pub(crate) fn hold(&mut self, offset: usize, position: Position, otherwise: &'static str) {
         let gate = self.unhurried.take().map_or(offset, |from| from.max(self.sent).max(self.base));

@@ -5,7 +5,7 @@ use abreast_commands::Glob;
 use abreast_resp::Reply;
 
 use crate::Server;
-use crate::commands::sentinel;
+use crate::commands::sentinel::{self, Port};
 
 /// The version of Redis whose commands we follow. Clients choose features by it.
 pub(crate) const REDIS_VERSION: &str = "7.0.15";
@@ -18,7 +18,7 @@ macro_rules! lines {
 }
 
 /// The sections that are `wanted`, or all.
-pub(crate) fn text(server: &Server, wanted: &[&[u8]]) -> String {
+pub(crate) fn text(server: &Server, port: Port, wanted: &[&[u8]]) -> String {
     let (status, service) = (server.node.status(), server.node.service());
     let stats = service.as_ref().map(|service| service.store.stats()).unwrap_or_default();
     let totals = service.as_ref().map(|service| service.store.readable().totals);
@@ -26,7 +26,7 @@ pub(crate) fn text(server: &Server, wanted: &[&[u8]]) -> String {
     let about = lines!(
         redis_version = REDIS_VERSION,
         abreast_version = env!("CARGO_PKG_VERSION"),
-        redis_mode = "standalone",
+        redis_mode = port.mode(),
         name = status.name,
         process_id = std::process::id(),
         tcp_port = server.port,
@@ -62,16 +62,19 @@ pub(crate) fn text(server: &Server, wanted: &[&[u8]]) -> String {
     let keyspace = totals.filter(|totals| totals.keys > 0).map_or_else(String::new, |totals| {
         format!("db0:keys={},expires={},avg_ttl=0\r\n", totals.keys, totals.expiring)
     });
-    let sections = [
+    let mut sections = vec![
         ("Server", about),
         ("Clients", clients),
         ("Memory", memory),
         ("Persistence", persistence),
         ("Stats", counts),
         ("Replication", replication(&status)),
-        ("Cluster", lines!(cluster_enabled = 0)),
+        ("Cluster", lines!(cluster_enabled = u8::from(port == Port::Cluster))),
         ("Keyspace", keyspace),
     ];
+    if port == Port::Sentinel {
+        sections.push(("Sentinel", sentinel::info(&server.sentinel_name, &status)));
+    }
     let asked = |name: &str| wanted.iter().any(|want| want.eq_ignore_ascii_case(name.as_bytes()));
     let all = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(asked);
     let sections = sections.iter().filter(|(name, _)| all || asked(name));

@@ -4,6 +4,7 @@
 pub(crate) mod admin;
 pub(crate) mod auth;
 pub(crate) mod client;
+pub(crate) mod cluster;
 pub(crate) mod info;
 pub(crate) mod pubsub;
 pub(crate) mod sentinel;
@@ -17,7 +18,6 @@ use abreast_commands::{
 use abreast_resp::{Protocol, Reply, parse_integer};
 
 use crate::client::{Client, Draft, changed};
-use crate::commands::sentinel::Port;
 use crate::commands::wait::Question;
 use crate::errors;
 
@@ -62,7 +62,14 @@ impl Client {
             }
             (ServerCommand::Ping, []) => reply.simple("PONG"),
             (ServerCommand::Ping | ServerCommand::Echo, [message]) => reply.bulk(message),
-            (ServerCommand::Nothing | ServerCommand::Unwatch, _) => reply.ok(),
+            (ServerCommand::Unwatch, _) => reply.ok(),
+            (ServerCommand::ReadBackups(is_on), _) => {
+                draft.to_mut().reads_backups = is_on;
+                reply.ok();
+            }
+            (ServerCommand::Cluster(id), _) => {
+                cluster::answer(&self.server.node.status(), self.port, (id, args), reply)
+            }
             (ServerCommand::Select, [index]) => match parse_integer(index) {
                 Some(0) => reply.ok(),
                 Some(_) => reply.error("ERR DB index is out of range"),
@@ -84,10 +91,10 @@ impl Client {
             (ServerCommand::Help, _) => help(args, reply),
             (ServerCommand::KillScript(kind), _) => self.server.scripting.running.kill(kind, reply),
             (ServerCommand::ConfigGet, _) => info::config(&self.server, args, reply),
-            (ServerCommand::Info, sections) => reply.verbatim(&info::text(&self.server, sections)),
-            (ServerCommand::Role, _) => {
-                sentinel::role(&self.server.node.status(), self.port, false, reply)
+            (ServerCommand::Info, sections) => {
+                reply.verbatim(&info::text(&self.server, self.port, sections))
             }
+            (ServerCommand::Role, _) => sentinel::role(&self.server, self.port, false, reply),
             (ServerCommand::Sentinel, _) => sentinel::answer(&self.server, self.port, args, reply),
             // Such as `PING` with two messages. The session answers the other commands itself.
             _ => wrong_arity(command.name, reply),
@@ -146,7 +153,7 @@ impl Client {
         reply.integer(if protocol == Protocol::Resp3 { 3 } else { 2 });
         reply.bulk("id");
         reply.integer(self.entry.id as i64);
-        let mode = if self.port == Port::Sentinel { "sentinel" } else { "standalone" };
+        let mode = self.port.mode();
         for text in ["mode", mode, "role", if is_primary { "master" } else { "replica" }, "modules"]
         {
             reply.bulk(text);

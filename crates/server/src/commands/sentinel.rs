@@ -22,8 +22,6 @@ use tokio::sync::Notify;
 use crate::Server;
 use crate::pubsub::Broker;
 
-/// The one service that every cluster monitors.
-const SERVICE: &str = "abreast";
 /// Stands for the primary's address until a node has heard of one.
 const NOWHERE: &str = "?:0";
 /// For how long after a primary's loss questions wait. Clients often give a Sentinel one second.
@@ -41,6 +39,18 @@ const STALL: Duration = Duration::from_millis(300);
 pub(crate) enum Port {
     Data,
     Sentinel,
+    Cluster,
+}
+
+impl Port {
+    /// The kind of server that `INFO` and `HELLO` report.
+    pub(crate) fn mode(self) -> &'static str {
+        match self {
+            Self::Data => "standalone",
+            Self::Sentinel => "sentinel",
+            Self::Cluster => "cluster",
+        }
+    }
 }
 
 /// The host and the port of `HOST:PORT`.
@@ -88,7 +98,7 @@ fn is_cut_off(status: &Status) -> bool {
 }
 
 /// Whether it knows of no primary, and enough members are out of its reach to have one of their own.
-fn may_be_left_out(status: &Status) -> bool {
+pub(crate) fn may_be_left_out(status: &Status) -> bool {
     let unheard = status.members.iter().filter(|it| it.name != status.name && !it.reachable);
     status.primary.is_none() && unheard.count() >= 2
 }
@@ -104,14 +114,37 @@ fn lacks_primary_alone(status: &Status) -> bool {
 pub(crate) fn should_wait(server: &Server, args: &[&[u8]]) -> bool {
     let subcommand = keyword(args[1]);
     matches!(&subcommand[..], b"get-master-addr-by-name" | b"master" | b"masters")
-        && server.primary_watch.saw_primary_lately()
-        && primary(&server.node.status()).is_none()
+        && expects_primary(server)
+}
+
+/// Whether there is no primary, and an election is likely to end soon.
+pub(crate) fn expects_primary(server: &Server) -> bool {
+    server.primary_watch.saw_primary_lately() && primary(&server.node.status()).is_none()
+}
+
+/// Whether clients should be sent to this backup.
+pub(crate) fn serves_reads(member: &MemberStatus) -> bool {
+    member.reachable && member.lag_ms.is_some_and(|lag| lag < 2000)
+}
+
+/// The section of `INFO` that only a Sentinel has.
+pub(crate) fn info(service: &str, status: &Status) -> String {
+    let working = primary(status).map(|(_, address)| address.to_owned());
+    let state = if working.is_some() { "ok" } else { "sdown" };
+    let address = working.or_else(|| leader_address(status)).unwrap_or(NOWHERE.to_owned());
+    let members = status.members.len();
+    format!(
+        "sentinel_masters:1\r\nsentinel_tilt:0\r\n\
+         master0:name={service},status={state},address={address},slaves={},sentinels={members}\r\n",
+        members.saturating_sub(1)
+    )
 }
 
 /// `SENTINEL subcommand [arg…]`.
 pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Reply<'_>) {
     let (status, subcommand) = (&server.node.status(), keyword(args[1]));
-    let is_ours = |name: &[u8]| name == SERVICE.as_bytes();
+    let service = &server.sentinel_name;
+    let is_ours = |name: &[u8]| name == service.as_bytes();
     let working = primary(status).map(|(_, address)| address.to_owned());
     let leader = || leader_address(status);
     let known = working.clone().or_else(leader).or_else(|| server.primary_watch.last_address());
@@ -140,10 +173,10 @@ pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Re
         }
         (b"masters", []) => {
             reply.array(1);
-            describe_primary(status, master, reply);
+            describe_primary(service, status, master, reply);
         }
         (b"master", [name]) if is_ours(name) && sends_on => send_on("TRYAGAIN"),
-        (b"master", [name]) if is_ours(name) => describe_primary(status, master, reply),
+        (b"master", [name]) if is_ours(name) => describe_primary(service, status, master, reply),
         (b"replicas" | b"slaves", [name]) if is_ours(name) => {
             let replicas = || backups(status).filter(|(_, address)| *address != master);
             reply.array(replicas().count());
@@ -168,7 +201,7 @@ fn describe(name: &str, address: &str, flags: &str, more: &[(&str, &str)], reply
     }
 }
 
-fn describe_primary(status: &Status, address: &str, reply: &mut Reply<'_>) {
+fn describe_primary(service: &str, status: &Status, address: &str, reply: &mut Reply<'_>) {
     let others = status.members.len().saturating_sub(1).to_string();
     let more = [
         ("role-reported", "master"),
@@ -178,11 +211,11 @@ fn describe_primary(status: &Status, address: &str, reply: &mut Reply<'_>) {
         ("quorum", &others),
     ];
     let flags = if primary(status).is_some() { "master" } else { "s_down,master,disconnected" };
-    describe(SERVICE, address, flags, &more, reply);
+    describe(service, address, flags, &more, reply);
 }
 
 fn describe_backup(master: &str, member: &MemberStatus, address: &str, reply: &mut Reply<'_>) {
-    let serves = member.reachable && member.lag_ms.is_some_and(|lag| lag < 2000);
+    let serves = serves_reads(member);
     let (host, port) = split(master);
     let more = [
         ("role-reported", "slave"),
@@ -202,6 +235,7 @@ fn describe_sentinels(status: &Status, port: Port, reply: &mut Reply<'_>) {
         .filter_map(|member| match port {
             Port::Data => Some((member, member.client_address.as_ref()?)),
             Port::Sentinel => Some((member, member.sentinel_address.as_ref()?)),
+            Port::Cluster => Some((member, member.cluster_address.as_ref()?)),
         })
         .collect();
     reply.array(others.len());
@@ -212,14 +246,15 @@ fn describe_sentinels(status: &Status, port: Port, reply: &mut Reply<'_>) {
 }
 
 /// `ROLE`. In a block that reads as a backup does, it says so even if the node has been promoted since.
-pub(crate) fn role(status: &Status, port: Port, reads_as_backup: bool, reply: &mut Reply<'_>) {
+pub(crate) fn role(server: &Server, port: Port, reads_as_backup: bool, reply: &mut Reply<'_>) {
+    let status = &server.node.status();
     let own = status.member(&status.name);
     let position = own.map_or(0, |own| own.readable.0 as i64);
     if port == Port::Sentinel {
         reply.array(2);
         reply.bulk("sentinel");
         reply.array(1);
-        reply.bulk(SERVICE);
+        reply.bulk(&server.sentinel_name);
     } else if is_primary(status) && !reads_as_backup {
         let connected = || backups(status).filter(|(member, _)| member.reachable);
         reply.array(3);
@@ -338,7 +373,7 @@ impl PrimaryWatch {
         self.last_seen.lock().as_ref().is_some_and(|(_, when)| when.elapsed() < ELECTION_WAIT)
     }
 
-    pub(crate) fn run(&self, node: &Node, broker: &Broker) {
+    pub(crate) fn run(&self, node: &Node, broker: &Broker, service: &str) {
         // The first master may be lost before any look has seen it working.
         let mut first_named = None;
         loop {
@@ -349,7 +384,7 @@ impl PrimaryWatch {
                 let before = self.last_seen.lock().replace((address.to_owned(), Instant::now()));
                 let old = before.map(|(old, _)| old).or_else(|| first_named.clone());
                 if let Some(old) = old.filter(|old| old != address) {
-                    publish_switch(broker, &status, &old, address);
+                    publish_switch(broker, service, &status, &old, address);
                 }
             } else if self.saw_primary_lately() {
                 std::thread::sleep(ELECTION_POLL);
@@ -362,14 +397,14 @@ impl PrimaryWatch {
 }
 
 /// The events with which Sentinel ends a failover. Some clients listen only for `+slave`.
-fn publish_switch(broker: &Broker, status: &Status, old: &str, new: &str) {
+fn publish_switch(broker: &Broker, service: &str, status: &Status, old: &str, new: &str) {
     let publish = |channel: &str, text: String| {
         let (channel, text) = (channel.as_bytes(), text.as_bytes());
         broker.deliver(Message { is_sharded: false, channel, text }, None);
     };
     let words = |address| <[&str; 2]>::from(split(address)).join(" ");
-    publish(SWITCH_MASTER, format!("{SERVICE} {} {}", words(old), words(new)));
+    publish(SWITCH_MASTER, format!("{service} {} {}", words(old), words(new)));
     for (_, at) in backups(status) {
-        publish(NEW_REPLICA, format!("slave {at} {} @ {SERVICE} {}", words(at), words(new)));
+        publish(NEW_REPLICA, format!("slave {at} {} @ {service} {}", words(at), words(new)));
     }
 }

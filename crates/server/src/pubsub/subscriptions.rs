@@ -95,7 +95,7 @@ impl Client {
         for name in names.iter().map(|name| Bytes::copy_from_slice(name)) {
             if self.subscriptions.names[kind as usize].insert(name.clone()) {
                 self.subscriptions.bytes += subscription_bytes(kind, &name);
-                let reads_log = self.port == Port::Data && !is_sentinel_channel(&name);
+                let reads_log = self.port != Port::Sentinel && !is_sentinel_channel(&name);
                 self.server.broker.add(kind, name.clone(), || Listener {
                     entry: self.entry.clone(),
                     after: reads_log.then(|| self.readable()),

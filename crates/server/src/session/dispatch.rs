@@ -23,7 +23,20 @@ use crate::exec::runner::{
 use crate::scripting::ScriptRequest;
 
 impl Session {
+    #[inline]
     pub(super) fn handle(
+        &mut self,
+        request: &Request<'_>,
+        args: &[&[u8]],
+        flags: RequestFlags,
+    ) -> Handled {
+        match self.client.port {
+            sentinel::Port::Cluster => self.handle_or_redirect(request, args, flags),
+            _ => self.dispatch(request, args, flags),
+        }
+    }
+
+    pub(super) fn dispatch(
         &mut self,
         request: &Request<'_>,
         args: &[&[u8]],
@@ -91,6 +104,9 @@ impl Session {
                 Err(Pause::AdminTask(admin::task(&self.client.server, &self.backup, &args[1..])))
             }
             ServerCommand::Sentinel if sentinel::should_wait(&self.client.server, args) => {
+                Err(Pause::Election)
+            }
+            ServerCommand::Cluster(_) if sentinel::expects_primary(&self.client.server) => {
                 Err(Pause::Election)
             }
             ServerCommand::Client(ClientCommand::Info | ClientCommand::List)

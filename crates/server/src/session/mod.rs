@@ -11,6 +11,7 @@ mod dispatch;
 mod multi;
 mod position;
 mod read_ahead;
+mod redirect;
 mod subscribing;
 
 use std::sync::Arc;

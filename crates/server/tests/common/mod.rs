@@ -68,6 +68,7 @@ pub(crate) fn start(
             peer_listen,
             client_address: address(&listener),
             sentinel_address: None,
+            cluster_address: None,
             coordinator: coordinator.clone(),
             memory,
             replay: Default::default(),
@@ -92,6 +93,8 @@ pub(crate) fn start(
     let options = abreast_server::Options {
         listener,
         sentinel_listener: None,
+        cluster_listener: None,
+        sentinel_name: "abreast".into(),
         threads: 1,
         memory,
         max_clients: 10,

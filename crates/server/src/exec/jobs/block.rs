@@ -164,12 +164,7 @@ impl Block<'_> {
                 }
                 Access::Server if command.server() == Some(ServerCommand::Role) => {
                     let Client { server, port, .. } = self.client;
-                    sentinel::role(
-                        &server.node.status(),
-                        *port,
-                        !self.node_state.is_primary,
-                        reply,
-                    );
+                    sentinel::role(server, *port, !self.node_state.is_primary, reply);
                     Ok(abreast_budget::step()?)
                 }
                 Access::Server => {

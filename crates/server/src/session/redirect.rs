@@ -1,0 +1,54 @@
+//! Sends Redis Cluster's clients to the primary. They know nothing of `READONLY` or `MASTERDOWN` errors,
+//! and go by `MOVED` and `CLUSTERDOWN` alone.
+
+use abreast_commands::Access;
+
+use super::{Handled, Session};
+use crate::client::request::Request;
+use crate::commands::cluster::redirection;
+use crate::errors::{LOADING, NO_REPLICAS, READ_ONLY, ROLE_CHANGED, STALE};
+use crate::exec::runner::RequestFlags;
+
+/// The refusals which say that nothing was written, and that another node may do better.
+const WRONG_NODE: [&str; 5] = [READ_ONLY, ROLE_CHANGED, LOADING, STALE, NO_REPLICAS];
+
+impl Session {
+    /// Answers a request that came in by the cluster port.
+    #[inline(never)]
+    pub(super) fn handle_or_redirect(
+        &mut self,
+        request: &Request<'_>,
+        args: &[&[u8]],
+        flags: RequestFlags,
+    ) -> Handled {
+        let inner = request.inside_at().unwrap_or(*request);
+        if !self.is_on_primary() && self.is_for_primary(&inner) {
+            self.spoil_block();
+        } else {
+            let offset = self.output.end();
+            self.dispatch(request, args, flags)?;
+            if !self.output.take_back_refusal(offset, &WRONG_NODE) {
+                return Ok(());
+            }
+        }
+        let key = self.first_key(&inner).unwrap_or_default();
+        self.error(redirection(&self.client.server.node.status(), key))
+    }
+
+    /// A client that has not said `READONLY` takes this node for the master, so even its reads are sent on.
+    fn is_for_primary(&self, request: &Request<'_>) -> bool {
+        request.command.is_some_and(|command| {
+            (command.access == Access::Write || !self.client.settings().reads_backups)
+                && self.client.may(command)
+                && self.first_key(request).is_some()
+        })
+    }
+
+    fn first_key<'a>(&self, request: &Request<'a>) -> Option<&'a [u8]> {
+        let (command, mut first) = (request.command?, None);
+        request.in_context(&self.client.context(), |args| {
+            command.key_names(args, |place, _| _ = first.get_or_insert(place));
+        });
+        request.words().nth(first?)
+    }
+}
