@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# Runs thirteen units of Valkey 8.0.1's own test suite against a primary on this machine, AND EMPTIES IT.
+# Runs units of Valkey 8.0.1's own test suite against a primary on this machine, AND EMPTIES IT.
 # Usage: scripts/valkey-suite.sh VALKEY_SOURCE_FOLDER [PORT [UNIT...]]
 # Prints the counts for docs/compatibility.md, and then each failure that needs explaining.
 set -euo pipefail
 
 source=${1:?the folder of a checkout of Valkey 8.0.1}
 port=${2:-7000}
-units=(type/string type/incr type/hash type/set type/zset type/list expire scan keyspace multi protocol scripting functions)
+units=(type/string type/incr type/hash type/set type/zset type/list type/stream type/stream-cgroups sort expire scan keyspace multi protocol scripting functions)
 (($# < 3)) || units=("${@:3}")
 
 work=$(mktemp -d)

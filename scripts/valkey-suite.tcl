@@ -14,11 +14,11 @@ proc socket {args} {
 # once, rather than after waiting for a client to block.
 set ::tuning [join {
     "debug (quicklist-packed-threshold|set-disable-deny-scripts)" "memory usage" "object refcount"
-    "config .et (save|hash-|set-|zset-|list-)"
+    "config .et (save|hash-|set-|zset-|list-|stream-)"
 } |]
 set ::lacking [join {
     blpop brpop brpoplpush blmove blmpop bzpopmin bzpopmax bzmpop
-    sort dump restore move swapdb object memory debug xadd xgroup publish
+    dump restore move swapdb object memory debug
     sync replicaof slaveof save bgsave bgrewriteaof shutdown monitor "config set" "config resetstat"
 } |]
 set ::lacked ""

@@ -309,9 +309,10 @@ impl Cluster {
         let others = self.nodes.len() - 1;
         for node in self.running() {
             let mut sentinel = Connection::open(self.ports.sentinel(node)).unwrap();
+            let name = sentinel.ask("SENTINEL masters").list()[0].list()[1].to_string();
             for kind in ["replicas", "sentinels"] {
                 wait_until(&format!("n{node} knows the {kind}"), || {
-                    let known = sentinel.ask(&format!("SENTINEL {kind} abreast"));
+                    let known = sentinel.ask(&format!("SENTINEL {kind} {name}"));
                     known.list().len() == others && !known.to_string().contains("s_down")
                 });
             }

@@ -21,6 +21,8 @@ pub(super) enum Shape {
 /// One type of key.
 pub(super) struct Family {
     pub(super) name: &'static str,
+    /// Comes before the first member.
+    pub(super) create: Option<&'static str>,
     /// Adds the member `NEW`, and takes the member `NEW` away again.
     pub(super) add: &'static str,
     pub(super) remove: &'static str,
@@ -50,9 +52,10 @@ const fn linear(case: Case) -> Case {
 pub(super) const STRING: &str = "string";
 
 /// In each, the cases after which `OLD` is no longer a member come last.
-pub(super) const FAMILIES: [Family; 6] = [
+pub(super) const FAMILIES: [Family; 8] = [
     Family {
         name: STRING,
+        create: None,
         add: "",
         remove: "",
         cases: &[
@@ -68,6 +71,7 @@ pub(super) const FAMILIES: [Family; 6] = [
     },
     Family {
         name: "hash",
+        create: None,
         add: "HSET KEY NEW 1",
         remove: "HDEL KEY NEW",
         cases: &[
@@ -81,6 +85,7 @@ pub(super) const FAMILIES: [Family; 6] = [
     },
     Family {
         name: "set",
+        create: None,
         add: "SADD KEY NEW; SADD KEY:2 NEW",
         remove: "SREM KEY NEW; SREM KEY:2 NEW",
         cases: &[
@@ -96,6 +101,7 @@ pub(super) const FAMILIES: [Family; 6] = [
     },
     Family {
         name: "zset",
+        create: None,
         add: "ZADD KEY NEW NEW",
         remove: "ZREM KEY NEW",
         cases: &[
@@ -115,22 +121,58 @@ pub(super) const FAMILIES: [Family; 6] = [
     },
     Family {
         name: "lex",
+        create: None,
         add: "ZADD KEY 0 NEW",
         remove: "ZREM KEY NEW",
         cases: &[read("ZRANGEBYLEX KEY [OLD + LIMIT 0 10"), read("ZLEXCOUNT KEY [OLD +")],
     },
     Family {
         name: "list",
+        create: None,
         add: "RPUSH KEY NEW",
         remove: "LPOP KEY",
         cases: &[
             read("LINDEX KEY RANK"),
             read("LRANGE KEY 0 9"),
             linear(read("LPOS KEY OLD")),
+            linear(read("SORT_RO KEY DESC LIMIT 0 10")),
+            linear(read("SORT_RO KEY BY weight:* LIMIT 0 10 GET row:*->name")),
+            linear(write("SORT KEY ALPHA STORE KEY:2")),
             linear(write("LINSERT KEY BEFORE OLD NEW; LREM KEY 1 NEW")),
             write("LSET KEY RANK NEW"),
             write("RPUSH KEY NEW; LPOP KEY"),
             write("LPUSH KEY NEW; LTRIM KEY 0 -2"),
+        ],
+    },
+    Family {
+        name: "stream",
+        create: None,
+        add: "XADD KEY NEW event added job NEW",
+        remove: "XDEL KEY NEW",
+        cases: &[
+            read("XLEN KEY"),
+            read("XRANGE KEY OLD OLD"),
+            read("XREVRANGE KEY + - COUNT 10"),
+            read("XREAD COUNT 10 STREAMS KEY OLD"),
+            write("XADD KEY * event added job NEW"),
+            write("XDEL KEY OLD"),
+            write("XADD KEY MAXLEN ~ 10000 * event added job NEW"),
+            write("XADD KEY MAXLEN 10000 * event added job NEW"),
+        ],
+    },
+    Family {
+        name: "group",
+        create: Some("XGROUP CREATE KEY g 0 MKSTREAM"),
+        add: "XADD KEY NEW job NEW; XREADGROUP GROUP g ann STREAMS KEY >",
+        remove: "XACK KEY g NEW; XDEL KEY NEW",
+        cases: &[
+            read("XPENDING KEY g"),
+            read("XPENDING KEY g OLD + 10"),
+            read("XINFO GROUPS KEY"),
+            write("XCLAIM KEY g bob 0 OLD"),
+            write("XAUTOCLAIM KEY g ann 0 OLD COUNT 10"),
+            write("XACK KEY g OLD; XCLAIM KEY g ann 0 OLD FORCE"),
+            write("XADD KEY * job NEW; XREADGROUP GROUP g ann STREAMS KEY >"),
         ],
     },
 ];

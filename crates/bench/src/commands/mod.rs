@@ -52,7 +52,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', default_value = "small,large,churned")]
     shapes: Vec<Shape>,
     /// Time only the requests that contain this text, such as ZREVRANK, or one family: string,
-    /// hash, set, zset, lex or list
+    /// hash, set, zset, lex, list, stream or group
     #[arg(long, default_value = "", hide_default_value = true)]
     only: String,
     /// How long to time each request
@@ -81,7 +81,7 @@ struct Row {
 
 impl std::fmt::Display for Row {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{:48} {:8}", self.request, format!("{:?}", self.shape).to_lowercase())?;
+        write!(f, "{:56} {:8}", self.request, format!("{:?}", self.shape).to_lowercase())?;
         self.commands_per_second.iter().try_for_each(|rate| write!(f, " {rate:>16}"))?;
         match self.commands_per_second[..] {
             [first, .., last] => write!(f, " {:>7.2}", first as f64 / last as f64),
@@ -97,7 +97,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let mut servers = args.servers.iter().map(open).collect::<Result<Vec<_>>>()?;
     let names: String = args.servers.iter().map(|address| format!(" {address:>16}")).collect();
     println!(
-        "{:57}{names}{}",
+        "{:65}{names}{}",
         "commands a second",
         if servers.len() > 1 { "   ratio" } else { "" }
     );
@@ -175,6 +175,9 @@ impl Server {
 
     fn build(&mut self, key: &Key) -> Result<()> {
         let Range { start, end } = key.members;
+        if let Some(request) = key.family.create {
+            self.repeat(request, key, 0..1)?;
+        }
         if key.family.name != STRING {
             self.repeat(key.family.add, key, FIRST_MEMBER..end)?;
             return self.repeat(key.family.remove, key, FIRST_MEMBER..start);
