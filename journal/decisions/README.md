@@ -37,6 +37,7 @@
 - [Geo searches use their own cover, and LCS keeps one bit for each cell](geo-and-lcs.md)
 - [The command table and the handlers' interface](handlers-interface.md)
 - [A hot partition was never merged](hot-partition-starved.md)
+- [Import and export](import-and-export.md)
 - [One I/O governor](io-governor.md)
 - [The keyed hash](keyed-hash.md)
 - [The load generator](load-generator.md)

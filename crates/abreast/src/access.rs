@@ -6,7 +6,7 @@ use std::time::Duration;
 use abreast_security::Credentials;
 use abreast_server::Report;
 use anyhow::{Context, anyhow};
-use redis::{Client, Connection, ErrorKind, RedisError, TlsCertificates};
+use redis::{Client, ClientTlsConfig, Connection, ErrorKind, RedisError, TlsCertificates};
 use serde::de::DeserializeOwned;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
@@ -15,12 +15,13 @@ const MAX_SILENCE: Duration = Duration::from_secs(30);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What it takes to use a cluster's client ports.
-#[derive(Debug)]
 pub(crate) struct Access {
     pub(crate) credentials: Option<Credentials>,
     pub(crate) encrypted: bool,
     /// The PEM of the authority to trust. Without it, the system's are trusted.
     pub(crate) authority: Option<Vec<u8>>,
+    /// A certificate to show. Redis may ask for one, and a node never does.
+    pub(crate) identity: Option<ClientTlsConfig>,
 }
 
 impl Access {
@@ -32,7 +33,10 @@ impl Access {
     ) -> anyhow::Result<Connection> {
         let open = || {
             let client = if self.encrypted {
-                let trust = TlsCertificates { client_tls: None, root_cert: self.authority.clone() };
+                let trust = TlsCertificates {
+                    client_tls: self.identity.clone(),
+                    root_cert: self.authority.clone(),
+                };
                 Client::build_with_tls(format!("rediss://{address}"), trust)?
             } else {
                 Client::open(format!("redis://{address}"))?
@@ -142,7 +146,8 @@ mod tests {
                 }
             }
         });
-        let access = Access { credentials: None, encrypted: false, authority: None };
+        let access =
+            Access { credentials: None, encrypted: false, authority: None, identity: None };
         let limit = if freezes { Duration::from_millis(100) } else { MAX_SILENCE };
         let (asker, pinger) =
             (access.connect(&address, None)?, access.connect(&address, Some(limit))?);

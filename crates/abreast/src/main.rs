@@ -7,6 +7,7 @@ mod backup;
 mod config;
 mod logging;
 mod machine;
+mod migrate;
 mod node;
 mod recover;
 mod repair;
@@ -44,6 +45,10 @@ enum Command {
     Admin(admin::Command),
     #[command(flatten)]
     Backup(backup::Command),
+    /// Copies the data of a Redis or Valkey server, or of an RDB file, into a cluster.
+    Import(Box<migrate::import::Args>),
+    /// Writes a cluster's data, as of one position, to an RDB file that Redis 7.0 and later load.
+    Export(migrate::export::Args),
     /// Measures this store, or another.
     #[command(subcommand)]
     Bench(Bench),
@@ -78,6 +83,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(args) => node::run(*args),
         Command::Admin(command) => admin::run(command),
         Command::Backup(command) => backup::run(command).map(|()| ExitCode::SUCCESS),
+        Command::Import(args) => migrate::import::run(&args).map(|()| ExitCode::SUCCESS),
+        Command::Export(args) => migrate::export::run(&args).map(|()| ExitCode::SUCCESS),
         Command::Bench(bench) => {
             allocator::tune(machine::memory() / 5)?;
             match bench {

@@ -82,7 +82,12 @@ impl Tls {
     pub(crate) fn access(&self, credentials: Option<Credentials>) -> anyhow::Result<Access> {
         ensure!(self.tls_ca.is_none() || !self.tls.is_empty(), "--tls-ca needs --tls");
         let authority = self.tls_ca.as_deref().map(read_pem).transpose()?;
-        Ok(Access { credentials, encrypted: self.covers(Ports::Clients), authority })
+        Ok(Access {
+            credentials,
+            encrypted: self.covers(Ports::Clients),
+            authority,
+            identity: None,
+        })
     }
 }
 

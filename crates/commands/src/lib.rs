@@ -34,7 +34,8 @@ pub use events::{
 };
 pub use flags::{Flags, Permission};
 pub use glob::{Glob, KeptGlob};
-pub use layout::{Key, deadline, key_name, likely_deadline, stored_key};
+pub use handlers::import::{IMPORT_LANES, import_holds_expired_keys};
+pub use layout::{Key, deadline, export_key, key_name, likely_deadline, stored_key};
 pub use reference::reference_page;
 pub use request::{Args, Unlisted};
 pub use server_command::{

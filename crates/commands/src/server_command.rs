@@ -31,6 +31,7 @@ pub enum ServerCommand {
     Quit,
     /// `READONLY` if true, or else `READWRITE`.
     ReadBackups(bool),
+    ReplConf,
     Reset,
     Role,
     Script(ScriptCommand),
@@ -40,6 +41,7 @@ pub enum ServerCommand {
     CountSubscribers(Subscription),
     CountPatterns,
     Subscribe(Subscription),
+    Sync,
     Time,
     Unsubscribe(Subscription),
     Unwatch,

@@ -155,35 +155,7 @@ impl Engine for MapEngine {
     }
 
     fn read(&self, lookup: &Lookup) -> Result<Found> {
-        self.backend.attempt(Operation::Read)?;
-        let (state, none) = (self.state(), Fields::new());
-        let fields = state.keys.get(&owned(lookup.key())).unwrap_or(&none);
-        match lookup.target {
-            Target::Object(ref field) => Ok(match fields.get(&**field) {
-                Some(value) if value.len() > lookup.most_bytes => Found::TooLarge(value.len()),
-                value => Found::Object(value.cloned()),
-            }),
-            Target::Members { ref from, direction, limit } => {
-                let mut members = Members::starting(from.as_ref(), direction);
-                let is_wanted = |field: &[u8]| !field.is_empty() && members.range.contains(field);
-                let mut rows: Vec<_> = fields.iter().filter(|row| is_wanted(row.0)).collect();
-                if direction == Direction::Backward {
-                    rows.reverse();
-                }
-                for (field, value) in rows {
-                    let from = from.as_deref().unwrap_or(&[0]);
-                    if self.backend.has_short_scans && stops_before(field, from) {
-                        return Ok(members.end_before(field, direction));
-                    }
-                    let bytes = field.len() + value.len();
-                    if !members.has_room(bytes, limit, lookup.most_bytes) {
-                        return Ok(members.end_as_full(field, bytes, direction));
-                    }
-                    members.push(field, value);
-                }
-                Ok(Found::Members(members))
-            }
-        }
+        self.snapshot().read(lookup)
     }
 
     /// Half of the keys are never at hand, so that callers have to take both paths.
@@ -225,6 +197,38 @@ struct MapSnapshot<'a> {
 }
 
 impl Snapshot for MapSnapshot<'_> {
+    fn read(&self, lookup: &Lookup) -> Result<Found> {
+        self.backend.attempt(Operation::Read)?;
+        let none = Fields::new();
+        let fields = self.state.keys.get(&owned(lookup.key())).unwrap_or(&none);
+        match lookup.target {
+            Target::Object(ref field) => Ok(match fields.get(&**field) {
+                Some(value) if value.len() > lookup.most_bytes => Found::TooLarge(value.len()),
+                value => Found::Object(value.cloned()),
+            }),
+            Target::Members { ref from, direction, limit } => {
+                let mut members = Members::starting(from.as_ref(), direction);
+                let is_wanted = |field: &[u8]| !field.is_empty() && members.range.contains(field);
+                let mut rows: Vec<_> = fields.iter().filter(|row| is_wanted(row.0)).collect();
+                if direction == Direction::Backward {
+                    rows.reverse();
+                }
+                for (field, value) in rows {
+                    let from = from.as_deref().unwrap_or(&[0]);
+                    if self.backend.has_short_scans && stops_before(field, from) {
+                        return Ok(members.end_before(field, direction));
+                    }
+                    let bytes = field.len() + value.len();
+                    if !members.has_room(bytes, limit, lookup.most_bytes) {
+                        return Ok(members.end_as_full(field, bytes, direction));
+                    }
+                    members.push(field, value);
+                }
+                Ok(Found::Members(members))
+            }
+        }
+    }
+
     fn scan(&self, hashes: Range<u64>, visit: &mut ObjectVisitor<'_>) -> Result<()> {
         self.backend.attempt(Operation::Read)?;
         _ = self.state.within(hashes).try_for_each(|(key, fields)| {

@@ -44,13 +44,14 @@ pub struct Pending {
 pub struct Reply<'a> {
     out: &'a mut Vec<u8>,
     protocol: Protocol,
+    has_error: bool,
 }
 
 impl<'a> Reply<'a> {
     /// Writes after whatever `out` already holds.
     #[inline]
     pub fn new(out: &'a mut Vec<u8>, protocol: Protocol) -> Self {
-        Self { out, protocol }
+        Self { out, protocol, has_error: false }
     }
 
     /// The protocol, for the few replies whose shape depends on it.
@@ -103,7 +104,13 @@ impl<'a> Reply<'a> {
     /// An error that starts with its code, as `ERR syntax error`. Line breaks become spaces, so it
     /// may quote a client.
     pub fn error(&mut self, text: impl AsRef<[u8]>) {
+        self.has_error = true;
         self.line(b'-', text.as_ref());
+    }
+
+    /// Whether it has written an error since this was last asked.
+    pub fn take_has_error(&mut self) -> bool {
+        std::mem::take(&mut self.has_error)
     }
 
     /// An integer.

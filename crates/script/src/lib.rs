@@ -9,7 +9,6 @@
 
 mod cache;
 mod convert;
-pub mod dump;
 mod interpreter;
 mod library;
 mod libs;

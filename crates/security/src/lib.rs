@@ -10,7 +10,7 @@ mod users;
 use std::path::PathBuf;
 
 pub use secret::{Credentials, SecretText, SignIn};
-pub use tls::{acceptor, connector, read_pem};
+pub use tls::{acceptor, blocking_client, connector, read_pem};
 pub use tokio_rustls::{TlsAcceptor, TlsConnector};
 pub use users::{DEFAULT_USER, Role, Users, parse_users};
 

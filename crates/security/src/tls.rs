@@ -1,12 +1,13 @@
 //! TLS 1.2 and 1.3 by rustls, from PEM files.
 
+use std::net::TcpStream;
 use std::path::Path;
 use std::sync::Arc;
 
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, StreamOwned};
 use rustls::{ConfigBuilder, ConfigSide, WantsVerifier, WantsVersions};
 
 use crate::{Error, TlsAcceptor, TlsConnector};
@@ -31,6 +32,31 @@ pub fn connector(authority: &Path) -> Result<TlsConnector, Error> {
     }
     let config = with_ring(ClientConfig::builder_with_provider).with_root_certificates(roots);
     Ok(Arc::new(config.with_no_client_auth()).into())
+}
+
+/// Starts TLS on a blocking socket to `host`. It trusts `authority`, or else the system's authorities.
+/// `identity` is a chain to show and its key. All of those are PEM.
+pub fn blocking_client(
+    socket: TcpStream,
+    host: &str,
+    authority: Option<&[u8]>,
+    identity: Option<(&[u8], &[u8])>,
+) -> Result<StreamOwned<ClientConnection, TcpStream>, Box<dyn std::error::Error + Send + Sync>> {
+    let chain = |pem| CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>();
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(match authority {
+        Some(pem) => chain(pem)?,
+        None => rustls_native_certs::load_native_certs().certs,
+    });
+    let builder = with_ring(ClientConfig::builder_with_provider).with_root_certificates(roots);
+    let config = match identity {
+        Some((pem, key)) => {
+            let key = PrivateKeyDer::from_pem_slice(key).map_err(|_| "there is no private key")?;
+            builder.with_client_auth_cert(chain(pem)?, key)?
+        }
+        None => builder.with_no_client_auth(),
+    };
+    Ok(StreamOwned::new(ClientConnection::new(config.into(), host.to_owned().try_into()?)?, socket))
 }
 
 /// A file's bytes, for a library that wants to parse them itself.

@@ -41,6 +41,7 @@ pub(crate) fn over_budget(why: OverBudget) -> &'static str {
 pub(crate) fn aborted(why: Abort) -> &'static str {
     match why {
         Abort::Killed => "ERR Script killed by user with SCRIPT KILL or FUNCTION KILL",
+        Abort::OutOfTurn => "TRYAGAIN this is not the import's next block",
         Abort::LoadTimeout => "ERR Error registering functions: ERR FUNCTION LOAD timeout",
     }
 }

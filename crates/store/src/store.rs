@@ -340,6 +340,22 @@ impl Store {
         Ok(Export { files: engine.export()?, mark: self.checkpointed() })
     }
 
+    /// Holds on to the last checkpoint while `read` runs, however long that takes. Reading it blocks for
+    /// the disk, and is interrupted once `is_wanted` says no or the store closes.
+    pub fn pin_checkpoint<T>(
+        &self,
+        is_wanted: &dyn Fn() -> bool,
+        read: impl FnOnce(&crate::PinnedCheckpoint<'_>) -> Result<T, Interrupted>,
+    ) -> Result<T, Error> {
+        let engine = self.shared.engine.load_full().ok_or(Error::Closed)?;
+        let no_ingest = self.shared.ingesting.lock();
+        let (snapshot, mark) = (engine.snapshot(), self.checkpointed());
+        drop(no_ingest);
+        let go_on = &|| is_wanted() && self.shared.check_open().is_ok();
+        let pinned = crate::PinnedCheckpoint::new(&*snapshot, mark, self.hash_secret(), go_on);
+        read(&pinned).map_err(|_| pinned.into_error())
+    }
+
     /// Reads all of the last checkpoint, and fails if an object is damaged. A file with other
     /// damage is rewritten soon, and until then an export [has damage](Export::has_damage).
     pub fn look_for_damage(&self) -> Result<(), Error> {

@@ -39,9 +39,11 @@ pub fn is_reserved(key: &[u8]) -> bool {
 pub const FUNCTIONS: &[u8] = &[RESERVED_PREFIX, 0x10, 0];
 /// The system table of scripts that were loaded by `SCRIPT LOAD`.
 pub const SCRIPTS: &[u8] = &[RESERVED_PREFIX, 0x10, 1];
+/// The system table of the imports that have asked for expired keys to be kept.
+pub const IMPORT_HOLDS: &[u8] = &[RESERVED_PREFIX, 0x10, 0x10];
 /// Reserved keys, numbered from 4,096, whose members are replicated like any others. They have no
 /// header, so they are neither listed nor counted. `FLUSHALL` writes them again, so they must be small.
-pub const SYSTEM_TABLES: [&[u8]; 2] = [FUNCTIONS, SCRIPTS];
+pub const SYSTEM_TABLES: [&[u8]; 3] = [FUNCTIONS, SCRIPTS, IMPORT_HOLDS];
 
 /// All that the store has to know in order to delete a key when it expires, without reading it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,19 +72,21 @@ pub enum Interrupted {
     OverBudget,
     /// A script that was run as a read has come to a write.
     MustWrite,
-    /// A script was ended, and is not to be run again.
+    /// A script or an import's block was ended, and is not to be run again.
     Aborted(Abort),
     /// The store or the log has closed, or failed.
     Closed,
 }
 
-/// Why a script was ended.
+/// Why a script or a block was ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Abort {
     /// By `SCRIPT KILL` or `FUNCTION KILL`.
     Killed,
     /// It is a library that took too long to register its functions.
     LoadTimeout,
+    /// It is an import's block, and not the next one.
+    OutOfTurn,
 }
 
 impl From<OverBudget> for Interrupted {
@@ -144,6 +148,15 @@ pub trait View {
     /// The time that [`has_passed`](Self::has_passed) goes by, for a [`Borrower`], which cannot call that.
     fn expiry_time_ms(&self) -> u64 {
         self.now_ms()
+    }
+
+    /// From now on it takes no deadline to have passed, as a Redis replica does for its master's
+    /// commands. Only a transaction does so.
+    fn hold_deadlines(&mut self) {}
+
+    /// Whether it may lack recent writes. Such a view is checked for them before it commits.
+    fn is_provisional(&self) -> bool {
+        false
     }
 
     /// Lends an object's value to `take`, if there is one, and says whether there is. It may be

@@ -9,6 +9,7 @@
 #![allow(dead_code, unreachable_pub, unused_imports)]
 
 mod ports;
+pub mod redis;
 mod wire;
 
 use std::fs::{self, File};

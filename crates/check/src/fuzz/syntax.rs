@@ -117,6 +117,11 @@ const SYNTAX: &str = "
     expire expireat pexpire pexpireat: k i [ NX|XX|GT|LT ]
     flushall flushdb: [ SYNC|ASYNC ]
     keys: g
+    restore: k i v [ REPLACE ] [ ABSTTL ] [ IDLETIME|FREQ i ]
+    import: BEGIN|END x i x
+    import: CONSUMER k m m i [ ( i i i ) ]
+    import: MARK x i
+    replconf: capa|version x
     scan: 0|0|9223372036854775808|18446744073709551615 [ MATCH g ] [ COUNT i ] [ TYPE set|string ]
     at: 0|9223372036854775807|-1 0|1|-1 c ( x )
     eval eval_ro: p # ( k ) c ( x )

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use abreast_log::{Mark, Position, Writer};
 use abreast_replication::{Command, Config, FormatLevel, Name, SupportedLevels};
-use abreast_store::{Digest, Export, ExportedFile};
+use abreast_store::{Digest, Export, ExportedFile, Store};
 use abreast_vfs::{File, Open, TempDir};
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
@@ -266,6 +266,17 @@ async fn level_in_use(shared: &Arc<Shared>) -> FormatLevel {
 
 /// Exports the first checkpoint that it sees at `position` or beyond.
 fn export(shared: &Shared, position: Position) -> Result<Export, BackupError> {
+    Ok(wait_for_checkpoint(shared, position)?.export().map_err(Error::from)?)
+}
+
+/// Returns the store once its last checkpoint has every write acknowledged before the call.
+pub(crate) async fn fresh_checkpoint(shared: &Arc<Shared>) -> Result<Arc<Store>, BackupError> {
+    let (point, shared) = (requests::mark_verify_point(shared).await?, Arc::clone(shared));
+    let waiting = tokio::task::spawn_blocking(move || wait_for_checkpoint(&shared, point.position));
+    waiting.await.map_err(io::Error::other)?
+}
+
+fn wait_for_checkpoint(shared: &Shared, position: Position) -> Result<Arc<Store>, BackupError> {
     // A rebuild may put another in its place meanwhile.
     let store = || shared.store();
     let deadline = clock::now() + CHECKPOINT_LIMIT;
@@ -277,7 +288,7 @@ fn export(shared: &Shared, position: Position) -> Result<Export, BackupError> {
         }
         std::thread::sleep(Duration::from_millis(1));
     }
-    Ok(store().export().map_err(Error::from)?)
+    Ok(store())
 }
 
 /// This node's digest and who shares it: the primary and at least one backup. A member that is down

@@ -233,6 +233,11 @@ impl Node {
         archive::take(&self.shared).await
     }
 
+    /// Returns the store once its last checkpoint has every write acknowledged so far.
+    pub async fn fresh_checkpoint(&self) -> Result<Arc<abreast_store::Store>, BackupError> {
+        archive::fresh_checkpoint(&self.shared).await
+    }
+
     /// Has the primary hand over, losing nothing: by default to the backup that has replayed most.
     pub async fn switchover(&self, to: Option<String>) -> Result<(), RequestError> {
         let command = Command::Switchover { to: to.map(parse).transpose()? };

@@ -4,10 +4,12 @@
 pub(crate) mod algebra;
 pub(crate) mod bitfield;
 pub(crate) mod bits;
+pub(crate) mod dump;
 pub(crate) mod expiry;
 pub(crate) mod geo;
 pub(crate) mod hashes;
 pub(crate) mod hyperloglog;
+pub(crate) mod import;
 pub(crate) mod keys;
 pub(crate) mod lcs;
 pub(crate) mod lists;

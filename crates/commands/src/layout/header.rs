@@ -293,7 +293,7 @@ impl<'k> Entry<'k> {
 
     /// Saves the key with this deadline, or deletes it if that is not in the future.
     pub(crate) fn save_until(mut self, view: &mut dyn View, deadline_ms: u64) {
-        if deadline_ms <= view.now_ms() {
+        if deadline_ms <= view.expiry_time_ms() {
             return self.expire_at_once(view);
         }
         self.deadline = Some(deadline_ms);

@@ -56,7 +56,7 @@ impl Head<'_> {
     #[inline]
     pub(crate) fn save_string(self, view: &mut dyn View, value: &[u8], deadline: Option<u64>) {
         let mut entry = self.reset(view, Kind::String);
-        if deadline.is_some_and(|deadline| deadline <= view.now_ms()) {
+        if deadline.is_some_and(|deadline| deadline <= view.expiry_time_ms()) {
             return entry.expire_at_once(view);
         }
         entry.deadline = deadline;

@@ -12,6 +12,7 @@ mod hashes;
 mod hyperloglog;
 mod keyspace;
 mod lists;
+mod migration;
 mod pubsub;
 mod scripting;
 mod sets;
@@ -48,6 +49,7 @@ pub(crate) static GROUPS: &[Group] = &[
     lists::GROUP,
     streams::GROUP,
     keyspace::GROUP,
+    migration::GROUP,
     pubsub::GROUP,
     transactions::GROUP,
     scripting::GROUP,

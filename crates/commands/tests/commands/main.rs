@@ -8,6 +8,7 @@ mod bits;
 mod cliffs;
 mod common;
 mod compatibility;
+mod dump;
 mod geo;
 mod hyperloglog;
 mod keys;

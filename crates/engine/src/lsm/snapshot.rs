@@ -7,13 +7,15 @@ use super::bulk::BULKY_BYTES;
 use super::check::check_or_mark;
 use super::merge::Merge;
 use super::partition::Partition;
-use super::{PARTITIONS, Tree};
-use crate::{Hasher, KeyVisitor, ObjectVisitor, Pacer, Result, Snapshot, hashes_of};
+use super::{OnMiss, PARTITIONS, Tree, search};
+use crate::{
+    Found, KeyVisitor, Lookup, ObjectVisitor, Pacer, Result, Snapshot, hashes_of, partition_of,
+};
 
 pub(super) struct TreeSnapshot<'a> {
     /// Those that it covers.
     partitions: [Option<Arc<Partition>>; PARTITIONS],
-    hasher: &'a Hasher,
+    tree: &'a Tree,
 }
 
 /// The part of `hashes` that lies in a partition.
@@ -25,7 +27,7 @@ fn within(partition: usize, hashes: &Range<u64>) -> Option<Range<u64>> {
 impl<'a> TreeSnapshot<'a> {
     pub(super) fn new(tree: &'a Tree, hashes: Range<u64>) -> Self {
         let hold = |number| within(number, &hashes).map(|_| tree.partitions[number].load_full());
-        Self { partitions: std::array::from_fn(hold), hasher: &tree.hasher }
+        Self { partitions: std::array::from_fn(hold), tree }
     }
 
     /// Gives `visit` a merge that stands at each key in `hashes`, until it breaks.
@@ -37,7 +39,7 @@ impl<'a> TreeSnapshot<'a> {
         for (number, partition) in self.partitions.iter().enumerate() {
             let Some(wanted) = within(number, &hashes) else { continue };
             let partition = partition.as_ref().expect("only what it covers is read");
-            let mut merge = Merge::new(&partition.runs, self.hasher, wanted.start)?;
+            let mut merge = Merge::new(&partition.runs, &self.tree.hasher, wanted.start)?;
             while merge.next_key()? && merge.key().hash < wanted.end {
                 if visit(&mut merge)?.is_break() {
                     return Ok(());
@@ -49,6 +51,13 @@ impl<'a> TreeSnapshot<'a> {
 }
 
 impl Snapshot for TreeSnapshot<'_> {
+    fn read(&self, lookup: &Lookup) -> Result<Found> {
+        let partition = self.partitions[partition_of(lookup.key().hash, PARTITIONS)].as_ref();
+        let runs = &partition.expect("only what it covers is read").runs;
+        let found = search::answer(runs, lookup, self.tree.tuning.scan_blocks, OnMiss::Wait)?;
+        Ok(found.expect("a search that waits does not give up"))
+    }
+
     fn scan(&self, hashes: Range<u64>, visit: &mut ObjectVisitor<'_>) -> Result<()> {
         let mut decoded = Vec::new();
         self.each_key(hashes, |merge| {

@@ -40,7 +40,13 @@ impl Report {
 
 /// A request that may take a while, and its answer or its error.
 pub(crate) type AdminTask = Pin<Box<dyn Future<Output = Answer> + Send>>;
-pub(crate) type Answer = Result<Vec<u8>, String>;
+pub(crate) type Answer = Result<Body, String>;
+
+pub(crate) enum Body {
+    Bulk(Vec<u8>),
+    /// Bytes that are sent as they are.
+    Raw(Vec<u8>),
+}
 
 /// The backup that a connection has asked for. The node keeps its files until the connection ends.
 pub(crate) type HeldBackup = Arc<OnceLock<Archive>>;
@@ -83,17 +89,18 @@ async fn read_backup(held: HeldBackup, file: String, offset: u64) -> Answer {
         let backup = held.get().ok_or("ERR send ABREAST BACKUP first")?;
         backup.read(&file, offset).map_err(|error| format!("ERR cannot read that file: {error}"))
     };
-    tokio::task::spawn_blocking(read).await.expect("a read does not panic")
+    tokio::task::spawn_blocking(read).await.expect("a read does not panic").map(Body::Bulk)
 }
 
 fn json(result: Result<impl Serialize, impl Display>) -> Answer {
     let value = result.map_err(|error| format!("ERR {error}"))?;
-    Ok(serde_json::to_vec(&value).expect("a report is plain data"))
+    Ok(Body::Bulk(serde_json::to_vec(&value).expect("a report is plain data")))
 }
 
 pub(crate) fn reply(result: Answer, reply: &mut Reply<'_>) {
     match result {
-        Ok(bytes) => reply.bulk(bytes),
+        Ok(Body::Bulk(bytes)) => reply.bulk(bytes),
+        Ok(Body::Raw(bytes)) => reply.encoded(&bytes),
         Err(error) => reply.error(error),
     }
 }

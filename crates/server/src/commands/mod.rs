@@ -5,6 +5,7 @@ pub(crate) mod admin;
 pub(crate) mod auth;
 pub(crate) mod client;
 pub(crate) mod cluster;
+pub(crate) mod export;
 pub(crate) mod info;
 pub(crate) mod pubsub;
 pub(crate) mod sentinel;

@@ -36,9 +36,18 @@ fn wait_for_admission(service: &Service) -> bool {
     }
 }
 
+/// Whether an import may still need the expired keys.
+fn is_held(service: &Service) -> bool {
+    let view = &mut service.store.snapshot(IoMode::Blocking);
+    abreast_commands::import_holds_expired_keys(view, service.clock.now_ms()) != Ok(false)
+}
+
 /// Sweeps each shard that is due, and returns how long to pause.
 fn lap(service: &Service) -> Duration {
     let due = service.store.shards_due(service.clock.now_ms());
+    if !due.is_empty() && is_held(service) {
+        return PAUSE;
+    }
     let (mut blocked, mut has_more) = (Vec::new(), false);
     for &shard in &due {
         match sweep(service, shard, IoMode::NonBlocking) {

@@ -2,10 +2,12 @@
 
 use abreast_budget::Charge;
 use abreast_commands::{Glob, Permission, ScriptCommand, ScriptKind, keyword};
+use abreast_rdb::payload::{Builder, Payload};
+use abreast_rdb::{Error, Output};
 use abreast_resp::Reply;
-use abreast_script::{Script, Sha, dump, library_name, list_functions, quoted};
+use abreast_script::{Script, Sha, library_name, list_functions, quoted};
 use abreast_store::Versioned;
-use abreast_view::{ByName, FUNCTIONS, Interrupted};
+use abreast_view::{ByName, FUNCTIONS, Interrupted, View};
 
 use super::host::Calls;
 use super::libraries::{self, Library};
@@ -78,7 +80,7 @@ impl ScriptRequest<'_> {
             );
         }
         let mut charge = Charge::default();
-        let sources = dump::parse(self.args[2], &mut charge)?;
+        let sources = sources_in(self.args[2], &mut charge)?;
         self.add(&Vec::from_iter(sources.iter().map(Vec::as_slice)), policy, view)?;
         reply.ok();
         Ok(())
@@ -226,13 +228,37 @@ impl ScriptRequest<'_> {
     }
 }
 
-pub(super) fn dump(view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Outcome {
-    let (mut payload, mut charge) = (Vec::new(), Charge::default());
-    for library in libraries::all(view, &mut charge)? {
-        charge.reserve(&mut payload, library.bytes()).map_err(Interrupted::from)?;
-        dump::append(&mut payload, &library.source(view)?);
+/// The source of each library in a payload. Their memory is added to `charge`.
+fn sources_in(payload: &[u8], charge: &mut Charge) -> Outcome<Vec<Vec<u8>>> {
+    let payload = Payload::new(payload).ok_or("ERR DUMP payload version or checksum are wrong")?;
+    let mut sources = Vec::new();
+    let read = payload.read_libraries(|source| {
+        charge.add(2 * size_of::<Vec<u8>>() + source.len())?;
+        sources.push(source.to_vec());
+        Ok(())
+    });
+    match read {
+        Ok(()) => Ok(sources),
+        Err(Error::OverBudget) => Err(Interrupted::OverBudget.into()),
+        Err(Error::UnknownType(_)) => Err("ERR given type is not a function".into()),
+        Err(_) => Err("ERR Failed loading library payload".into()),
     }
-    dump::finish(&mut payload);
-    reply.bulk(payload);
+}
+
+/// Writes every library, as a payload and an RDB file both have them.
+pub(crate) fn write_libraries(
+    view: &mut dyn View,
+    out: &mut dyn Output,
+) -> Result<(), Interrupted> {
+    for library in libraries::all(view, &mut Charge::default())? {
+        out.put_library(&library.source(view)?);
+    }
+    Ok(())
+}
+
+pub(super) fn dump(view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Outcome {
+    let mut payload = Builder::default();
+    write_libraries(view, &mut payload)?;
+    reply.bulk(payload.finish().map_err(Interrupted::from)?);
     Ok(())
 }

@@ -14,7 +14,7 @@ use abreast_budget::Charge;
 use abreast_log::varint;
 use abreast_script::{Flags, Function, Script, Sha, quoted};
 use abreast_store::Versioned;
-use abreast_view::{ByName, Direction, FUNCTIONS, Interrupted};
+use abreast_view::{ByName, Direction, FUNCTIONS, Interrupted, View};
 
 use super::{Outcome, peek};
 
@@ -62,10 +62,7 @@ pub(super) fn peek_source(view: &mut dyn Versioned, sha: Sha) -> Result<Vec<u8>,
 }
 
 /// Every library, in the order of their names. A transaction has the table locked from now on.
-pub(super) fn all(
-    view: &mut dyn Versioned,
-    charge: &mut Charge,
-) -> Result<Vec<Library>, Interrupted> {
+pub(super) fn all(view: &mut dyn View, charge: &mut Charge) -> Result<Vec<Library>, Interrupted> {
     let (mut libraries, range) = (Vec::new(), (Included(&b"l"[..]), Excluded(&b"m"[..])));
     view.declare_name(FUNCTIONS)?;
     view.scan(FUNCTIONS, range, Direction::Forward, &mut |field, value| {
@@ -133,7 +130,7 @@ impl Library {
         Some(Self { name: name.to_vec(), sha: Sha(*sha), bytes, functions })
     }
 
-    pub(super) fn source(&self, view: &mut dyn Versioned) -> Result<Vec<u8>, Interrupted> {
+    pub(super) fn source(&self, view: &mut dyn View) -> Result<Vec<u8>, Interrupted> {
         let mut source = Vec::new();
         assert!(view.get(FUNCTIONS, &source_field(self.sha), &mut source)?, "{WHOLE}");
         Ok(source)

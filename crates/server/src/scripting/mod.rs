@@ -19,6 +19,7 @@ use abreast_script::{Arguments, Cache, Failure, Script, Sha};
 use abreast_store::{LockSet, Store, Versioned};
 use abreast_view::Interrupted;
 
+pub(crate) use self::functions::write_libraries;
 use self::running::Running;
 use crate::client::Client;
 use crate::errors;

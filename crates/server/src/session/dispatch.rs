@@ -99,6 +99,8 @@ impl Session {
             ServerCommand::Unsubscribe(kind) => {
                 self.unsubscribe((kind, command), &args[1..], flags.patience)
             }
+            ServerCommand::ReplConf => self.replconf(&args[1..]),
+            ServerCommand::Sync => self.begin_sync(),
             ServerCommand::Quit => self.ok().and(Err(Pause::Close)),
             ServerCommand::Abreast => {
                 Err(Pause::AdminTask(admin::task(&self.client.server, &self.backup, &args[1..])))

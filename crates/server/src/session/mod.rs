@@ -13,6 +13,7 @@ mod position;
 mod read_ahead;
 mod redirect;
 mod subscribing;
+mod sync;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -66,6 +67,7 @@ pub(crate) struct Session {
     queue: Queue,
     watched: Watched,
     backup: HeldBackup,
+    sync: sync::SyncState,
     /// When the current request, an `AT` or a `WAIT`, gives up.
     deadline: Option<Instant>,
     /// When it began, if it is a `WAIT`.
@@ -110,6 +112,7 @@ impl Session {
             queue,
             watched,
             backup: HeldBackup::default(),
+            sync: sync::SyncState::Unused,
             deadline: None,
             waiting_since: None,
             parks: 0,
@@ -125,6 +128,9 @@ impl Session {
 
     /// Answers requests from `input` until something is in the way.
     pub(crate) fn work(&mut self, input: &mut Input, patience: IoMode) -> Pause {
+        if let Some(pause) = self.continue_sync() {
+            return pause;
+        }
         // Pushes that never end must not keep requests out, such as the one that would end them.
         let when_idle = match self.take_mail(patience) {
             Ok(()) => Pause::Input,

@@ -4,6 +4,7 @@ pub(crate) mod claims;
 pub(crate) mod entries;
 pub(crate) mod groups;
 mod ids;
+pub(crate) mod import;
 pub(crate) mod info;
 mod lag;
 pub(crate) mod pending;

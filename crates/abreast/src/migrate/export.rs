@@ -1,0 +1,53 @@
+//! `abreast export`.
+
+use std::path::{self, PathBuf};
+
+use abreast_vfs::Open;
+use anstream::println;
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+
+use super::report::Omissions;
+use super::source::link::Link;
+use super::survey::{Selection, Survey};
+use crate::target::Target;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    node: Target,
+    /// The file to write. One that exists is replaced only once the new one is whole.
+    file: PathBuf,
+}
+
+pub(crate) fn run(Args { node, file }: &Args) -> anyhow::Result<()> {
+    let cannot_write = || format!("cannot write {}", file.display());
+    // A rename would replace a device or a link, rather than write to it.
+    let is_regular = file.symlink_metadata().map_or(true, |found| found.is_file());
+    ensure!(is_regular, "{}: it is not a regular file", cannot_write());
+    let path = path::absolute(file)?;
+    let folder = path.parent().with_context(cannot_write)?;
+    let partial = tempfile::Builder::new().prefix("export-").suffix(".partial").tempfile_in(folder);
+    let partial = partial.with_context(cannot_write)?;
+    let partial_path = partial.path().to_owned();
+    super::on_stop_signal(move || {
+        let _ = std::fs::remove_file(&partial_path);
+        std::process::exit(1);
+    })?;
+
+    let mut link = Link::open(&node.access()?, &node.address)?;
+    link.ask(&["REPLCONF", "rdb-only", "1"])??;
+    let header = link.ask(&["SYNC"])??;
+    link.receive_snapshot(&header, partial.as_file())?;
+    let survey = Survey::of(partial.as_file(), &Selection::ALL, &Omissions::default())
+        .context("the snapshot that came cannot be read")?;
+
+    let vfs = abreast_vfs::real();
+    vfs.open(partial.path(), Open::Read).and_then(|file| file.sync()).with_context(cannot_write)?;
+    partial.persist(&path).with_context(cannot_write)?;
+    vfs.sync_dir(folder).with_context(cannot_write)?;
+    let position = survey.position.map(|it| format!(", as of position {it}")).unwrap_or_default();
+    let size = ByteSize(survey.bytes);
+    println!("Exported {} keys to {} ({size}){position}.", survey.keys, file.display());
+    Ok(())
+}

@@ -1,0 +1,280 @@
+//! Writes a snapshot's keys to the cluster as ordinary commands, on several lanes at once.
+//!
+//! A key's name decides its lane, and a large value is divided among blocks of that lane. The same snapshot
+//! always makes the same blocks. So a load that was interrupted goes on by leaving out those that are saved.
+
+use std::fs::File;
+use std::sync::mpsc::{self, SyncSender};
+
+use abreast_commands::{Database, IMPORT_LANES};
+use abreast_rdb::{Item, Part, StreamId, StreamPart};
+use abreast_resp::{Double, Protocol, Reply};
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::survey::{Selection, begin_pass, obstacle};
+use super::target::lane::{BLOCK_BYTES, Block, Destination, PARCEL_BYTES, Stored};
+
+/// Lane 0 is for the import as a whole.
+pub(super) const LANES: std::ops::Range<usize> = 1..IMPORT_LANES as usize;
+/// A longer string is appended in parts of this size.
+const STRING_PART_BYTES: usize = 4 << 20;
+/// A collection is added by commands of about so many words.
+const COMMAND_WORDS: usize = 256;
+
+/// A lane's mark: the run that began the load, and how many blocks and keys the lane has written.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Mark(u32, u64, u64);
+
+impl Mark {
+    fn of(lane: &Stored) -> Self {
+        serde_json::from_str(&lane.mark).unwrap_or_default()
+    }
+
+    fn encode(self) -> String {
+        serde_json::to_string(&self).expect("it is plain numbers")
+    }
+}
+
+/// The mark that each lane has to be given before a load.
+pub(super) fn first_mark(run: u32) -> String {
+    Mark(run, 0, 0).encode()
+}
+
+/// How many keys a load has written so far.
+pub(super) fn written_keys(lanes: &[Stored]) -> u64 {
+    lanes[LANES].iter().map(|lane| Mark::of(lane).2).sum()
+}
+
+/// Writes what the lanes' marks do not show to be written already.
+pub(super) fn load(
+    file: &File,
+    wanted: &Selection,
+    to: Destination<'_>,
+    lanes: &[Stored],
+) -> anyhow::Result<()> {
+    std::thread::scope(|scope| {
+        let start = |number: usize| {
+            let (sender, parcels) = mpsc::sync_channel(1);
+            let mut lane = to.lane(number, lanes[number].mark.clone());
+            let thread = scope.spawn(move || {
+                parcels.iter().try_for_each(|parcel| lane.send(parcel))?;
+                lane.finish()
+            });
+            (Feed::new(Mark::of(&lanes[number]), sender), thread)
+        };
+        let (feeds, threads): (Vec<_>, Vec<_>) = LANES.map(start).unzip();
+        let fed = feed_all(file, wanted, feeds);
+        // If a lane has failed, its error is the cause of any other.
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a lane panicked")).and(fed)
+    })
+}
+
+fn feed_all(file: &File, wanted: &Selection, mut feeds: Vec<Feed>) -> anyhow::Result<()> {
+    let (mut reader, mut writer) = (begin_pass(file, "loading")?, KeyWriter::default());
+    while let Some(item) = reader.next_item()? {
+        let Item::Key(key) = item else { continue };
+        let Ok(Some(database)) = wanted.place(key) else {
+            reader.read_value(|_| anyhow::Ok(()))?;
+            continue;
+        };
+        let feed = &mut feeds[xxh3_64(key.name) as usize % LANES.len()];
+        feed.database = database;
+        writer.begin(key.name, key.deadline_ms);
+        reader.read_value(|part| {
+            if obstacle(part).is_some() { Ok(()) } else { writer.add(part, feed) }
+        })?;
+        writer.end_command(feed)?;
+    }
+    feeds.into_iter().try_for_each(Feed::finish)
+}
+
+/// Gathers one lane's commands into blocks, and those into parcels for its thread.
+struct Feed {
+    /// The block that is being filled for each database.
+    open: [Block; Database::COUNT as usize],
+    /// How many keys start in each of those.
+    new_keys: [u64; Database::COUNT as usize],
+    /// That of the current key.
+    database: u8,
+    /// After the last block that was closed.
+    mark: Mark,
+    saved_blocks: u64,
+    parcel: Vec<Block>,
+    parcel_bytes: usize,
+    sender: SyncSender<Vec<Block>>,
+}
+
+impl Feed {
+    fn new(Mark(run, saved_blocks, _): Mark, sender: SyncSender<Vec<Block>>) -> Self {
+        let (open, new_keys, database, parcel, parcel_bytes) = Default::default();
+        Self {
+            open,
+            new_keys,
+            database,
+            mark: Mark(run, 0, 0),
+            saved_blocks,
+            parcel,
+            parcel_bytes,
+            sender,
+        }
+    }
+
+    fn block(&mut self) -> &mut Block {
+        &mut self.open[usize::from(self.database)]
+    }
+
+    fn close_block(&mut self) -> anyhow::Result<()> {
+        let block = std::mem::take(self.block());
+        self.block().commands.reserve(block.commands.len().min(BLOCK_BYTES));
+        self.mark.1 += 1;
+        self.mark.2 += std::mem::take(&mut self.new_keys[usize::from(self.database)]);
+        if self.mark.1 > self.saved_blocks {
+            self.parcel_bytes += block.commands.len();
+            self.parcel.push(Block { database: self.database, mark: self.mark.encode(), ..block });
+        }
+        if self.parcel_bytes >= PARCEL_BYTES { self.send_parcel() } else { Ok(()) }
+    }
+
+    fn send_parcel(&mut self) -> anyhow::Result<()> {
+        self.parcel_bytes = 0;
+        self.sender.send(std::mem::take(&mut self.parcel)).ok().context("a lane has failed")
+    }
+
+    fn finish(mut self) -> anyhow::Result<()> {
+        for database in 0..Database::COUNT {
+            self.database = database;
+            if self.block().count > 0 {
+                self.close_block()?;
+            }
+        }
+        self.send_parcel()
+    }
+}
+
+/// Turns the parts of one key after another into commands.
+#[derive(Default)]
+struct KeyWriter {
+    name: Vec<u8>,
+    deadline_ms: Option<u64>,
+    /// Its latest consumer group, if it is a stream.
+    group: Vec<u8>,
+    /// Whether a command for it has been made.
+    has_begun: bool,
+    /// The command that is being gathered, and its words after the key: their number and their encoding.
+    command: &'static str,
+    word_count: usize,
+    words: Vec<u8>,
+}
+
+impl KeyWriter {
+    fn begin(&mut self, name: &[u8], deadline_ms: Option<u64>) {
+        name.clone_into(&mut self.name);
+        // No command takes a deadline of zero.
+        (self.deadline_ms, self.has_begun) = (deadline_ms.map(|ms| ms.max(1)), false);
+    }
+
+    fn add(&mut self, part: Part<'_>, feed: &mut Feed) -> anyhow::Result<()> {
+        match part {
+            Part::String(value) => return self.add_string(value, feed),
+            Part::Element(element) => self.gather("RPUSH", &[element]),
+            Part::Member(member) => self.gather("SADD", &[member]),
+            Part::Field(field, value) => self.gather("HSET", &[field, value]),
+            Part::Scored(member, score) => {
+                self.gather("ZADD", &[Double::new(score).as_bytes(), member])
+            }
+            Part::Stream(part) => return self.add_stream_part(part, feed),
+            Part::Omitted(_) => {}
+        }
+        let is_full = self.word_count >= COMMAND_WORDS || self.words.len() >= BLOCK_BYTES;
+        if is_full { self.end_command(feed) } else { Ok(()) }
+    }
+
+    fn add_string(&mut self, value: &[u8], feed: &mut Feed) -> anyhow::Result<()> {
+        let (first, rest) = value.split_at(value.len().min(STRING_PART_BYTES));
+        self.gather("SET", &[first]);
+        if let Some(deadline_ms) = self.deadline_ms {
+            self.gather("SET", &[b"PXAT", itoa::Buffer::new().format(deadline_ms).as_bytes()]);
+        }
+        for part in rest.chunks(STRING_PART_BYTES) {
+            self.end_command(feed)?;
+            self.gather("APPEND", &[part]);
+        }
+        Ok(())
+    }
+
+    fn add_stream_part(&mut self, part: StreamPart<'_>, feed: &mut Feed) -> anyhow::Result<()> {
+        let id = |(ms, sequence): StreamId| format!("{ms}-{sequence}").into_bytes();
+        let number = |number: u64| number.to_string().into_bytes();
+        match part {
+            StreamPart::Entry(entry_id, words) => {
+                self.gather("XADD", &[&id(entry_id)]);
+                self.gather("XADD", words);
+            }
+            StreamPart::Counters { last_id, max_deleted_id, entries_added } => {
+                if !self.has_begun {
+                    // This makes an empty stream.
+                    self.gather("XADD", &[b"MAXLEN", b"0", b"0-1", b"", b""]);
+                    self.end_command(feed)?;
+                }
+                self.gather("XSETID", &[&id(last_id), b"ENTRIESADDED", &number(entries_added)]);
+                self.gather("XSETID", &[b"MAXDELETEDID", &id(max_deleted_id.min(last_id))]);
+            }
+            StreamPart::Group { name, last_id, entries_read } => {
+                name.clone_into(&mut self.group);
+                let entries_read = entries_read.map_or(b"-1".into(), number);
+                self.gather("XGROUP CREATE", &[name, &id(last_id), b"ENTRIESREAD", &entries_read]);
+            }
+            StreamPart::Consumer { name, seen_ms, pending } => {
+                for entries in
+                    pending.chunks(COMMAND_WORDS).chain(pending.is_empty().then_some(pending))
+                {
+                    self.gather("IMPORT CONSUMER", &[&self.group.clone(), name, &number(seen_ms)]);
+                    for entry in entries {
+                        let words = [id(entry.id), number(entry.time_ms), number(entry.count)];
+                        self.gather("IMPORT CONSUMER", &words.each_ref().map(Vec::as_slice));
+                    }
+                    self.end_command(feed)?;
+                }
+            }
+        }
+        self.end_command(feed)
+    }
+
+    fn gather(&mut self, command: &'static str, words: &[&[u8]]) {
+        (self.command, self.word_count) = (command, self.word_count + words.len());
+        let mut out = Reply::new(&mut self.words, Protocol::Resp2);
+        words.iter().for_each(|word| out.bulk(word));
+    }
+
+    /// Adds the gathered command, if any, to the open block. Every block that writes to a key also sets its
+    /// deadline, so that no interruption can leave the key without one.
+    fn end_command(&mut self, feed: &mut Feed) -> anyhow::Result<()> {
+        if self.word_count == 0 {
+            return Ok(());
+        }
+        let is_first = !std::mem::replace(&mut self.has_begun, true);
+        feed.new_keys[usize::from(feed.database)] += u64::from(is_first);
+        let (block, is_set) = (feed.block(), self.command == "SET");
+        if is_first && !is_set {
+            block.push(&[b"DEL", &self.name]);
+        }
+        let rest = (std::mem::take(&mut self.word_count), &self.words[..]);
+        match self.command.split_once(' ') {
+            Some((name, subcommand)) => {
+                block.push_with(&[name.as_bytes(), subcommand.as_bytes(), &self.name], rest)
+            }
+            None => block.push_with(&[self.command.as_bytes(), &self.name], rest),
+        }
+        self.words.clear();
+        if let Some(deadline_ms) = self.deadline_ms.filter(|_| !is_set) {
+            block.push(&[
+                b"PEXPIREAT",
+                &self.name,
+                itoa::Buffer::new().format(deadline_ms).as_bytes(),
+            ]);
+        }
+        if block.is_full() { feed.close_block() } else { Ok(()) }
+    }
+}

@@ -1,0 +1,31 @@
+//! `abreast import` and `abreast export`. `docs/migrating.md` is the user's guide.
+//!
+//! An import first gets the source's data as an RDB file, whatever the [`source`]. It reads that once to
+//! [`survey`] it, so that a damaged file or a clash of keys is found before anything is written. Then it
+//! [`load`]s it, and may go on to [`follow`] the source's commands. Both write to the [`target`] in blocks
+//! that record how far they have come, so that nothing is applied twice.
+
+pub(crate) mod export;
+mod follow;
+pub(crate) mod import;
+mod load;
+mod report;
+mod source;
+mod survey;
+mod target;
+mod translate;
+
+/// Calls `handle`, on a thread of its own, for each Ctrl-C or SIGTERM.
+fn on_stop_signal(mut handle: impl FnMut() + Send + 'static) -> std::io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut signal = runtime.block_on(async { crate::machine::stop_signal() });
+    std::thread::spawn(move || {
+        let _context = runtime.enter();
+        while let Ok(next) = signal {
+            runtime.block_on(next);
+            signal = crate::machine::stop_signal();
+            handle();
+        }
+    });
+    Ok(())
+}

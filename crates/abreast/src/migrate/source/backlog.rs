@@ -1,0 +1,164 @@
+//! The commands that the source has sent, and that the cluster has yet to be given.
+//!
+//! Redis drops a replica that it has to keep much for. So a thread takes all that comes at once, and keeps
+//! it on disk. That thread also connects again when it must, and acknowledges only what the cluster has saved,
+//! so that `WAIT` at the source means something.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+
+use super::link::Link;
+use super::{Offset, Replication, Server, spool_file};
+
+/// What comes within this time is one chunk, up to this size.
+const CHUNK_INTERVAL: Duration = Duration::from_millis(4);
+const CHUNK_BYTES: usize = 1 << 20;
+/// A file's space is freed when its last chunk has been read.
+const FILE_BYTES: u64 = 64 << 20;
+const ACK_INTERVAL: Duration = Duration::from_secs(1);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(in crate::migrate) const CANNOT_RESUME: &str = "the source cannot go on from where this import got to: \
+    it has restarted, or its repl-backlog-size is too small. The cluster keeps what it has. \
+    To copy everything again, run this with --flush";
+
+/// How far following has come, in bytes of the source's commands.
+#[derive(Default)]
+pub(in crate::migrate) struct Progress {
+    pub(in crate::migrate) received: AtomicU64,
+    /// What the cluster has confirmed. It is zero until the snapshot has been loaded.
+    pub(in crate::migrate) saved: AtomicU64,
+    /// Why the source is not connected, if it is not.
+    pub(in crate::migrate) trouble: Mutex<Option<String>>,
+}
+
+/// Some bytes in a spool file.
+struct Chunk {
+    file: Arc<File>,
+    start: u64,
+    len: usize,
+    history: Arc<str>,
+    arrival: Instant,
+}
+
+/// The reader's end. Dropping it stops the thread.
+pub(in crate::migrate) struct Backlog {
+    chunks: mpsc::Receiver<anyhow::Result<Chunk>>,
+    pub(in crate::migrate) progress: Arc<Progress>,
+}
+
+impl Backlog {
+    /// Starts receiving. Any snapshot must have been taken from the link.
+    pub(in crate::migrate) fn start(
+        server: Arc<Server>,
+        replication: Replication,
+    ) -> anyhow::Result<Self> {
+        let Replication { link, offset, .. } = replication;
+        let (sender, chunks) = mpsc::channel();
+        let progress = Arc::new(Progress { received: offset.bytes.into(), ..Progress::default() });
+        let file = (spool_file(&server.spool_dir)?.into(), 0);
+        let mut spooler =
+            Spooler { server, received: offset, file, sender, progress: progress.clone() };
+        std::thread::spawn(move || {
+            if let Err(error) = spooler.run(link) {
+                drop(spooler.sender.send(Err(error)));
+            }
+        });
+        Ok(Self { chunks, progress })
+    }
+
+    /// Adds the next bytes to `out`, if any come within `wait`. Returns when they came, and their history.
+    pub(in crate::migrate) fn read(
+        &self,
+        out: &mut Vec<u8>,
+        wait: Duration,
+    ) -> anyhow::Result<Option<(Instant, Arc<str>)>> {
+        let chunk = match self.chunks.recv_timeout(wait) {
+            Err(RecvTimeoutError::Timeout) => return Ok(None),
+            received => received??,
+        };
+        let old_len = out.len();
+        out.resize(old_len + chunk.len, 0);
+        chunk.file.read_exact_at(&mut out[old_len..], chunk.start)?;
+        Ok(Some((chunk.arrival, chunk.history)))
+    }
+}
+
+struct Spooler {
+    server: Arc<Server>,
+    received: Offset,
+    /// The file that is being written, and its size.
+    file: (Arc<File>, u64),
+    sender: mpsc::Sender<anyhow::Result<Chunk>>,
+    progress: Arc<Progress>,
+}
+
+impl Spooler {
+    fn run(&mut self, mut link: Link) -> anyhow::Result<()> {
+        loop {
+            let mut attempt = Err(self.spool(link)?);
+            let replication: Replication = loop {
+                match attempt {
+                    Ok(replication) => break replication,
+                    Err(why) => {
+                        if self.progress.trouble.lock().replace(format!("{why:#}")).is_some() {
+                            std::thread::sleep(RECONNECT_INTERVAL);
+                        }
+                    }
+                }
+                attempt = self.server.replicate(Some(&self.received));
+            };
+            ensure!(!replication.is_full, CANNOT_RESUME);
+            (link, self.received) = (replication.link, replication.offset);
+            *self.progress.trouble.lock() = None;
+        }
+    }
+
+    /// Returns why the link broke. An error is one that another link would not mend.
+    fn spool(&mut self, mut link: Link) -> anyhow::Result<anyhow::Error> {
+        link.begin_polling(CHUNK_INTERVAL)?;
+        let (mut bytes, mut last_ack) = (Vec::new(), None);
+        loop {
+            let (began, saved, mut outcome) =
+                (Instant::now(), self.progress.saved.load(Relaxed), Ok(()));
+            if last_ack.is_none_or(|(offset, time)| offset != saved || began > time + ACK_INTERVAL)
+            {
+                outcome = link.send(&["REPLCONF", "ACK", &saved.to_string()]).map_err(Into::into);
+                last_ack = Some((saved, began));
+            }
+            while outcome.is_ok() && bytes.len() < CHUNK_BYTES && began.elapsed() < CHUNK_INTERVAL {
+                outcome = link.poll(&mut bytes);
+            }
+            if !bytes.is_empty() {
+                self.keep(&bytes, began)?;
+                bytes.clear();
+            }
+            if let Err(why) = outcome {
+                return Ok(why);
+            }
+        }
+    }
+
+    fn keep(&mut self, bytes: &[u8], arrival: Instant) -> anyhow::Result<()> {
+        if self.file.1 >= FILE_BYTES {
+            self.file = (spool_file(&self.server.spool_dir)?.into(), 0);
+        }
+        let (file, start) = self.file.clone();
+        file.write_all_at(bytes, start)
+            .context("cannot keep the source's writes in --spool-dir")?;
+        self.file.1 += bytes.len() as u64;
+        self.received.bytes += bytes.len() as u64;
+        self.progress.received.store(self.received.bytes, Relaxed);
+        let history = self.received.history.as_str().into();
+        let chunk = Chunk { file, start, len: bytes.len(), history, arrival };
+        self.sender.send(Ok(chunk)).ok().context("the import has ended")
+    }
+}

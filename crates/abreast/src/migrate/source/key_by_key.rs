@@ -1,0 +1,253 @@
+//! Reads a server that takes no replicas with ordinary commands, and saves what it finds as an RDB file.
+//!
+//! It asks for a page of keys at a time. A value is fetched with `DUMP`, which is atomic. If that is refused,
+//! it is read with its type's own commands.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Seek, Write};
+
+use abreast_rdb::payload::Payload;
+use abreast_rdb::{FileWriter, KeyInfo, Output, Type, Version};
+use anyhow::{Context, bail};
+use redis::{Cmd, Connection, FromRedisValue, InfoDict, RedisError, RedisResult, Value, cmd};
+
+use crate::access::explain;
+use crate::migrate::report::{self, Omissions, key_in};
+
+/// Keys, or members.
+const PAGE: u64 = 500;
+/// A collection's rows go to a file once they have this many bytes.
+const ROWS_IN_MEMORY: usize = 16 << 20;
+
+struct Reader<'a> {
+    source: Connection,
+    file: FileWriter<&'a File>,
+    omissions: &'a Omissions,
+    database: u64,
+    /// Before Redis 7, a deadline has to be worked out from `TIME` and `PTTL`.
+    has_expiretime: bool,
+}
+
+/// A key that `DUMP` did not give.
+struct Wanted {
+    name: Vec<u8>,
+    deadline_ms: Option<u64>,
+    encoding: Type,
+}
+
+pub(super) fn save(
+    mut source: Connection,
+    only: Option<u64>,
+    out: &File,
+    omissions: &Omissions,
+) -> anyhow::Result<()> {
+    let info: InfoDict = cmd("INFO")
+        .query(&mut source)
+        .map_err(explain)
+        .context("cannot list the source's databases")?;
+    let version = if info.contains_key(&"valkey_version") {
+        Version::NEWEST_VALKEY
+    } else {
+        Version::NEWEST_REDIS
+    };
+    let has_expiretime = cmd("PEXPIRETIME").arg("").exec(&mut source).is_ok();
+    let file = FileWriter::new(out, version);
+    let mut reader = Reader { source, file, omissions, database: 0, has_expiretime };
+    reader.save_libraries()?;
+    let bar = report::progress("reading the source: {human_pos} keys", 0);
+    let databases = info.keys().filter_map(|field| field.strip_prefix("db")?.parse().ok());
+    for database in databases.filter(|number| only.is_none_or(|only| only == *number)) {
+        // A proxy may refuse even `SELECT 0`.
+        if std::mem::replace(&mut reader.database, database) != database {
+            cmd("SELECT").arg(database).exec(&mut reader.source).map_err(explain)?;
+        }
+        let mut cursor = None::<u64>;
+        while cursor != Some(0) && !reader.file.has_failed() {
+            let page =
+                cmd("SCAN").arg((cursor.unwrap_or(0), "COUNT", PAGE)).query(&mut reader.source);
+            let (next, names): (u64, Vec<Vec<u8>>) =
+                page.map_err(explain).context("cannot list the source's keys")?;
+            bar.inc(names.len() as u64);
+            let wanted = reader.save_dumps(names)?;
+            reader.save_by_type(&wanted)?;
+            cursor = Some(next);
+        }
+    }
+    reader.file.finish().map(drop).context("cannot save the snapshot")
+}
+
+impl Reader<'_> {
+    /// The next reply. Replies are taken one by one, so that only one value is in memory.
+    fn receive<T: FromRedisValue>(&mut self) -> anyhow::Result<RedisResult<T>> {
+        let reply =
+            self.source.recv_response().map_err(explain).context("cannot read the source")?;
+        Ok(reply.extract_error().and_then(T::from_owned_redis_value))
+    }
+
+    fn save_libraries(&mut self) -> anyhow::Result<()> {
+        let is_unknown =
+            |error: &RedisError| error.detail().is_some_and(|it| it.starts_with("unknown command"));
+        match cmd("FUNCTION").arg("DUMP").query::<Vec<u8>>(&mut self.source) {
+            Ok(bytes) => Payload::new(&bytes)
+                .context("FUNCTION DUMP gave a wrong checksum")?
+                .read_libraries(|source| {
+                    self.file.put_library(source);
+                    Ok(())
+                })?,
+            Err(error) if is_unknown(&error) => {}
+            Err(error) => self.omissions.add("any libraries of functions", explain(error)),
+        }
+        Ok(())
+    }
+
+    /// Saves the keys that `DUMP` gives, and returns the others.
+    fn save_dumps(&mut self, names: Vec<Vec<u8>>) -> anyhow::Result<Vec<Wanted>> {
+        let (mut requests, mut wanted) = (redis::pipe(), Vec::new());
+        for name in &names {
+            match self.has_expiretime {
+                true => requests.cmd("PEXPIRETIME").arg(name),
+                false => requests.cmd("PTTL").arg(name).cmd("TIME"),
+            };
+            requests.cmd("TYPE").arg(name).cmd("DUMP").arg(name);
+        }
+        self.source.send_packed_command(&requests.get_packed_pipeline())?;
+        for name in names {
+            let place = self.database;
+            let cannot_read =
+                |error| explain(error).context(format!("cannot read {}", key_in(place, &name)));
+            let time: i64 = self.receive()?.map_err(cannot_read)?;
+            let (seconds, micros): (u64, u64) =
+                if self.has_expiretime { (0, 0) } else { self.receive()?.map_err(cannot_read)? };
+            let deadline_ms =
+                u64::try_from(time).ok().map(|ms| ms + 1000 * seconds + micros / 1000);
+            let kind: String = self.receive()?.map_err(cannot_read)?;
+            let dumped: Vec<u8> = self.receive()?.unwrap_or_default();
+            let key = KeyInfo { database: self.database, name: &name, deadline_ms };
+            let has_gone = time == -2 || kind == "none";
+            if has_gone || Payload::new(&dumped).is_some_and(|it| self.file.put_dumped(key, it)) {
+                continue;
+            }
+            let encoding = match kind.as_str() {
+                "string" => Type::String,
+                "list" => Type::List,
+                "set" => Type::Set,
+                "hash" => Type::Hash,
+                "zset" => Type::SortedSet,
+                _ => {
+                    let why = format!("it has the type {kind}, and the source does not DUMP it");
+                    self.omissions.add(key_in(self.database, &name), why);
+                    continue;
+                }
+            };
+            wanted.push(Wanted { name, deadline_ms, encoding });
+        }
+        Ok(wanted)
+    }
+
+    /// The first pages are asked for together, since most keys have no other.
+    fn save_by_type(&mut self, keys: &[Wanted]) -> anyhow::Result<()> {
+        let requests = keys.iter().flat_map(|key| key.page_request(0, PAGE).get_packed_command());
+        self.source.send_packed_command(&Vec::from_iter(requests))?;
+        let mut large = Vec::new();
+        for key in keys {
+            match self.receive()?.ok().and_then(|reply| key.encode_page(reply, 0, PAGE).ok()) {
+                Some(Page { next: 0, rows, bytes }) => self.put_key(key, rows, &bytes[..])?,
+                _ => large.push(key),
+            }
+        }
+        large.into_iter().try_for_each(|key| {
+            self.save_large(key)
+                .with_context(|| format!("cannot read {}", key_in(self.database, &key.name)))
+        })
+    }
+
+    /// The file needs the number of rows before the rows, so those are set aside first.
+    fn save_large(&mut self, key: &Wanted) -> anyhow::Result<()> {
+        let mut aside = tempfile::spooled_tempfile(ROWS_IN_MEMORY);
+        let (mut rows, mut cursor, mut count) = (0, None, PAGE);
+        while cursor != Some(0) {
+            let from = cursor.unwrap_or(0);
+            match key.page_request(from, count).query(&mut self.source) {
+                Ok(reply) => {
+                    let page = key.encode_page(reply, from, count)?;
+                    aside.write_all(&page.bytes)?;
+                    (rows, cursor) = (rows + page.rows, Some(page.next));
+                }
+                // The reply may have been too large.
+                Err(error) if error.code() == Some("ERR") && count > 1 => count /= 2,
+                Err(error) => return Err(explain(error)),
+            }
+        }
+        aside.rewind()?;
+        self.put_key(key, rows, BufReader::new(aside))
+    }
+
+    fn put_key(
+        &mut self,
+        key: &Wanted,
+        rows: u64,
+        mut encoded: impl BufRead,
+    ) -> anyhow::Result<()> {
+        // It has gone since it was listed.
+        if rows == 0 {
+            return Ok(());
+        }
+        let Wanted { ref name, deadline_ms, encoding } = *key;
+        self.file.begin_key(KeyInfo { database: self.database, name, deadline_ms }, encoding);
+        if encoding != Type::String {
+            self.file.put_length(rows);
+        }
+        while let bytes @ [_, ..] = encoded.fill_buf()? {
+            let len = bytes.len();
+            self.file.put(bytes);
+            encoded.consume(len);
+        }
+        Ok(())
+    }
+}
+
+/// Some rows of a value, in the RDB format. A string is one row.
+struct Page {
+    /// The cursor of the next page, or 0.
+    next: u64,
+    rows: u64,
+    bytes: Vec<u8>,
+}
+
+impl Wanted {
+    fn page_request(&self, cursor: u64, count: u64) -> Cmd {
+        let mut request = Cmd::new();
+        match self.encoding {
+            Type::List => request.arg(("LRANGE", &self.name, cursor, cursor + count - 1)),
+            Type::Set => request.arg(("SSCAN", &self.name, cursor, "COUNT", count)),
+            Type::Hash => request.arg(("HSCAN", &self.name, cursor, "COUNT", count)),
+            Type::SortedSet => request.arg(("ZSCAN", &self.name, cursor, "COUNT", count)),
+            Type::String | Type::Stream => request.arg(("GET", &self.name)),
+        };
+        request
+    }
+
+    fn encode_page(&self, reply: Value, cursor: u64, count: u64) -> anyhow::Result<Page> {
+        let (next, words): (u64, Vec<Vec<u8>>) = match self.encoding {
+            Type::String => (0, Vec::from_iter(redis::from_owned_redis_value::<Option<_>>(reply)?)),
+            Type::List => {
+                let words: Vec<Vec<u8>> = redis::from_owned_redis_value(reply)?;
+                (if words.len() as u64 == count { cursor + count } else { 0 }, words)
+            }
+            _ => redis::from_owned_redis_value(reply)?,
+        };
+        let width = if matches!(self.encoding, Type::Hash | Type::SortedSet) { 2 } else { 1 };
+        let mut bytes = Vec::new();
+        for row in words.chunks(width) {
+            match (self.encoding, row) {
+                (Type::SortedSet, [member, score]) => {
+                    bytes.put_string(member);
+                    bytes.put_score(str::from_utf8(score)?.parse()?);
+                }
+                _ if row.len() == width => row.iter().for_each(|word| bytes.put_string(word)),
+                _ => bail!("a member came without its value"),
+            }
+        }
+        Ok(Page { next, rows: (words.len() / width) as u64, bytes })
+    }
+}

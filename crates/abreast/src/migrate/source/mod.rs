@@ -1,0 +1,219 @@
+//! Where an import's data comes from.
+
+pub(super) mod backlog;
+mod key_by_key;
+pub(super) mod link;
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use abreast_security::{Credentials, SecretText, read_pem};
+use anyhow::{Context, anyhow, bail, ensure};
+use redis::{ClientTlsConfig, Connection, ConnectionAddr, InfoDict, IntoConnectionInfo};
+
+use self::link::{Link, Refusal};
+use super::report::{self, Omissions};
+use crate::access::{Access, explain};
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(60);
+
+#[derive(Debug, clap::Args)]
+pub(super) struct SourceArgs {
+    /// An RDB file, or `redis://[[USER]:PASSWORD@]HOST[:PORT]`, or `rediss://…` for TLS.
+    source: String,
+    /// A file that holds the source's password. Or put it in ABREAST_SOURCE_PASSWORD.
+    #[arg(long, value_name = "FILE", help_heading = "The source")]
+    source_password_file: Option<PathBuf>,
+    /// The authority that signed the source's certificate, in PEM [default: the system's]
+    #[arg(long, value_name = "FILE", help_heading = "The source")]
+    source_ca: Option<PathBuf>,
+    /// A certificate to show the source, in PEM.
+    #[arg(long, value_name = "FILE", requires = "source_key", help_heading = "The source")]
+    source_cert: Option<PathBuf>,
+    /// Its private key, in PEM.
+    #[arg(long, value_name = "FILE", requires = "source_cert", help_heading = "The source")]
+    source_key: Option<PathBuf>,
+    /// Where a server's snapshot and its later writes are kept until they have been copied.
+    #[arg(long, value_name = "FOLDER", env = "TMPDIR", default_value = "/var/tmp")]
+    #[arg(help_heading = "The source")]
+    spool_dir: PathBuf,
+}
+
+pub(super) enum Source {
+    File(PathBuf, File),
+    Server(Server),
+}
+
+impl SourceArgs {
+    pub(super) fn open(&self) -> anyhow::Result<Source> {
+        if self.source.contains("://") {
+            return self.server().map(Source::Server);
+        }
+        let open = || {
+            let mut file = File::open(&self.source)?;
+            if file.metadata()?.is_file() {
+                return Ok(file);
+            }
+            // A pipe can be read only once.
+            let mut copy = spool_file(&self.spool_dir)?;
+            io::copy(&mut file, &mut copy)?;
+            anyhow::Ok(copy)
+        };
+        let hint = if self.source.contains(':') { " (a server starts with redis://)" } else { "" };
+        let file = open().with_context(|| format!("cannot read the file {}{hint}", self.source))?;
+        Ok(Source::File(self.source.clone().into(), file))
+    }
+
+    fn server(&self) -> anyhow::Result<Server> {
+        // No error quotes the URL, which may have a password.
+        let bad_url =
+            || anyhow!("the source must be a file, or redis[s]://[[USER]:PASSWORD@]HOST[:PORT]");
+        let url = self.source.as_str().into_connection_info().map_err(|_| bad_url())?;
+        let (host, port, encrypted) = match url.addr {
+            ConnectionAddr::Tcp(host, port) => (host, port, false),
+            ConnectionAddr::TcpTls { host, port, insecure: false, .. } => (host, port, true),
+            _ => return Err(bad_url()),
+        };
+        let address =
+            if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
+        let password =
+            SecretText::find(self.source_password_file.as_deref(), "ABREAST_SOURCE_PASSWORD")?;
+        let password = url.redis.password.as_deref().map(SecretText::from).or(password);
+        ensure!(
+            password.is_some() || url.redis.username.is_none(),
+            "the source's user needs a password"
+        );
+        let credentials =
+            password.map(|password| Credentials { user: url.redis.username, password });
+        let [authority, cert, key] = [&self.source_ca, &self.source_cert, &self.source_key]
+            .map(|path| path.as_deref().map(read_pem).transpose());
+        let identity = cert?
+            .zip(key?)
+            .map(|(client_cert, client_key)| ClientTlsConfig { client_cert, client_key });
+        let access = Access { credentials, encrypted, authority: authority?, identity };
+        let has_tls_options = access.authority.is_some() || access.identity.is_some();
+        ensure!(
+            encrypted || !has_tls_options,
+            "--source-ca and --source-cert need a rediss:// source"
+        );
+        Ok(Server { address, access, spool_dir: self.spool_dir.clone() })
+    }
+}
+
+/// A file with no name, so that it goes with the process.
+fn spool_file(folder: &Path) -> anyhow::Result<File> {
+    let cannot = || format!("cannot make a file in {}: give --spool-dir", folder.display());
+    tempfile::tempfile_in(folder).with_context(cannot)
+}
+
+/// A point in the series of commands that a server sends its replicas.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(super) struct Offset {
+    /// Redis's replication id, which names the series.
+    pub(super) history: String,
+    /// How many bytes of it come before.
+    pub(super) bytes: u64,
+}
+
+/// A running Redis, Valkey or Abreast.
+pub(super) struct Server {
+    pub(super) address: String,
+    access: Access,
+    spool_dir: PathBuf,
+}
+
+/// A link on which a server has agreed to send its commands from `offset` on.
+pub(super) struct Replication {
+    pub(super) link: Link,
+    pub(super) offset: Offset,
+    /// Whether a snapshot comes first.
+    pub(super) is_full: bool,
+}
+
+impl Server {
+    fn connect(&self) -> anyhow::Result<Connection> {
+        self.access.connect(&self.address, Some(ANSWER_WITHIN))
+    }
+
+    fn link(&self) -> anyhow::Result<Link> {
+        let mut link = Link::open(&self.access, &self.address)?;
+        // With `capa eof` the server need not write the snapshot to its own disk.
+        match link.ask(&["REPLCONF", "capa", "eof", "capa", "psync2"])? {
+            Err(refusal) if refusal.code() == "NOAUTH" => bail!(
+                "the source wants a password: give --source-password-file, or set ABREAST_SOURCE_PASSWORD"
+            ),
+            // Valkey 9 sends its newer types only to a replica that says that it reads them.
+            _ => drop(link.ask(&["REPLCONF", "version", "9.2.0"])?),
+        }
+        Ok(link)
+    }
+
+    /// Gets all its data: as a replica does, or else key by key. `only` spares the latter some work.
+    pub(super) fn snapshot(
+        &self,
+        only: Option<u64>,
+        omissions: &Omissions,
+    ) -> anyhow::Result<File> {
+        let (mut link, file) = (self.link()?, spool_file(&self.spool_dir)?);
+        // Before Redis 6.2 this is refused, and commands follow the snapshot unasked.
+        drop(link.ask(&["REPLCONF", "rdb-only", "1"])?);
+        let waiting = report::progress("waiting for the source's snapshot, {elapsed}", 0);
+        let answer = link.ask(&["SYNC"])?;
+        drop(waiting);
+        match answer {
+            Ok(header) => link.receive_snapshot(&header, &file)?,
+            Err(refusal) if matches!(refusal.code(), "ERR" | "NOPERM") => {
+                report::note(format!(
+                    "The source takes no replicas ({refusal}), so it is read key by key. \
+                    Writes that it takes meanwhile may be missed."
+                ));
+                key_by_key::save(self.connect()?, only, &file, omissions)?;
+            }
+            Err(refusal) => bail!("the source cannot send a snapshot now: {refusal}"),
+        }
+        Ok(file)
+    }
+
+    /// Becomes its replica, and asks to go on after `known`.
+    pub(super) fn replicate(&self, known: Option<&Offset>) -> anyhow::Result<Replication> {
+        let mut link = self.link()?;
+        let (history, next) =
+            known.map_or(("?", "-1".into()), |it| (&it.history, (it.bytes + 1).to_string()));
+        let refused = |refusal: Refusal| {
+            anyhow!("the source cannot be followed, since it refuses PSYNC: {refusal}")
+        };
+        let answer = link.ask(&["PSYNC", history, &next])?.map_err(refused)?;
+        let (history, bytes, is_full) = match (&Vec::from_iter(answer.split(' '))[..], known) {
+            (["+FULLRESYNC", history, bytes], _) => (*history, bytes.parse()?, true),
+            (["+CONTINUE", history], Some(known)) => (*history, known.bytes, false),
+            (["+CONTINUE"], Some(known)) => (history, known.bytes, false),
+            _ => bail!("the source answered PSYNC with {answer:?}"),
+        };
+        Ok(Replication { link, offset: Offset { history: history.to_owned(), bytes }, is_full })
+    }
+
+    /// Receives the snapshot with which a full replication starts.
+    pub(super) fn receive_snapshot(&self, link: &mut Link) -> anyhow::Result<File> {
+        let (file, header) = (spool_file(&self.spool_dir)?, link.answer()??);
+        link.receive_snapshot(&header, &file).and(Ok(file))
+    }
+
+    /// The end of the commands that it has so far had for its replicas.
+    pub(super) fn latest_offset(&self) -> anyhow::Result<Offset> {
+        let info: InfoDict =
+            redis::cmd("INFO").arg("replication").query(&mut self.connect()?).map_err(explain)?;
+        let (history, bytes) = info
+            .get("master_replid")
+            .zip(info.get("master_repl_offset"))
+            .context("its INFO has no offset")?;
+        Ok(Offset { history, bytes })
+    }
+
+    /// Whether it is known to be one of several shards of a Redis Cluster.
+    pub(super) fn is_one_of_many_shards(&self) -> anyhow::Result<bool> {
+        let info = redis::cmd("CLUSTER").arg("INFO").query::<InfoDict>(&mut self.connect()?);
+        Ok(info.is_ok_and(|info| info.get::<u64>("cluster_size") > Some(1)))
+    }
+}

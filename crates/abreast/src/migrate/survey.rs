@@ -1,0 +1,202 @@
+//! Passes over a snapshot that write nothing.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{Read, Seek};
+use std::str::FromStr;
+
+use abreast_commands::Database;
+use abreast_commands::limits::{MAX_KEY_BYTES, MAX_STREAM_NAME_BYTES, Sizes};
+use abreast_rdb::{FileReader, Item, KeyInfo, Omission, Part, StreamPart};
+use anyhow::{Context, ensure};
+
+use super::report::{self, Omissions, key_in};
+use super::source::link::EOF_MARK_BYTES;
+use super::target::Cluster;
+
+const KEYS_A_QUESTION: usize = 4096;
+const NAMED_CLASHES: usize = 10;
+
+/// `--database FROM[:TO]`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct OnlyDatabase {
+    pub(super) from: u64,
+    to: u8,
+}
+
+impl FromStr for OnlyDatabase {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (from, to) = text.split_once(':').unwrap_or((text, text));
+        let to = Database::new(to.parse()?).context(NO_SUCH_DATABASE)?.number();
+        Ok(Self { from: from.parse()?, to })
+    }
+}
+
+pub(super) const NO_SUCH_DATABASE: &str = "a cluster has only databases 0 to 15";
+
+/// Which keys of a snapshot are wanted, and where.
+#[derive(Debug)]
+pub(super) struct Selection {
+    pub(super) only: Option<OnlyDatabase>,
+    /// Keys with earlier deadlines are not wanted.
+    pub(super) now_ms: u64,
+}
+
+impl Selection {
+    pub(super) const ALL: Self = Self { only: None, now_ms: 0 };
+
+    /// The database that a key goes to, if it is wanted, or why it cannot be copied.
+    pub(super) fn place(&self, key: KeyInfo<'_>) -> Result<Option<u8>, &'static str> {
+        let has_expired = key.deadline_ms.is_some_and(|deadline| deadline < self.now_ms);
+        match self.only {
+            _ if has_expired || self.only.is_some_and(|it| it.from != key.database) => Ok(None),
+            _ if key.name.len() > MAX_KEY_BYTES => Err("its name has more than 64 KiB"),
+            Some(only) => Ok(Some(only.to)),
+            None if key.database < Database::COUNT.into() => Ok(Some(key.database as u8)),
+            None => Err(NO_SUCH_DATABASE),
+        }
+    }
+}
+
+/// Why a part of a value cannot be copied, if it cannot.
+pub(super) fn obstacle(part: Part<'_>) -> Option<String> {
+    match part {
+        Part::Omitted(what @ (Omission::ModuleType(_) | Omission::LaterType(_))) => {
+            Some(format!("it has {what}"))
+        }
+        Part::Omitted(what) => Some(format!("{what} (any rest of the key is copied)")),
+        Part::Scored(member, _) if member.len() > Sizes::USUAL.sorted_member => {
+            Some("a sorted set's member of more than 8 MiB (the rest of the key is copied)".into())
+        }
+        Part::Stream(StreamPart::Group { name, .. } | StreamPart::Consumer { name, .. })
+            if name.len() > MAX_STREAM_NAME_BYTES =>
+        {
+            Some("a group or a consumer whose name has more than 1 KiB".into())
+        }
+        _ => None,
+    }
+}
+
+/// Starts a pass over a snapshot, with a progress bar.
+pub(super) fn begin_pass<'f>(
+    mut file: &'f File,
+    doing: &str,
+) -> anyhow::Result<FileReader<impl Read + use<'f>>> {
+    file.rewind()?;
+    Ok(FileReader::new(report::file_progress(doing, file.metadata()?.len()).wrap_read(file))?)
+}
+
+/// What a sound snapshot holds.
+#[derive(Default)]
+pub(super) struct Survey {
+    pub(super) bytes: u64,
+    pub(super) checksum: u64,
+    /// Those that are wanted, and of which anything can be copied.
+    pub(super) keys: u64,
+    pub(super) libraries: Vec<Vec<u8>>,
+    /// The database that the commands after the snapshot start in.
+    pub(super) stream_database: u64,
+    /// Its position, if Abreast wrote it.
+    pub(super) position: Option<u64>,
+}
+
+impl Survey {
+    /// Reads every byte, and names what cannot be copied.
+    pub(super) fn of(
+        file: &File,
+        wanted: &Selection,
+        omissions: &Omissions,
+    ) -> anyhow::Result<Self> {
+        let (mut survey, reader) = (Self::default(), &mut begin_pass(file, "checking")?);
+        let read = survey.read(reader, wanted, omissions);
+        (survey.bytes, survey.checksum) = (reader.position(), reader.checksum());
+        read.map_err(|error| anyhow::anyhow!("{error} (found at byte {})", survey.bytes))?;
+        // `redis-cli --rdb -` leaves the mark that ended the transfer.
+        let rest = file.metadata()?.len().saturating_sub(survey.bytes);
+        ensure!(
+            rest == 0 || rest == EOF_MARK_BYTES as u64,
+            "{rest} bytes follow its end, as in an append-only file: have Redis load it and SAVE"
+        );
+        Ok(survey)
+    }
+
+    fn read(
+        &mut self,
+        reader: &mut FileReader<impl Read>,
+        wanted: &Selection,
+        omissions: &Omissions,
+    ) -> Result<(), abreast_rdb::Error> {
+        let number = |text: &[u8]| str::from_utf8(text).ok()?.parse().ok();
+        let mut name = Vec::new();
+        while let Some(item) = reader.next_item()? {
+            match item {
+                Item::Key(key) => {
+                    let (database, place) = (key.database, wanted.place(key));
+                    let (mut obstacles, mut has_value) = (BTreeSet::new(), false);
+                    key.name.clone_into(&mut name);
+                    reader.read_value::<abreast_rdb::Error>(|part| {
+                        match obstacle(part) {
+                            Some(why) => drop(obstacles.insert(why)),
+                            None => has_value = true,
+                        }
+                        Ok(())
+                    })?;
+                    match place {
+                        Ok(None) => {}
+                        Ok(Some(_)) => {
+                            self.keys += u64::from(has_value);
+                            obstacles
+                                .iter()
+                                .for_each(|why| omissions.add(key_in(database, &name), why));
+                        }
+                        Err(why) => omissions.add(key_in(database, &name), why),
+                    }
+                }
+                Item::Library(source) => self.libraries.push(source.to_vec()),
+                // Redis 8 saves some for its bundled modules even if they were never used.
+                Item::ModuleData(module) => report::note(format!(
+                    "What the module {module} keeps outside keys, such as indexes, is left out."
+                )),
+                Item::Fact(b"repl-stream-db", value) => {
+                    self.stream_database = number(value).unwrap_or(0)
+                }
+                Item::Fact(b"abreast-position", value) => self.position = number(value),
+                Item::Fact(..) => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Fails if the cluster has any of the snapshot's keys.
+pub(super) fn ensure_no_clash(
+    file: &File,
+    wanted: &Selection,
+    cluster: &Cluster,
+) -> anyhow::Result<()> {
+    let (reader, primary) = (&mut begin_pass(file, "comparing")?, &mut cluster.primary());
+    let mut unasked = Vec::new();
+    loop {
+        let item = reader.next_item()?;
+        let is_over = item.is_none();
+        if let Some(Item::Key(key)) = item {
+            unasked.extend(wanted.place(key).ok().flatten().map(|to| (to, key.name.to_vec())));
+            reader.read_value(|_| anyhow::Ok(()))?;
+        }
+        if is_over || unasked.len() == KEYS_A_QUESTION {
+            let existing = primary.existing(std::mem::take(&mut unasked))?;
+            let names = existing.iter().map(|(database, name)| key_in((*database).into(), name));
+            ensure!(
+                existing.is_empty(),
+                "nothing was written, since the cluster already has some of these keys, such as {}. \
+                Give --replace to overwrite those, or --flush to empty the cluster first",
+                Vec::from_iter(names.take(NAMED_CLASHES)).join(", ")
+            );
+        }
+        if is_over {
+            return Ok(());
+        }
+    }
+}

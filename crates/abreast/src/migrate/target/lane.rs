@@ -1,0 +1,257 @@
+//! Writes a series of blocks exactly once each and in order, whatever fails.
+//!
+//! Each block moves the lane's *mark* on, in the same record as its writes, and runs only if the mark is
+//! that of the block before: see `IMPORT` in the commands crate. So many blocks can be under way at once.
+//! After a failure, the mark shows which of them to send again.
+
+use std::collections::VecDeque;
+
+use abreast_commands::IMPORT_LANES;
+use abreast_resp::{Limits, Parser, Protocol, Reply};
+use anyhow::{Context, bail};
+use redis::{Connection, Value};
+
+use super::{Cluster, Primary, explained, is_transient};
+use crate::access::explain;
+use crate::migrate::report::{Omissions, command_in};
+
+/// A block of this size runs at once on a node's thread, and seldom waits for another's locks.
+pub(in crate::migrate) const BLOCK_COMMANDS: usize = 32;
+pub(in crate::migrate) const BLOCK_BYTES: usize = 16 << 10;
+/// How much to send at once. A lane has twice this under way.
+pub(in crate::migrate) const PARCEL_BYTES: usize = 256 << 10;
+/// `SELECT`, `MULTI`, `IMPORT BEGIN` and `IMPORT END`.
+const FRAMING_COMMANDS: usize = 4;
+
+pub(in crate::migrate) const NO_LIMITS: Limits =
+    Limits { max_request_bytes: usize::MAX, max_args: usize::MAX };
+
+/// Commands that are to be one record.
+#[derive(Default)]
+pub(in crate::migrate) struct Block {
+    /// The one that they start in.
+    pub(in crate::migrate) database: u8,
+    /// As they are sent.
+    pub(in crate::migrate) commands: Vec<u8>,
+    pub(in crate::migrate) count: usize,
+    /// The lane's mark afterwards. It differs from all the earlier ones.
+    pub(in crate::migrate) mark: String,
+}
+
+fn encode(out: &mut Vec<u8>, words: &[&[u8]], more_words: usize) {
+    // A request has the form of a reply that is an array of strings.
+    let mut out = Reply::new(out, Protocol::Resp2);
+    out.array(words.len() + more_words);
+    words.iter().for_each(|word| out.bulk(word));
+}
+
+impl Block {
+    pub(in crate::migrate) fn push(&mut self, words: &[&[u8]]) {
+        self.push_with(words, (0, &[]));
+    }
+
+    /// Adds a command whose last words are already encoded, and are given with their number.
+    pub(in crate::migrate) fn push_with(
+        &mut self,
+        words: &[&[u8]],
+        (count, encoded): (usize, &[u8]),
+    ) {
+        encode(&mut self.commands, words, count);
+        self.commands.extend_from_slice(encoded);
+        self.count += 1;
+    }
+
+    pub(in crate::migrate) fn is_full(&self) -> bool {
+        self.count >= BLOCK_COMMANDS || self.commands.len() >= BLOCK_BYTES
+    }
+
+    /// Names each of its commands.
+    fn describe(&mut self) -> Vec<String> {
+        let (mut parser, mut rest) = (Parser::new(NO_LIMITS), &mut self.commands[..]);
+        let (mut database, mut names) = (self.database.into(), Vec::new());
+        while let Ok(Some(len)) = parser.parse(rest) {
+            let words = Vec::from_iter(parser.args().iter().take(2).map(|it| &rest[it.clone()]));
+            if let [b"SELECT", number] = words[..] {
+                database = abreast_resp::parse_integer(number).unwrap_or(0) as u64;
+            }
+            names.push(command_in(database, &words));
+            parser.forget_args();
+            rest = &mut rest[len..];
+        }
+        names
+    }
+}
+
+/// What the cluster has stored for a lane.
+#[derive(Clone, Debug, Default)]
+pub(in crate::migrate) struct Stored {
+    /// Empty if there is no such lane.
+    pub(in crate::migrate) mark: String,
+    /// In how many of its blocks a command has failed.
+    faulty_blocks: u64,
+}
+
+/// Reads all the lanes of an import, in a block that only the primary takes, since it might write.
+fn read_lanes(node: &mut Connection, import: &str) -> anyhow::Result<Vec<Stored>> {
+    let mut block = redis::pipe();
+    block.atomic().cmd("IMPORT").arg(("BEGIN", "no import has this name", 0, "")).ignore();
+    (0..IMPORT_LANES).for_each(|lane| _ = block.cmd("IMPORT").arg(("MARK", import, lane)));
+    let lanes: Vec<Value> = block.query(node)?;
+    let stored = |lane| {
+        redis::from_owned_redis_value(lane)
+            .map(|(mark, faulty_blocks)| Stored { mark, faulty_blocks })
+    };
+    Ok(lanes.into_iter().map(stored).collect::<Result<_, _>>()?)
+}
+
+/// What all the lanes of one import share.
+#[derive(Clone, Copy)]
+pub(in crate::migrate) struct Destination<'a> {
+    pub(in crate::migrate) cluster: &'a Cluster,
+    /// The name under which the cluster keeps the import's marks.
+    pub(in crate::migrate) import: &'a str,
+    pub(in crate::migrate) omissions: &'a Omissions,
+}
+
+impl<'a> Destination<'a> {
+    pub(in crate::migrate) fn read_lanes(self) -> anyhow::Result<Vec<Stored>> {
+        self.cluster.primary().retry(|node| read_lanes(node, self.import))
+    }
+
+    /// Goes on with a lane whose mark is `saved_mark`.
+    pub(in crate::migrate) fn lane(self, number: usize, saved_mark: String) -> Lane<'a> {
+        let (blocks, sent, faulty_blocks, is_in_doubt) = Default::default();
+        let window =
+            Window { to: self, number, saved_mark, blocks, sent, faulty_blocks, is_in_doubt };
+        Lane { primary: self.cluster.primary(), window }
+    }
+}
+
+pub(in crate::migrate) struct Lane<'a> {
+    primary: Primary<'a>,
+    window: Window<'a>,
+}
+
+impl Lane<'_> {
+    /// Sends `blocks`, and waits until all the earlier ones are saved.
+    pub(in crate::migrate) fn send(&mut self, blocks: Vec<Block>) -> anyhow::Result<()> {
+        let unsaved = blocks.len();
+        self.window.blocks.extend(blocks);
+        self.primary.retry(|node| self.window.advance(node, unsaved))
+    }
+
+    /// Waits until every block is saved.
+    pub(in crate::migrate) fn drain(&mut self) -> anyhow::Result<()> {
+        if self.window.blocks.is_empty() { Ok(()) } else { self.send(Vec::new()) }
+    }
+
+    pub(in crate::migrate) fn saved_mark(&self) -> &str {
+        &self.window.saved_mark
+    }
+
+    /// Drains it, and reports any failures that it has not seen.
+    pub(in crate::migrate) fn finish(mut self) -> anyhow::Result<()> {
+        self.drain()?;
+        let Window { to, number, faulty_blocks, .. } = self.window;
+        let lanes = self.primary.retry(|node| read_lanes(node, to.import))?;
+        if let unseen @ 1.. = lanes[number].faulty_blocks.saturating_sub(faulty_blocks) {
+            let why = "they failed, and an earlier run named them, or the replies were lost in a failover";
+            to.omissions.add(format!("at least {unseen} more writes"), why);
+        }
+        Ok(())
+    }
+}
+
+/// The blocks that are not known to be saved.
+struct Window<'a> {
+    to: Destination<'a>,
+    number: usize,
+    /// The mark before the first of them.
+    saved_mark: String,
+    blocks: VecDeque<Block>,
+    /// How many of them the current connection has been sent.
+    sent: usize,
+    /// The saved blocks in which it has seen a command fail.
+    faulty_blocks: u64,
+    /// Whether the last attempt failed, so that any of the blocks may have been saved.
+    is_in_doubt: bool,
+}
+
+impl Window<'_> {
+    /// Sends what it has to, and reads replies until only `unsaved` blocks are left.
+    fn advance(&mut self, node: &mut Connection, unsaved: usize) -> anyhow::Result<()> {
+        if std::mem::replace(&mut self.is_in_doubt, true) {
+            self.skip_to(read_lanes(node, self.to.import)?.swap_remove(self.number).mark)?;
+        }
+        node.send_packed_command(&self.unsent())?;
+        while self.blocks.len() > unsaved {
+            self.receive(node)?;
+        }
+        (self.sent, self.is_in_doubt) = (self.blocks.len(), false);
+        Ok(())
+    }
+
+    fn skip_to(&mut self, mark: String) -> anyhow::Result<()> {
+        if mark != self.saved_mark {
+            let last_saved = self.blocks.iter().position(|block| block.mark == mark).context(
+                "the cluster has been flushed, or another import of this source has taken over",
+            )?;
+            self.blocks.drain(..=last_saved);
+        }
+        (self.saved_mark, self.sent) = (mark, 0);
+        Ok(())
+    }
+
+    fn unsent(&self) -> Vec<u8> {
+        let (import, lane, mut out) =
+            (self.to.import.as_bytes(), self.number.to_string(), Vec::new());
+        let marks = std::iter::once(&self.saved_mark).chain(self.blocks.iter().map(|it| &it.mark));
+        for (block, before) in self.blocks.iter().zip(marks).skip(self.sent) {
+            encode(
+                &mut out,
+                &[b"SELECT", itoa::Buffer::new().format(block.database).as_bytes()],
+                0,
+            );
+            encode(&mut out, &[b"MULTI"], 0);
+            encode(&mut out, &[b"IMPORT", b"BEGIN", import, lane.as_bytes(), before.as_bytes()], 0);
+            out.extend_from_slice(&block.commands);
+            encode(
+                &mut out,
+                &[b"IMPORT", b"END", import, lane.as_bytes(), block.mark.as_bytes()],
+                0,
+            );
+            encode(&mut out, &[b"EXEC"], 0);
+        }
+        out
+    }
+
+    /// Reads the replies to the first block, and drops it if it is saved.
+    fn receive(&mut self, node: &mut Connection) -> anyhow::Result<()> {
+        let block = &mut self.blocks[0];
+        let mut reply = Value::Nil;
+        for _ in 0..=block.count + FRAMING_COMMANDS {
+            reply = node.recv_response()?;
+            if let Value::ServerError(error) = reply {
+                let error = anyhow::Error::from(redis::RedisError::from(error));
+                if is_transient(&error) {
+                    return Err(error);
+                }
+                let (why, commands) = (explained(error), block.describe().join(", "));
+                bail!(
+                    "the import cannot go on, since the cluster refuses these writes ({why}): {commands}"
+                );
+            }
+        }
+        let Value::Array(replies) = reply else { bail!("EXEC was answered with {reply:?}") };
+        if replies.iter().any(|reply| matches!(reply, Value::ServerError(_))) {
+            self.faulty_blocks += 1;
+            for (command, reply) in block.describe().into_iter().zip(replies.into_iter().skip(1)) {
+                if let Value::ServerError(error) = reply {
+                    self.to.omissions.add(command, explain(error.into()));
+                }
+            }
+        }
+        self.saved_mark = self.blocks.pop_front().expect("it was just read").mark;
+        Ok(())
+    }
+}

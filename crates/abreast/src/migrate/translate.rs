@@ -1,0 +1,135 @@
+//! What to do with each command that the source sends its replicas.
+//!
+//! Redis sends effects: a script comes as its writes, an expiry as a deletion, and a random pop as the
+//! removal of what it drew. So nearly every command is passed on as it is.
+
+use abreast_commands::{Command, keyword};
+use abreast_resp::parse_integer;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Step<'a> {
+    /// It changes no data.
+    Ignore,
+    Select(u64),
+    BeginTransaction,
+    EndTransaction,
+    PassOn,
+    /// Pass it on, but it reaches keys that it does not name.
+    PassOnToWholeDatabase,
+    /// Send these commands in its place. They may fall short of it, for the reason that is given.
+    Replace(Vec<Vec<&'a [u8]>>, Option<&'static str>),
+}
+
+const LACKS_COMMAND: &str = "Abreast lacks this command";
+const LACKS_FIELD_DEADLINES: &str =
+    "deadlines on single fields or members (the rest of the write is copied)";
+
+const LACKS_PRODUCERS: &str = "the ids of idempotent producers (the entry is copied)";
+const XACKDEL: &[u8] = b"for i = 2, #ARGV do \
+    if redis.call('XACK', KEYS[1], ARGV[1], ARGV[i]) == 1 then redis.call('XDEL', KEYS[1], ARGV[i]) end end";
+
+/// Whether a command may make a key outlive its old deadline.
+pub(super) fn renews_key(words: &[&[u8]]) -> bool {
+    is_any(words[0], &["EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST"])
+}
+
+/// `words` must not be empty.
+pub(super) fn translate<'a>(words: &[&'a [u8]]) -> Step<'a> {
+    let is_known = Command::of(words.iter().copied()).is_some_and(|command| {
+        command.uses_data()
+            && command.accepts(words.len())
+            && !command.lacks_subcommand(words.len())
+    });
+    let step = match (&keyword(words[0])[..], &words[1..]) {
+        (b"ping" | b"replconf", _) => Some(Step::Ignore),
+        (b"select", [number]) => parse_integer(number).map(|number| Step::Select(number as u64)),
+        (b"multi", _) => Some(Step::BeginTransaction),
+        (b"exec", _) => Some(Step::EndTransaction),
+        (b"flushall" | b"flushdb" | b"swapdb", _) => {
+            is_known.then_some(Step::PassOnToWholeDatabase)
+        }
+        (b"set", [_, _, _, _, ..]) => Some(set(words)),
+        (b"xadd" | b"xtrim", [_, ..]) if is_known => Some(xadd_or_xtrim(words)),
+        _ if is_known => Some(Step::PassOn),
+        // No field has a deadline here.
+        (b"hpersist", _) => Some(Step::Ignore),
+        (b"hpexpireat", _) => Some(Step::Replace(Vec::new(), Some(LACKS_FIELD_DEADLINES))),
+        (b"hsetex", [key, rest @ ..]) => hsetex(key, rest),
+        (b"hgetdel", [key, _, _, fields @ ..]) => Some(replace_with(&[&[b"HDEL", key], fields])),
+        (b"xdelex", [key, rest @ ..]) => ids(rest).map(|ids| replace_with(&[&[b"XDEL", key], ids])),
+        (b"xackdel", [key, group, rest @ ..]) => {
+            ids(rest).map(|ids| replace_with(&[&[b"EVAL", XACKDEL, b"1", key, group], ids]))
+        }
+        (b"msetex", [count, rest @ ..]) => msetex(count, rest),
+        _ => None,
+    };
+    step.unwrap_or(Step::Replace(Vec::new(), Some(LACKS_COMMAND)))
+}
+
+fn is_any(word: &[u8], names: &[&str]) -> bool {
+    names.iter().any(|name| word.eq_ignore_ascii_case(name.as_bytes()))
+}
+
+/// One command, whose words are all those of `parts`.
+fn replace_with<'a>(parts: &[&[&'a [u8]]]) -> Step<'a> {
+    Step::Replace(vec![parts.concat()], None)
+}
+
+/// Leaves out a comparison with the old value, which held, or the command would not have been sent.
+fn set<'a>(words: &[&'a [u8]]) -> Step<'a> {
+    let is_comparison = |&place: &usize| is_any(words[place], &["IFEQ", "IFNE", "IFDEQ", "IFDNE"]);
+    let place = (3..words.len() - 1).find(is_comparison);
+    place.map_or(Step::PassOn, |place| replace_with(&[&words[..place], &words[place + 2..]]))
+}
+
+/// Leaves out Redis 8's options that make no difference to the entries.
+fn xadd_or_xtrim<'a>(words: &[&'a [u8]]) -> Step<'a> {
+    let (mut kept, mut rest, mut shortfall) = (words[..2].to_vec(), &words[2..], None);
+    // Fields may have any names, so this stops at the first word that is not part of an option.
+    while let Some(option) = rest.first() {
+        let has_operator = rest.get(1).is_some_and(|word| is_any(word, &["=", "~"]));
+        let (len, is_kept) = match &keyword(option)[..] {
+            b"nomkstream" => (1, true),
+            b"maxlen" | b"minid" | b"limit" => (2 + usize::from(has_operator), true),
+            b"keepref" => (1, false),
+            b"idmpauto" => (2, false),
+            b"idmp" => (3, false),
+            _ => break,
+        };
+        let Some(taken) = rest.split_off(..len) else { break };
+        kept.extend(taken.iter().filter(|_| is_kept));
+        shortfall = shortfall.or((!is_kept && len > 1).then_some(LACKS_PRODUCERS));
+    }
+    kept.extend(rest);
+    Step::Replace(vec![kept], shortfall)
+}
+
+/// The ids in `[KEEPREF] IDS count id…`.
+fn ids<'w, 'a>(words: &'w [&'a [u8]]) -> Option<&'w [&'a [u8]]> {
+    match words {
+        [option, rest @ ..] if is_any(option, &["KEEPREF"]) => ids(rest),
+        [rest @ .., option] if is_any(option, &["KEEPREF"]) => ids(rest),
+        [keyword, count, ids @ ..] if is_any(keyword, &["IDS"]) => {
+            (parse_integer(count)? == ids.len() as i64).then_some(ids)
+        }
+        _ => None,
+    }
+}
+
+/// `HSETEX key option… FIELDS count field value…`. Its conditions held, or it would not have been sent.
+fn hsetex<'a>(key: &'a [u8], rest: &[&'a [u8]]) -> Option<Step<'a>> {
+    let (options, fields) = rest.split_at(rest.iter().position(|word| is_any(word, &["FIELDS"]))?);
+    let has_deadline = options.iter().any(|word| is_any(word, &["EX", "PX", "EXAT", "PXAT"]));
+    let hset = [&[b"HSET", key], fields.get(2..)?].concat();
+    Some(Step::Replace(vec![hset], has_deadline.then_some(LACKS_FIELD_DEADLINES)))
+}
+
+/// `MSETEX count key value… option…`, likewise.
+fn msetex<'a>(count: &[u8], rest: &[&'a [u8]]) -> Option<Step<'a>> {
+    let count = usize::try_from(parse_integer(count)?).ok()?;
+    let (pairs, options) = rest.split_at_checked(count.checked_mul(2)?)?;
+    let options =
+        Vec::from_iter(options.iter().copied().filter(|word| !is_any(word, &["NX", "XX"])));
+    let sets = pairs.chunks(2).map(|pair| [&[&b"SET"[..]], pair, &options].concat());
+    Some(Step::Replace(sets.collect(), None))
+}

@@ -1,0 +1,186 @@
+//! `abreast import --follow`.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use rand::prelude::*;
+use rustix::process::Signal;
+
+use crate::common::redis::Redis;
+use crate::common::{Cluster, Connection, RaiseOnDrop, wait_until};
+use crate::{Running, assert_has, assert_same, fill, import, source, write};
+
+fn follow(redis: &Redis, cluster: &Cluster, options: &[&str]) -> Running {
+    let address = cluster.address(cluster.backups()[0]);
+    let mut import = Running::start(redis.url(), &address, &[&["--follow"], options].concat());
+    import.wait_for_line("following");
+    import
+}
+
+/// Waits until the cluster has saved all that this connection has written at the source.
+#[track_caller]
+fn wait_saved(client: &mut Connection) {
+    assert_eq!(client.ask("WAIT 1 50000"), "1");
+}
+
+/// Writes whose result shows if one is repeated, lost or out of order.
+fn write_at_random(client: &mut Connection, rng: &mut StdRng) {
+    const SHAPES: &[&str] = &[
+        "INCR n#",
+        "APPEND t# #",
+        "RPUSH l# # #;LMOVE l# l# LEFT RIGHT",
+        "SADD s# # # #;SPOP s#;SUNIONSTORE s# s# s#",
+        "ZINCRBY z# 1.# m#;ZPOPMIN z#",
+        "HINCRBYFLOAT h# f# 0.#",
+        "MULTI;INCR credit;DECR debit;EXEC",
+        "EVAL redis.call('incr','credit')redis.call('decr','debit') 0",
+        "XADD events MAXLEN ~ 500 * f #;XREADGROUP GROUP h c# STREAMS events >;XAUTOCLAIM events h c# 0 0 COUNT #",
+        "INCR brief#;PEXPIRE brief# 1#;PERSIST brief#",
+    ];
+    let shapes = Vec::from_iter((0..20).map(|_| *SHAPES.choose(rng).unwrap())).join(";");
+    let digit = |c| if c == '#' { rng.random_range('2'..='9') } else { c };
+    write(client, String::from_iter(shapes.chars().map(digit)).split(';'));
+}
+
+#[test]
+fn a_busy_source_is_copied_exactly_through_failovers_restarts_and_lost_links() {
+    let mut cluster = Cluster::start(3);
+    let (redis, stop) =
+        (source(&cluster, &["--repl-backlog-size", "512mb"]), AtomicBool::new(false));
+    fill(&mut redis.connect());
+    let mut import = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let (mut client, mut rng) = (redis.connect(), StdRng::seed_from_u64(1));
+            while !stop.load(Relaxed) {
+                write_at_random(&mut client, &mut rng);
+                // This leaves a starved machine able to catch up.
+                std::thread::sleep(std::time::Duration::from_millis(1));
+            }
+            write(&mut client, (2..=9).map(|n| format!("PERSIST brief{n}")));
+        });
+        let _stop = RaiseOnDrop(&stop);
+        let mut import = follow(&redis, &cluster, &[]);
+        for fault in 0..6 {
+            match fault % 3 {
+                0 => {
+                    let primary = cluster.primary();
+                    cluster.kill(primary);
+                    cluster.primary();
+                    cluster.start_all();
+                }
+                1 => {
+                    drop(import);
+                    import = Running::start(redis.url(), &cluster.address(0), &["--follow"]);
+                    import.wait_for_line("Going on from offset");
+                }
+                _ => assert_eq!(redis.connect().ask("CLIENT KILL TYPE replica"), "1"),
+            }
+            let goal = redis.connect().ask("INCRBY credit 0").int() + 100;
+            wait_until("the cluster has newer writes", || {
+                let pair = cluster.connect_primary().ask("MGET credit debit").to_string();
+                let pair = Vec::from_iter(
+                    pair.trim_matches(['[', ']']).split(' ').flat_map(str::parse::<i64>),
+                );
+                assert_eq!(pair.iter().sum::<i64>(), 0, "a transaction was divided");
+                pair.first() > Some(&goal)
+            });
+        }
+        import
+    });
+    assert_has(&import.signal(Signal::INT).wait().success(), &["caught up"]);
+    assert_same(&redis, &cluster);
+}
+
+#[test]
+fn a_key_that_the_source_renewed_outlives_its_old_deadline_however_late_the_renewal_comes() {
+    let cluster = Cluster::start(2);
+    let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());
+    let (mut client, mut import) = (redis.connect(), follow(&redis, &cluster, &[]));
+    let now_ms = |server: &mut Connection| server.ask("TIME").list()[0].int() * 1000;
+    // On a slow machine the deadline may pass before the renewal. Then this allows more time.
+    let deadline = (1..).map(|attempt| 2000 * attempt).find_map(|allowed| {
+        let deadline = now_ms(&mut client) + allowed;
+        import.signal(Signal::CONT);
+        write(
+            &mut client,
+            ["DEL session", "RPUSH session a", &format!("PEXPIREAT session {deadline}")],
+        );
+        wait_saved(&mut client);
+        import.signal(Signal::STOP);
+        let replies = client.pipeline(&["RPUSH session b", "PEXPIREAT session 4000000000000"]);
+        (replies == "[2 1]").then_some(deadline)
+    });
+    wait_until("the sweeper would have come", || Some(now_ms(&mut primary) - 1000) > deadline);
+    assert_eq!(primary.ask("DBSIZE"), "1");
+    wait_until("clients see it as expired", || {
+        cluster.connect_backup().ask("EXISTS session") == "0"
+    });
+    import.signal(Signal::CONT);
+    wait_saved(&mut client);
+    assert_eq!(primary.ask("LRANGE session 0 -1"), "[a b]");
+
+    // After the cut-over the cluster deletes expired keys by itself.
+    write(&mut client, ["DEBUG SET-ACTIVE-EXPIRE 0", "SET brief 1 PX 1"]);
+    import.signal(Signal::TERM).wait().success();
+    wait_until("the key is deleted", || primary.ask("DBSIZE") == "1");
+
+    // So another run cannot vouch for the renewals that it has missed.
+    write(&mut client, ["EXPIRE session 5000"]);
+    let complaint = follow(&redis, &cluster, &[]).signal(Signal::INT).wait().failure();
+    assert_has(&complaint, &["\"session\"", "may have expired"]);
+}
+
+#[test]
+fn a_source_that_has_restarted_does_not_empty_the_cluster() {
+    let cluster = Cluster::start(2);
+    let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());
+    write(&mut redis.connect(), ["SET old 1"]);
+    let mut running = follow(&redis, &cluster, &["--flush"]);
+    drop(redis);
+    let redis = source(&cluster, &[]);
+    write(&mut redis.connect(), ["SET new 1"]);
+    assert_has(&running.wait().failure(), &["cannot go on", "--flush"]);
+    assert_has(
+        &import(redis.url(), &cluster, &["--follow"]).failure(),
+        &["cannot go on", "--flush"],
+    );
+    assert_eq!(primary.ask("KEYS *"), "[old]");
+
+    let mut running = follow(&redis, &cluster, &["--flush"]);
+    assert_eq!(primary.ask("KEYS *"), "[new]");
+    drop(redis);
+    assert_has(&running.signal(Signal::INT).wait().failure(), &["lacks any later ones"]);
+}
+
+#[test]
+fn a_flush_at_the_source_is_followed_only_if_the_cluster_has_no_keys_of_its_own() {
+    let cluster = Cluster::start(2);
+    let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());
+    let (mut client, mut import) = (redis.connect(), follow(&redis, &cluster, &[]));
+    write(&mut client, ["SET a 1", "FLUSHALL", "SET b 1"]);
+    wait_saved(&mut client);
+    write(&mut client, ["FLUSHDB", "SET c 1"]);
+    import.signal(Signal::INT).wait().success();
+    assert_eq!(primary.ask("KEYS *"), "[c]");
+
+    write(&mut primary, ["FLUSHALL", "SET ours 1"]);
+    let mut import = follow(&redis, &cluster, &[]);
+    write(&mut client, ["FLUSHALL"]);
+    assert_has(&import.wait().failure(), &["FLUSHALL", "keys of its own"]);
+    assert_eq!(primary.ask("EXISTS ours c"), "2");
+}
+
+#[test]
+fn a_write_that_fails_is_named_and_is_not_forgotten_by_the_next_run() {
+    let cluster = Cluster::start(2);
+    let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());
+    let (mut client, mut first) = (redis.connect(), follow(&redis, &cluster, &[]));
+    write(&mut primary, ["SET queue text"]);
+    write(&mut client, ["RPUSH queue job", "INCR after"]);
+    wait_saved(&mut client);
+
+    let mut second = follow(&redis, &cluster, &[]);
+    write(&mut client, ["INCR after"]);
+    assert_has(&first.wait().failure(), &["RPUSH \"queue\" in database 0", "taken over"]);
+    assert_has(&second.signal(Signal::INT).wait().failure(), &["at least 1 more writes"]);
+    assert_eq!(primary.ask("GET after"), "2");
+}

@@ -1,0 +1,36 @@
+//! Moving data in and out.
+
+use super::{ALONE, Group, read, server, write};
+use crate::command::Command;
+use crate::flags::Flags;
+use crate::handlers::{dump, import, streams};
+use crate::key_spec::{KeySpec, ONE};
+use crate::server_command::ServerCommand::{Container, Help, ReplConf, Sync};
+
+pub(super) const GROUP: Group = Group {
+    title: "Moving data in and out",
+    name: "generic",
+    category: "@keyspace",
+    commands: COMMANDS,
+};
+
+const IMPORTS: Flags = Flags::ADMIN.union(Flags::NO_SCRIPT);
+
+#[rustfmt::skip]
+const COMMANDS: &[Command] = &[
+    read("dump", 2, ONE, dump::dump, "Gives a key's value in Redis 7.0's format."),
+    server("import", -2, Container, "Is what `abreast import` sends with its writes, so that each is applied once.").with(IMPORTS).with_subcommands(IMPORT),
+    server("replconf", -1, ReplConf, "Takes `rdb-only 1`, which has to come before SYNC.").with(ALONE).with(Flags::ADMIN),
+    write("restore", -4, ONE, dump::restore, "Creates a key from what DUMP gave, here or in Redis or Valkey. Ignores IDLETIME and FREQ.").costs("The value must fit in one record."),
+    server("sync", 1, Sync, "Sends all the data as an RDB file, and closes the connection.").with(ALONE).with(Flags::ADMIN),
+];
+
+#[rustfmt::skip]
+const IMPORT: &[Command] = &[
+    write("import|begin", 5, KeySpec::None, import::begin, "Ends its block unless a lane has the given mark.").with(IMPORTS),
+    write("import|consumer", -6, KeySpec::Range { first: 2, last: 2, step: 1 }, streams::import::consumer, "Gives a stream's consumer its time and its pending entries.").with(IMPORTS),
+    write("import|end", 5, KeySpec::None, import::end, "Sets a lane's mark.").with(IMPORTS),
+    server("import|help", 2, Help, "Lists the subcommands."),
+    write("import|hold", 4, KeySpec::None, import::hold, "Keeps expired keys from being deleted, for some milliseconds.").with(IMPORTS),
+    read("import|mark", 4, KeySpec::None, import::mark, "Gives a lane's mark, and how many of its blocks had errors.").with(IMPORTS),
+];
