@@ -6,7 +6,9 @@
 //! An event is its tag, a byte for its kind, and its payload after its length. A record that has
 //! events begins with the first of them, so its first byte tells whether it has any.
 
-use crate::varint::{put_bytes, take_bytes};
+use std::ops::Index;
+
+use crate::varint::{self, put_bytes, take_bytes};
 
 /// The most that one record may hold.
 pub const MAX_RECORD_BYTES: usize = 64 << 20;
@@ -66,12 +68,38 @@ pub struct Event<'a> {
     pub payload: &'a [u8],
 }
 
+/// Where some bytes lie in a [`RecordBuilder`], which can be indexed by it until an event is added.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Span {
+    start: u32,
+    len: u32,
+}
+
+/// Where the parts of a [`Write::Object`] lie.
+#[derive(Clone, Copy, Debug)]
+pub struct ObjectSpans {
+    /// Its key, which it may share with the writes before it.
+    pub key: Span,
+    /// Its field.
+    pub field: Span,
+    /// Its value, unless it is deleted.
+    pub value: Option<Span>,
+}
+
 /// Encodes one record.
 #[derive(Debug, Default)]
 pub struct RecordBuilder {
     bytes: Vec<u8>,
-    /// Where in `bytes` the last key lies.
-    last_key: Option<std::ops::Range<usize>>,
+    last_key: Option<Span>,
+}
+
+impl Index<Span> for RecordBuilder {
+    type Output = [u8];
+
+    #[inline(always)]
+    fn index(&self, Span { start, len }: Span) -> &[u8] {
+        &self.bytes[start as usize..start as usize + len as usize]
+    }
 }
 
 impl RecordBuilder {
@@ -80,19 +108,50 @@ impl RecordBuilder {
         Self { bytes: Vec::with_capacity(bytes), last_key: None }
     }
 
+    /// The memory that it holds.
+    #[inline]
+    pub fn capacity(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    /// Has `reserve`, which acts like [`Vec::reserve`], make room for a write whose key, field and
+    /// value have `len` bytes in all.
+    #[inline(always)]
+    pub fn reserve_entry<T>(
+        &mut self,
+        len: usize,
+        reserve: impl FnOnce(&mut Vec<u8>, usize) -> T,
+    ) -> T {
+        reserve(&mut self.bytes, 1 + 3 * varint::MAX_SIZE + len)
+    }
+
     /// Adds a write.
     pub fn push(&mut self, write: Write<'_>) {
         match write {
             Write::Object { key, field, value } => {
-                self.push_tag_and_key(if value.is_some() { PUT } else { DELETE }, key);
-                put_bytes(&mut self.bytes, field);
-                if let Some(value) = value {
-                    put_bytes(&mut self.bytes, value);
-                }
+                self.push_object(key, field, value.as_ref().map(std::slice::from_ref));
             }
-            Write::ClearMembers { key } => self.push_tag_and_key(CLEAR_MEMBERS, key),
+            Write::ClearMembers { key } => _ = self.push_clear_members(key),
             Write::ClearAll => self.bytes.push(CLEAR_ALL),
         }
+    }
+
+    /// Adds a [`Write::Object`] whose value is `parts` laid end to end.
+    #[inline(always)]
+    pub fn push_object(
+        &mut self,
+        key: &[u8],
+        field: &[u8],
+        parts: Option<&[&[u8]]>,
+    ) -> ObjectSpans {
+        let key = self.push_tag_and_key(if parts.is_some() { PUT } else { DELETE }, key);
+        let field = self.push_parts(&[field]);
+        ObjectSpans { key, field, value: parts.map(|parts| self.push_parts(parts)) }
+    }
+
+    /// Adds a [`Write::ClearMembers`], and says where its key lies.
+    pub fn push_clear_members(&mut self, key: &[u8]) -> Span {
+        self.push_tag_and_key(CLEAR_MEMBERS, key)
     }
 
     /// Adds an event. Events keep their order among themselves, and count toward [`MAX_RECORD_BYTES`].
@@ -103,26 +162,46 @@ impl RecordBuilder {
         if !had_events {
             let size = self.bytes.len() - start;
             self.bytes.rotate_right(size);
-            self.last_key = self.last_key.take().map(|key| key.start + size..key.end + size);
+            self.last_key.iter_mut().for_each(|key| key.start += size as u32);
         }
     }
 
-    fn push_tag_and_key(&mut self, tag: u8, key: &[u8]) {
-        if self.last_key.clone().is_some_and(|last| &self.bytes[last] == key) {
+    #[inline(always)]
+    fn push_tag_and_key(&mut self, tag: u8, key: &[u8]) -> Span {
+        if let Some(last) = self.last_key.filter(|last| self[*last] == *key) {
             self.bytes.push(tag | SAME_KEY);
-        } else {
-            self.bytes.push(tag);
-            put_bytes(&mut self.bytes, key);
-            self.last_key = Some(self.bytes.len() - key.len()..self.bytes.len());
+            return last;
         }
+        self.bytes.push(tag);
+        let span = self.push_parts(&[key]);
+        *self.last_key.insert(span)
+    }
+
+    /// Adds the length of `parts` together, and then each.
+    #[inline(always)]
+    fn push_parts(&mut self, parts: &[&[u8]]) -> Span {
+        let len: usize = parts.iter().map(|part| part.len()).sum();
+        varint::put(&mut self.bytes, len as u64);
+        let start = self.bytes.len() as u32;
+        for part in parts {
+            // A header's field is empty, and its last part is mostly one byte. Neither is worth a call.
+            match part {
+                [] => {}
+                [byte] => self.bytes.push(*byte),
+                _ => self.bytes.extend_from_slice(part),
+            }
+        }
+        Span { start, len: len as u32 }
     }
 
     /// The record so far.
+    #[inline]
     pub fn record(&self) -> Record<'_> {
         Record(&self.bytes)
     }
 
     /// Starts again, keeping the allocation.
+    #[inline]
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.last_key = None;
@@ -135,6 +214,7 @@ pub struct Record<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Record<'a> {
     /// The encoded size in bytes.
+    #[inline]
     pub fn size(self) -> usize {
         self.0.len()
     }

@@ -1,5 +1,5 @@
 //! The writes of a transaction that has very many, in little more memory than its record will take.
-//! It answers as the [usual form](super::writes) does, but has its keys in the order of their shards.
+//! It answers as the [usual form](super::indexed_record) does, but has its keys in the order of their shards.
 
 use abreast_budget::OverBudget;
 use abreast_log::{Position, Write, varint};
@@ -88,10 +88,18 @@ impl Compact {
         State::decode(self.keys.get((key.shard() as u32, key.bytes)).flatten())
     }
 
-    fn put_state(&mut self, key: Key<'_>, state: State<'_>) -> Result<(), OverBudget> {
-        let mut front = SmallVec::<[u8; 8]>::from_slice(&[state.flags]);
-        front.extend(state.space.into_iter().flat_map(u32::to_le_bytes));
-        self.keys.set((key.shard() as u32, key.bytes), Some([&front, state.header]))
+    /// Stores a key's state, whose header is `parts` laid end to end.
+    fn put_state(
+        &mut self,
+        key: Key<'_>,
+        (flags, space): (u8, Option<u32>),
+        parts: &[&[u8]],
+    ) -> Result<(), OverBudget> {
+        let mut front = SmallVec::<[u8; 8]>::from_slice(&[flags]);
+        front.extend(space.into_iter().flat_map(u32::to_le_bytes));
+        let mut all = SmallVec::<[&[u8]; 8]>::from_slice(&[&front]);
+        all.extend_from_slice(parts);
+        self.keys.set((key.shard() as u32, key.bytes), Some(&all))
     }
 
     /// Gives a key a flag that it lacks. Returns its space.
@@ -107,7 +115,7 @@ impl Compact {
             space = Some(self.spaces);
             self.spaces += 1;
         }
-        self.put_state(key, State { flags, space, header: &header }).map(|()| space)
+        self.put_state(key, (flags, space), &[&header]).map(|()| space)
     }
 
     pub(super) fn get(&self, key: Key<'_>, field: &[u8]) -> Option<Option<&[u8]>> {
@@ -123,18 +131,18 @@ impl Compact {
         &mut self,
         key: Key<'_>,
         field: &[u8],
-        value: Option<&[u8]>,
+        value: Option<&[&[u8]]>,
     ) -> Result<(), OverBudget> {
         if field != HEADER {
             let space = self.add_flag(key, HAS_SPACE)?.expect("it has just been given one");
-            return self.members.set((space, field), value.map(|value| [value, &[]]));
+            return self.members.set((space, field), value);
         }
         let State { flags, space, .. } = self.state(key);
         let flags = match value {
             Some(_) => flags | HEADER_WRITTEN | HEADER_PRESENT | WAS_PUT,
             None => (flags | HEADER_WRITTEN) & !HEADER_PRESENT,
         };
-        self.put_state(key, State { flags, space, header: value.unwrap_or_default() })
+        self.put_state(key, (flags, space), value.unwrap_or_default())
     }
 
     pub(super) fn clear_members(&mut self, key: Key<'_>) -> Result<(), OverBudget> {

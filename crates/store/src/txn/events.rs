@@ -26,6 +26,13 @@ impl Events {
     }
 
     #[inline]
+    pub(crate) fn clear(&mut self) {
+        if self.charge.bytes() > 0 {
+            *self = Self::default();
+        }
+    }
+
+    #[inline]
     pub(crate) fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

@@ -3,6 +3,7 @@
 mod compact;
 mod events;
 pub(crate) mod hot_keys;
+mod indexed_record;
 pub(crate) mod lock_set;
 pub(crate) mod reservations;
 pub(crate) mod snapshot;

@@ -224,9 +224,9 @@ impl Table {
     pub(super) fn set(
         &mut self,
         name: Name<'_>,
-        value: Option<[&[u8]; 2]>,
+        value: Option<&[&[u8]]>,
     ) -> Result<(), OverBudget> {
-        let value_len = value.map(|[front, back]| front.len() + back.len());
+        let value_len = value.map(|parts| parts.iter().map(|part| part.len()).sum::<usize>());
         let least = name.1.len() + value_len.unwrap_or(0);
         abreast_budget::admit(least + 4 * PAGE_BYTES)?;
         let mut entry = std::mem::take(&mut self.scratch);

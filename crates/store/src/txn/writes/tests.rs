@@ -1,10 +1,9 @@
-//! The compact form against the loose one, which is too simple to be wrong.
+//! The loose form against a plain map, and the compact form against the loose one.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use abreast_budget::{Account, Budget};
-use abreast_log::Record;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -52,7 +51,7 @@ fn the_compact_form_answers_and_encodes_as_the_loose_one_does() {
             let clears = rng.random_ratio(1, fields.max(20));
             for writes in [&mut loose, &mut compact] {
                 match clears {
-                    true => writes.clear_members(key).unwrap(),
+                    true => writes.clear_members(SECRET, key).unwrap(),
                     false => writes.set(SECRET, key, field, value).unwrap(),
                 }
             }
@@ -77,10 +76,61 @@ fn the_compact_form_answers_and_encodes_as_the_loose_one_does() {
         assert!(a == b, "seed {seed}");
         let counted = compact.compact.as_ref().unwrap().encoded_bytes().exact;
         [&mut compact, &mut loose].into_iter().for_each(|writes| writes.encode().unwrap());
-        let (a, b) = (compact.record.record(), loose.record.record());
+        let (a, b) = (compact.record(), loose.record());
         assert_eq!([a.size(), counted + usize::from(loose.wiped)], [b.size(); 2]);
         assert!(parts(a) == parts(b), "seed {seed}");
     }
+}
+
+#[test]
+fn a_record_has_each_objects_last_write_once() {
+    let (mut logged_as_written, mut writes) = (0, Box::<Writes>::default());
+    for seed in 0..3000 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (keys, count) = (rng.random_range(1..20), [3, 8, 60, 400][seed as usize % 4]);
+        // A field of `None` stands for the key's clear.
+        let mut model = BTreeMap::<(Vec<u8>, Option<Vec<u8>>), Option<Vec<u8>>>::new();
+        for _ in 0..count {
+            let (name, value) = (bytes(rng, keys), rng.random_ratio(3, 4).then(|| bytes(rng, 500)));
+            let field = if rng.random_ratio(1, 3) { Vec::new() } else { bytes(rng, 50) };
+            let (key, object) = (Key::public(&name), (name.clone(), Some(field.clone())));
+            let clear = model.get(&(name.clone(), None)).filter(|_| !field.is_empty());
+            assert_eq!(writes.get(key, &field), model.get(&object).or(clear).map(Option::as_deref));
+            if rng.random_ratio(1, 10) {
+                writes.clear_members(SECRET, key).unwrap();
+                model.retain(|(other, field), _| *other != name || field.as_deref() == Some(&[]));
+                model.insert((name, None), None);
+            } else {
+                writes.set(SECRET, key, &field, value.as_deref()).unwrap();
+                model.insert(object, value);
+            }
+        }
+        writes.encode().unwrap();
+        logged_as_written += usize::from(writes.encoded.record().size() == 0);
+        for write in writes.record().writes() {
+            let (field, value) = match write {
+                Write::Object { field, value, .. } => (Some(field.to_vec()), value),
+                _ => (None, None),
+            };
+            let expected = model.remove(&(write.key().unwrap().to_vec(), field));
+            assert_eq!(expected, Some(value.map(<[u8]>::to_vec)), "seed {seed}");
+        }
+        assert!(model.is_empty(), "seed {seed}");
+        writes.give_back();
+        writes = Writes::take_spare();
+    }
+    assert!(logged_as_written > 300);
+}
+
+#[test]
+fn overwriting_one_object_takes_no_more_memory_each_time() {
+    static BUDGET: Budget = Budget::new(1 << 30);
+    Account::new(&BUDGET).track(FREE_BYTES, || {
+        let mut writes = Writes::default();
+        for _ in 0..10_000 {
+            writes.set(SECRET, Key::public(b"key"), HEADER, Some(&[7; 1000])).unwrap();
+        }
+    });
 }
 
 #[test]
@@ -96,7 +146,7 @@ fn small_writes_take_little_more_memory_than_their_record() {
                 writes.set(SECRET, Key::public(&key), field, Some(b"v")).unwrap();
             }
             writes.encode().unwrap();
-            let (memory, record) = (writes.memory_bytes(), writes.record.record().size());
+            let (memory, record) = (writes.memory_bytes(), writes.record().size());
             assert!(record < memory && memory < record * 3 / 2, "{memory} for {record}");
         });
     }
