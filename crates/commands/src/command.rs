@@ -143,19 +143,22 @@ impl Command {
     }
 
     /// The same, and it adds their hashes to `hashes`, for [`Args::with_hashes`].
-    #[inline]
+    #[inline(always)]
     pub fn hash_keys(
         &self,
         args: &Args<'_>,
         hashes: &mut Vec<u64>,
         mut each: impl FnMut(&Key<'_>),
     ) {
-        let first = hashes.len();
+        let (first, mut is_whole) = (hashes.len(), true);
         self.key_names(args, |place, name| {
             let key = args.key_at(place, name);
-            keep_hash(hashes, first, place, &key);
+            is_whole &= keep_hash(hashes, first, place, &key);
             each(&key);
         });
+        if !is_whole {
+            hashes.truncate(first);
+        }
     }
 
     /// Passes on those keys as they are stored, without hashing them.

@@ -37,7 +37,7 @@ pub use glob::{Glob, KeptGlob};
 pub use handlers::import::{IMPORT_LANES, import_holds_expired_keys};
 pub use layout::{Key, deadline, export_key, key_name, likely_deadline, stored_key};
 pub use reference::reference_page;
-pub use request::{Args, Unlisted};
+pub use request::{Args, Unlisted, kept_hashes};
 pub use server_command::{
     ClientCommand, ClusterCommand, ScriptCommand, ScriptKind, ServerCommand, Subscription,
 };

@@ -117,12 +117,26 @@ impl<'a> Args<'a> {
 }
 
 /// Adds the hash of the key at `place` to a request's hashes, which start at `first` in `hashes`.
-#[inline]
-pub(crate) fn keep_hash(hashes: &mut Vec<u64>, first: usize, place: usize, key: &Key<'_>) {
-    if place <= MOST_HASHES && first + place > hashes.len() {
-        hashes.resize(first + place - 1, UNKNOWN);
-        hashes.push(key.hashed().hash());
+/// It fails if that leaves out a key which [`kept_hashes`] would expect.
+#[inline(always)]
+pub(crate) fn keep_hash(hashes: &mut Vec<u64>, first: usize, place: usize, key: &Key<'_>) -> bool {
+    let hash = key.hashed().hash();
+    if place > MOST_HASHES || first + place <= hashes.len() {
+        return place > MOST_HASHES;
     }
+    while hashes.len() + 1 < first + place {
+        hashes.push(UNKNOWN);
+    }
+    hashes.push(hash);
+    hash != UNKNOWN
+}
+
+/// The hashes of the keys of a request of `argc` words, if
+/// [`Command::hash_keys`](crate::Command::hash_keys) has kept them all.
+#[inline(always)]
+pub fn kept_hashes(hashes: &[u64], argc: usize) -> Option<impl Iterator<Item = u64>> {
+    let has_all = !hashes.is_empty() && argc <= MOST_HASHES + 1;
+    has_all.then(|| hashes.iter().copied().filter(|hash| *hash != UNKNOWN))
 }
 
 impl<'a> Deref for Args<'a> {

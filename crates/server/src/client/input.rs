@@ -4,18 +4,17 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
-use std::ops::Range;
 use std::pin::pin;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use abreast_budget::OverBudget;
-use abreast_commands::Command;
 use abreast_resp::{Limits, Parser, ProtocolError};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::REQUEST_LIMITS;
 use crate::client::memory::{KEEP_BYTES, footprint, trim};
+use crate::client::plan::{Plan, Step};
 use crate::client::request::{ARG_BYTES, Request, command_of, needs_no_list};
 
 /// A read asks for at least this much.
@@ -39,18 +38,6 @@ const MAX_SPARES: usize = 8;
 
 thread_local!(static SPARES: RefCell<Vec<Input>> = const { RefCell::new(Vec::new()) });
 
-/// What is remembered of a request that has been parsed.
-#[derive(Debug)]
-struct Parsed {
-    command: Option<&'static Command>,
-    len: usize,
-    /// Which of the parser's arguments are its own.
-    args: Range<usize>,
-    unlisted: usize,
-    /// Which of the input's hashes are its own.
-    hashes: Range<usize>,
-}
-
 #[derive(Debug)]
 pub(crate) struct Input {
     bytes: Vec<u8>,
@@ -59,7 +46,7 @@ pub(crate) struct Input {
     /// Where the group ends. Never before `start`.
     parsed_to: usize,
     parser: Parser,
-    group: Vec<Parsed>,
+    group: Vec<Step>,
     /// Those of the group's keys.
     hashes: Vec<u64>,
     /// How many of `group` have been answered.
@@ -98,23 +85,21 @@ impl Input {
 
     /// Adds the next request to the group, if all of it has arrived, and says whether it did.
     pub(crate) fn parse_next(&mut self) -> bool {
-        self.parse_and_plan(&mut |_, _| {})
+        self.parse_and_plan(|_, _| {})
     }
 
     /// The same, and it shows the request to `plan`, which may add the hashes of its keys to a list.
     /// They come with the request from then on.
-    pub(crate) fn parse_and_plan(
-        &mut self,
-        plan: &mut dyn FnMut(Request<'_>, &mut Vec<u64>),
-    ) -> bool {
+    #[inline(always)]
+    pub(crate) fn parse_and_plan(&mut self, plan: impl FnOnce(Request<'_>, &mut Vec<u64>)) -> bool {
         if self.error.is_some() {
             return false;
         }
         let bytes = &mut self.bytes[self.parsed_to..];
         let parsed = self.parser.parse(bytes).inspect_err(|error| self.error = Some(*error));
         let Ok(Some(len)) = parsed else { return false };
-        let args = self.group.last().map_or(0, |last| last.args.end)..self.parser.args().len();
-        let places = &self.parser.args()[args.clone()];
+        let first_place = self.group.last().map_or(0, |last| last.places.end);
+        let places = &self.parser.args()[first_place as usize..];
         let command = command_of(bytes, places);
         let (start, unlisted) = (self.parsed_to, self.parser.unlisted());
         self.parsed_to += len;
@@ -125,8 +110,13 @@ impl Input {
         let (bytes, first_hash) = (&self.bytes[start..][..len], self.hashes.len());
 
         plan(Request { command, bytes, places, unlisted, hashes: &[] }, &mut self.hashes);
-        let hashes = first_hash..self.hashes.len();
-        self.group.push(Parsed { command, len, args, unlisted, hashes });
+        self.group.push(Step {
+            command,
+            len: len as u32,
+            unlisted: unlisted as u32,
+            places: first_place..first_place + places.len() as u32,
+            hashes: first_hash as u32..self.hashes.len() as u32,
+        });
         true
     }
 
@@ -136,31 +126,19 @@ impl Input {
     }
 
     /// The requests that have been parsed and not answered.
-    pub(crate) fn group(&self) -> impl Iterator<Item = Request<'_>> {
-        let mut rest = &self.bytes[self.start..];
-        self.group[self.answered..].iter().map(move |parsed| {
-            let request = self.request(parsed, rest);
-            rest = &rest[parsed.len..];
-            request
-        })
+    #[inline(always)]
+    pub(crate) fn plan(&self) -> Plan<'_> {
+        Plan {
+            steps: &self.group[self.answered..],
+            bytes: &self.bytes[self.start..],
+            places: self.parser.args(),
+            hashes: &self.hashes,
+        }
     }
 
     /// The current request, if it has been parsed.
-    #[inline(always)]
     pub(crate) fn peek(&self) -> Option<Request<'_>> {
-        Some(self.request(self.group.get(self.answered)?, &self.bytes[self.start..]))
-    }
-
-    /// The request at the front of `bytes`.
-    #[inline(always)]
-    fn request<'a>(&'a self, parsed: &Parsed, bytes: &'a [u8]) -> Request<'a> {
-        Request {
-            command: parsed.command,
-            bytes: &bytes[..parsed.len],
-            places: &self.parser.args()[parsed.args.clone()],
-            unlisted: parsed.unlisted,
-            hashes: &self.hashes[parsed.hashes.clone()],
-        }
+        self.plan().next()
     }
 
     /// Why no more requests can be parsed, if that is for ever.
@@ -169,10 +147,16 @@ impl Input {
     }
 
     /// Goes on to the next request.
-    #[inline]
     pub(crate) fn pop(&mut self) {
-        self.start += self.group[self.answered].len;
-        self.answered += 1;
+        self.skip(1);
+    }
+
+    /// Goes past `count` requests, and returns their length.
+    #[inline]
+    pub(crate) fn skip(&mut self, count: usize) -> usize {
+        let len = self.group[self.answered..][..count].iter().map(|step| step.len as usize).sum();
+        self.start += len;
+        self.answered += count;
         if self.answered == self.group.len() {
             self.answered = 0;
             self.group.clear();
@@ -180,6 +164,7 @@ impl Input {
             self.hashes.shrink_to(KEEP_HASHES);
             self.parser.forget_args();
         }
+        len
     }
 
     /// Reads more, for a client that has signed in. While there is nothing to read or to answer,

@@ -6,6 +6,7 @@ pub(crate) mod latency;
 pub(crate) mod mailbox;
 pub(crate) mod memory;
 pub(crate) mod output;
+pub(crate) mod plan;
 pub(crate) mod registry;
 pub(crate) mod request;
 

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use abreast_commands::{Args, Command, Context, Flags, ServerCommand, Unlisted};
+use abreast_commands::{Args, Command, Context, Flags, ServerCommand, Unlisted, kept_hashes};
 use abreast_log::varint;
-use abreast_resp::{MOST_LISTED_ARGS, take_unlisted};
+use abreast_resp::{MOST_LISTED_ARGS, Reply, take_unlisted};
+use abreast_view::{Interrupted, View};
 use arrayvec::ArrayVec;
 
 /// A request with no more arguments than this has them listed on the stack.
@@ -144,6 +145,32 @@ impl<'a> Request<'a> {
     #[inline(always)]
     pub(crate) fn in_context<T>(&self, context: &Context, take: impl FnOnce(&Args<'_>) -> T) -> T {
         self.with_args(|listed| take(&self.args(listed, context)))
+    }
+
+    /// Shows `each` the hash of each of its keys.
+    #[inline(always)]
+    pub(crate) fn key_hashes(&self, context: &Context, mut each: impl FnMut(u64)) {
+        match kept_hashes(self.hashes, self.count()) {
+            Some(hashes) => hashes.for_each(each),
+            None => self.hash_keys_again(context, &mut each),
+        }
+    }
+
+    #[cold]
+    fn hash_keys_again(self, context: &Context, each: &mut dyn FnMut(u64)) {
+        let Some(command) = self.command else { return };
+        self.in_context(context, |args| command.keys(args, |key| each(key.hashed().hash())));
+    }
+
+    /// Runs it. It must be a data command.
+    pub(crate) fn run(
+        &self,
+        context: &Context,
+        view: &mut dyn View,
+        reply: &mut Reply<'_>,
+    ) -> Result<(), Interrupted> {
+        let command = self.command.expect("it is a data command");
+        self.in_context(context, |args| command.run(view, args, reply))
     }
 
     /// The request that this one wraps, if it is an `AT` with enough arguments.

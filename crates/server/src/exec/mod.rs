@@ -10,7 +10,7 @@ pub(crate) mod expiry;
 pub(crate) mod jobs;
 pub(crate) mod misses;
 mod optimistic;
-pub(crate) mod prefetch;
+pub(crate) mod planner;
 pub(crate) mod runner;
 
 use std::time::{Duration, Instant};
@@ -81,9 +81,7 @@ pub(crate) trait Job {
         transaction: &mut Transaction<'_>,
         reply: &mut Reply<'_>,
     ) -> Result<Self::Effect, Interrupted> {
-        while !transaction.has_locked_all() {
-            transaction.lock_more()?;
-        }
+        transaction.lock_the_rest()?;
         self.run(transaction, reply)
     }
 }

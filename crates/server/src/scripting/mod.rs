@@ -172,7 +172,7 @@ impl Job for ScriptRequest<'_> {
 
     fn lock_set(&self, store: &Store) -> LockSet {
         let mut lock_set = store.lock_set();
-        self.command.keys(&self.args, |key| lock_set.add_hashed(key.hashed()));
+        self.command.keys(&self.args, |key| lock_set.add_hash(key.hashed().hash()));
         lock_set
     }
 

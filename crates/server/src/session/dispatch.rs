@@ -71,7 +71,7 @@ impl Session {
         match id {
             ServerCommand::Multi if in_block => self.error("ERR MULTI calls can not be nested"),
             ServerCommand::Multi => self.begin_block(),
-            ServerCommand::Exec if in_block => self.exec(flags),
+            ServerCommand::Exec if in_block => self.exec(None, flags),
             ServerCommand::Exec => self.error("ERR EXEC without MULTI"),
             ServerCommand::Discard if in_block => {
                 self.end_block();

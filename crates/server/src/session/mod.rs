@@ -199,25 +199,31 @@ impl Session {
             if input.needs_parsing() {
                 self.parse_group(input, flags.late);
             }
-            let Some(request) = input.peek() else {
+            let mut plan = input.plan();
+            let Some(request) = plan.next() else {
                 let Some(error) = input.error() else { return Pause::Input };
                 self.reply().error(format!("ERR {error}"));
                 return Pause::Close;
             };
             self.output.make_room();
             flags.outlasts_service = !self.used_primary;
-            let len = request.bytes.len();
+            let block = self.whole_block(&request, plan);
+            let len = block.as_ref().map_or(request.bytes.len(), |block| block.len);
             if self.arrived.0 < len {
                 // Counted before the moment is taken, so that all of them had come by then.
                 let bytes = input.backlog() + self.known_in_socket(input, flags.patience);
                 flags.arrival = Moment::now();
                 self.arrived = (bytes, flags.arrival);
             }
-            let handled = request.with_args(|args| self.handle(&request, args, flags));
+            let before_last = block.as_ref().map_or(0, |block| 1 + block.commands.steps.len());
+            let handled = match block {
+                Some(block) => self.run_whole_block(block, flags),
+                None => request.with_args(|args| self.handle(&request, args, flags)),
+            };
             flags.slow = false;
-            if !handled.as_ref().is_err_and(Pause::repeats_request) {
-                input.pop();
-                self.arrived.0 -= len;
+            let is_answered = !handled.as_ref().is_err_and(Pause::repeats_request);
+            self.arrived.0 -= input.skip(before_last + usize::from(is_answered));
+            if is_answered {
                 self.held_back.end_request();
                 (self.deadline, self.parks, flags.may_park) = (None, 0, true);
                 self.waiting_since = None;

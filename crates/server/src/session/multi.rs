@@ -1,11 +1,14 @@
 //! Blocks: `MULTI`, the commands that are queued, `EXEC` and `WATCH`.
 
-use abreast_commands::Command;
+use abreast_budget::FREE_BYTES;
 use abreast_commands::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
+use abreast_commands::{Access, Command, Flags, ServerCommand};
 
 use super::dispatch::load_of;
 use super::{Handled, QUICK_BLOCK_BYTES, Session};
+use crate::client::plan::Plan;
 use crate::client::request::Request;
+use crate::commands::sentinel::Port;
 use crate::errors;
 use crate::exec::jobs::{Block, Seen, Watch, Watched};
 use crate::exec::runner::{Load, Pause, RequestFlags, Runner, wait_or_refuse};
@@ -20,7 +23,77 @@ pub(super) enum Multi {
     Spoiled,
 }
 
+/// A block that lies in the input from its `MULTI` to its `EXEC`, and so runs from there.
+pub(super) struct WholeBlock<'a> {
+    /// What is between those two.
+    pub(super) commands: Plan<'a>,
+    /// Its length with them.
+    pub(super) len: usize,
+    exec: &'static Command,
+    writes: bool,
+}
+
 impl Session {
+    /// The block that `first` opens, if the `rest` of the plan has all of it, and it is nothing but
+    /// data commands that would be queued without an error or a wait.
+    #[inline]
+    pub(super) fn whole_block<'a>(
+        &self,
+        first: &Request<'_>,
+        rest: Plan<'a>,
+    ) -> Option<WholeBlock<'a>> {
+        let is = |request: &Request<'_>, id| {
+            let is_it =
+                |command: &Command| command.server() == Some(id) && self.client.may(command);
+            request.count() == 1 && request.command.is_some_and(is_it)
+        };
+        // On the cluster port any request may have to be redirected.
+        if !is(first, ServerCommand::Multi)
+            || self.multi != Multi::No
+            || self.client.port == Port::Cluster
+        {
+            return None;
+        }
+        let (mut len, mut size, mut writes) = (first.bytes.len(), self.block_size(), false);
+        for (count, request) in rest.clone().enumerate() {
+            let command = request.command?;
+            len += request.bytes.len();
+            if !self.client.may_touch_data(&request)
+                || command.has(Flags::UNQUEUED.union(Flags::NO_MULTI))
+            {
+                let block = WholeBlock { commands: rest.first(count), len, exec: command, writes };
+                return (is(&request, ServerCommand::Exec) && size <= FREE_BYTES).then_some(block);
+            }
+            size += request.size();
+            writes |= command.access == Access::Write;
+        }
+        None
+    }
+
+    /// Answers all of a block's requests. If its `EXEC` has to wait, the others have been answered,
+    /// and the commands are queued after all.
+    #[inline]
+    pub(super) fn run_whole_block(
+        &mut self,
+        block: WholeBlock<'_>,
+        flags: RequestFlags,
+    ) -> Handled {
+        self.begin_block()?;
+        block.commands.steps.iter().for_each(|_| self.reply().queued());
+        self.output.make_room();
+        self.last_command = Some(block.exec);
+        if block.writes {
+            self.queue.start_writing();
+        }
+        let handled = self.exec(Some(block.commands.clone()), flags);
+        if self.multi == Multi::Open {
+            for request in block.commands {
+                self.queue.push(request.command.expect("it is a data command"), &request);
+            }
+        }
+        handled
+    }
+
     pub(super) fn begin_block(&mut self) -> Handled {
         self.multi = Multi::Open;
         self.output.no_hurry();
@@ -55,7 +128,8 @@ impl Session {
         self.watched.clear();
     }
 
-    pub(super) fn exec(&mut self, flags: RequestFlags) -> Handled {
+    /// Runs the queued commands, or else those of a [`WholeBlock`].
+    pub(super) fn exec(&mut self, whole: Option<Plan<'_>>, flags: RequestFlags) -> Handled {
         if self.multi == Multi::Spoiled {
             self.end_block();
             return self.error("EXECABORT Transaction discarded because of previous errors.");
@@ -72,7 +146,9 @@ impl Session {
         let max_cpu = self.client.server.max_cpu;
         let (client, node_state) = (&self.client, self.node_state());
         let context = &client.context();
-        let job = Block { queue: &self.queue, watched: &self.watched, client, context, node_state };
+        let (queue, watched) = (&self.queue, &self.watched);
+        let plan = whole.unwrap_or_else(|| queue.plan());
+        let job = Block { plan, queue, watched, client, context, node_state };
         let (account, held_back) = (&mut self.account, &mut self.held_back);
         let runner =
             Runner { service, output: &mut self.output, protocol, account, held_back, max_cpu };

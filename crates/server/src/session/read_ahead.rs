@@ -3,13 +3,13 @@
 
 use abreast_budget::Account;
 use abreast_commands::ServerCommand;
-use abreast_store::Misses;
+use abreast_store::{GroupPrefetch, Misses};
 
 use super::{Multi, QUICK_ARGS, QUICK_BLOCK_BYTES, QUICK_BYTES, Session};
 use crate::client::input::Input;
 use crate::client::memory;
 use crate::exec::misses::{DryRuns, MAX_PARKS};
-use crate::exec::prefetch;
+use crate::exec::planner;
 use crate::exec::runner::{Pause, QUICK_CPU};
 
 impl Session {
@@ -38,7 +38,7 @@ impl Session {
             now_ms: service.now_ms(),
             misses,
         };
-        let requests = (self.queue.requests().chain(input.group()))
+        let requests = (self.queue.plan().chain(input.plan()))
             .map(|request| request.inside_at().unwrap_or(request))
             .filter(|request| request.count() <= QUICK_ARGS && request.size() <= QUICK_BYTES);
         for request in requests {
@@ -72,13 +72,24 @@ impl Session {
         dry_runs.misses
     }
 
+    /// Plans the next group of requests, unless one is waiting, and adds its keys to `prefetch`. The
+    /// caller can then fetch for several connections at once, before it has any of them work.
+    pub(crate) fn plan_ahead(&self, input: &mut Input, prefetch: &mut GroupPrefetch<'_>) {
+        if input.needs_parsing() {
+            let open_block = (self.multi != Multi::No).then_some(&self.queue);
+            planner::plan_group(input, &self.client, prefetch, open_block);
+        }
+    }
+
+    #[inline(never)]
     pub(super) fn parse_group(&self, input: &mut Input, late: bool) {
-        let open_block = (self.multi != Multi::No).then_some(&self.queue);
         match &self.service {
             Some(service) if !late => {
-                prefetch::parse_group(input, &self.client, service, open_block);
+                let mut prefetch = service.store.prefetch();
+                self.plan_ahead(input, &mut prefetch);
+                prefetch.fetch();
             }
-            _ => prefetch::parse_group_to_refuse(input),
+            _ => planner::parse_group_to_refuse(input),
         }
     }
 }

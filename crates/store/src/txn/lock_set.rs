@@ -1,10 +1,10 @@
 //! The keys that a transaction declares, and the locks that it takes for them.
 
-use abreast_view::{HashSecret, HashedKey, Interrupted};
+use abreast_view::{HashSecret, Interrupted};
 use smallvec::SmallVec;
 
 use crate::IoMode;
-use crate::key::{Key, SHARDS};
+use crate::key::{Key, SHARDS, shard_of};
 use crate::mvcc::heat::Heat;
 use crate::mvcc::lock::Demand;
 use crate::mvcc::memory::{Memory, ShardGuard};
@@ -37,18 +37,18 @@ impl LockSet {
     /// Adds one key.
     #[inline]
     pub fn add(&mut self, key: &[u8]) {
-        self.add_hashed(HashedKey::new(&self.secret, key));
+        self.add_hash(Key::new(&self.secret, key).hash);
     }
 
-    /// Adds one key that has been hashed.
+    /// Adds the client's key that has this hash.
     #[inline]
-    pub fn add_hashed(&mut self, key: HashedKey<'_>) {
+    pub fn add_hash(&mut self, hash: u64) {
         // A request may name millions.
         if self.shards.len() == 16 * SHARDS {
             self.shards.sort_unstable();
             self.shards.dedup();
         }
-        self.shards.push(Key::from(key).shard() as u16);
+        self.shards.push(shard_of(hash) as u16);
     }
 
     /// Adds every key, and the totals. Such a transaction runs alone.

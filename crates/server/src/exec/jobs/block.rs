@@ -1,20 +1,27 @@
 //! Runs a block's commands as one.
 
+use std::cell::Cell;
+use std::convert::Infallible;
 use std::ops::Range;
 
-use abreast_commands::{Access, Context, Flags, Key, ServerCommand, stored_key};
+use abreast_commands::{Access, Command, Context, Flags, Key, ServerCommand, stored_key};
 use abreast_resp::Reply;
 use abreast_store::{LockSet, Store, Transaction, Versioned};
 use abreast_view::Interrupted;
 
-use super::{Queue, Watched, declare, wipes};
+use super::{Queue, Watched, wipes};
+use crate::client::memory::KEEP_BYTES;
+use crate::client::plan::Plan;
+use crate::client::request::Request;
 use crate::client::{Client, Settings, changed};
 use crate::commands::sentinel;
 use crate::exec::Job;
 use crate::scripting::{NodeState, ScriptRequest};
 
-/// `EXEC`: the whole queue, as one record or on one prefix.
+/// `EXEC`: all the block's commands, as one record or on one prefix.
 pub(crate) struct Block<'a> {
+    /// Its commands, but for those that the queue has packed.
+    pub(crate) plan: Plan<'a>,
     pub(crate) queue: &'a Queue,
     pub(crate) watched: &'a Watched,
     pub(crate) client: &'a Client,
@@ -31,34 +38,36 @@ impl Job for Block<'_> {
     }
 
     fn start_writing(&self) {
-        self.queue.writes.set(true);
+        self.queue.start_writing();
     }
 
     fn only_deletes(&self) -> bool {
-        self.queue.all(|command| command.has(Flags::ONLY_DELETES) || !command.may_write())
+        self.all(|command| command.has(Flags::ONLY_DELETES) || !command.may_write())
     }
 
     fn economize(&self) -> bool {
-        !self.queue.all(|command| !command.has(Flags::MAY_REWRITE))
-            && !self.queue.is_frugal.replace(true)
+        !self.all(|command| !command.has(Flags::MAY_REWRITE)) && !self.queue.is_frugal.replace(true)
     }
 
     fn only_wipes(&self) -> bool {
-        self.queue.all(|command| wipes(command) || !command.may_write())
+        self.all(|command| wipes(command) || !command.may_write())
     }
 
     fn lock_set(&self, store: &Store) -> LockSet {
         let mut lock_set = store.lock_set();
         self.watched.keys.keys().for_each(|key| lock_set.add(&stored_key(key, self.context)));
-        self.queue.each(|command, request| {
-            request.in_context(self.context, |args| declare(&mut lock_set, command, args));
+        self.each(|command, request| {
+            if command.needs_whole_keyspace() {
+                lock_set.add_everything();
+            }
+            request.key_hashes(self.context, |hash| lock_set.add_hash(hash));
         });
         lock_set
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
         self.watched.keys.keys().for_each(|key| visit(&stored_key(key, self.context)));
-        self.queue.each(|command, request| {
+        self.each(|command, request| {
             request.in_context(self.context, |args| command.stored_keys(args, &mut *visit))
         });
     }
@@ -71,7 +80,7 @@ impl Job for Block<'_> {
         if self.queue.is_frugal.get() {
             view.be_frugal();
         }
-        self.run_the_rest(view, &Early::default(), reply)
+        self.run_the_rest(view, &[], &[], reply)
     }
 
     fn run_in_stages(
@@ -82,15 +91,27 @@ impl Job for Block<'_> {
         if self.queue.is_frugal.get() {
             transaction.be_frugal();
         }
-        let mut early = Early::default();
+        // The watched keys say whether anything is to run.
+        if transaction.has_locked_all()
+            || !self.watched.keys.is_empty()
+            || self.queue.packed_count() > 0
+        {
+            transaction.lock_the_rest()?;
+            return self.run_the_rest(transaction, &[], &[], reply);
+        }
+        let mut early = SPARE.take();
+        early.bytes.clear();
+        early.places.clear();
+        early.places.resize(self.plan.steps.len(), None);
         while !transaction.has_locked_all() {
-            // The watched keys say whether anything is to run.
-            if self.watched.keys.is_empty() && !self.queue.is_long() {
-                self.run_early(transaction, &mut early)?;
-            }
+            self.run_early(transaction, &mut early)?;
             transaction.lock_more()?;
         }
-        self.run_the_rest(transaction, &early, reply)
+        let ran = self.run_the_rest(transaction, &early.places, &early.bytes, reply);
+        if early.bytes.capacity() <= KEEP_BYTES {
+            SPARE.set(early);
+        }
+        ran
     }
 }
 
@@ -102,7 +123,39 @@ struct Early {
     places: Vec<Option<Range<usize>>>,
 }
 
+thread_local!(static SPARE: Cell<Early> = Cell::default());
+
 impl Block<'_> {
+    #[inline(always)]
+    fn try_each<E>(
+        &self,
+        mut visit: impl FnMut(&'static Command, Request<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        const FOUND: &str = "a block has only known commands";
+        for request in self.plan.clone() {
+            visit(request.command.expect(FOUND), request)?;
+        }
+        if self.queue.packed_count() == 0 {
+            return Ok(());
+        }
+        self.queue.try_each_packed(&mut |request| visit(request.command.expect(FOUND), request))
+    }
+
+    #[inline(always)]
+    fn each(&self, mut visit: impl FnMut(&'static Command, Request<'_>)) {
+        let Ok(()) = self.try_each(
+            #[inline(always)]
+            |command, request| {
+                visit(command, request);
+                Ok::<_, Infallible>(())
+            },
+        );
+    }
+
+    fn all(&self, is_so: impl Fn(&Command) -> bool) -> bool {
+        self.try_each(|command, _| is_so(command).then_some(()).ok_or(())).is_ok()
+    }
+
     /// Runs commands whose keys are locked. Commands affect each other only through their keys, so
     /// these may pass those that have none of those keys, and no others.
     fn run_early(
@@ -111,29 +164,27 @@ impl Block<'_> {
         early: &mut Early,
     ) -> Result<(), Interrupted> {
         let mut reply = Reply::new(&mut early.bytes, self.client.protocol);
-        early.places.resize(self.queue.count(), None);
-        let commands = self.queue.unpacked().zip(&mut early.places);
-        for ((command, request), place) in commands.filter(|(_, place)| place.is_none()) {
-            // These may touch any key, so they pass nothing, and nothing passes them.
-            if command.script().is_some() || command.has(Flags::FINDS_KEYS) {
+        let requests = self.plan.clone().zip(&mut early.places);
+        for (request, place) in requests.filter(|(_, place)| place.is_none()) {
+            // Scripts and `SORT` may touch any key, so they pass nothing, and nothing passes them.
+            let is_barrier =
+                |it: &Command| it.access == Access::Server || it.has(Flags::FINDS_KEYS);
+            if request.command.is_none_or(is_barrier) {
                 break;
             }
-            let (start, mut locked, mut unlocked) = (reply.mark(), false, false);
-            request.in_context(self.context, |args| {
-                command.keys(args, |key| match transaction.has_locked(key.hashed()) {
-                    true => locked = true,
-                    false => unlocked = true,
-                });
-                if locked && !unlocked {
-                    command.run(transaction, args, &mut reply)
-                } else {
-                    Ok(())
-                }
-            })?;
+            let (mut locked, mut unlocked) = (false, false);
+            request.key_hashes(self.context, |hash| match transaction.has_locked(hash) {
+                true => locked = true,
+                false => unlocked = true,
+            });
             if locked == unlocked {
                 break;
             }
-            *place = locked.then(|| start..reply.mark());
+            if locked {
+                let start = reply.mark();
+                request.run(self.context, transaction, &mut reply)?;
+                *place = Some(start..reply.mark());
+            }
         }
         Ok(())
     }
@@ -141,7 +192,8 @@ impl Block<'_> {
     fn run_the_rest(
         &self,
         view: &mut dyn Versioned,
-        early: &Early,
+        early_places: &[Option<Range<usize>>],
+        early_replies: &[u8],
         reply: &mut Reply<'_>,
     ) -> Result<Option<Settings>, Interrupted> {
         for (key, seen) in &self.watched.keys {
@@ -150,11 +202,11 @@ impl Block<'_> {
                 return Ok(None);
             }
         }
-        reply.array(self.queue.count());
-        let (mut draft, mut places) = (self.client.draft(), early.places.iter());
-        self.queue.try_each(|command, request| {
+        reply.array(self.plan.steps.len() + self.queue.packed_count());
+        let (mut draft, mut places) = (self.client.draft(), early_places.iter());
+        self.try_each(|command, request| {
             if let Some(Some(place)) = places.next() {
-                reply.encoded(&early.bytes[place.clone()]);
+                reply.encoded(&early_replies[place.clone()]);
                 return Ok(());
             }
             request.in_context(self.context, |args| match command.access {

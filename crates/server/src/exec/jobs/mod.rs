@@ -5,8 +5,7 @@ mod queue;
 mod single;
 mod watch;
 
-use abreast_commands::{Args, Command, Flags};
-use abreast_store::LockSet;
+use abreast_commands::{Command, Flags};
 
 pub(crate) use self::block::Block;
 pub(crate) use self::queue::Queue;
@@ -16,13 +15,4 @@ pub(crate) use self::watch::{Seen, Watch, Watched};
 /// Whether a command deletes every key.
 fn wipes(command: &Command) -> bool {
     command.has(Flags::ONLY_DELETES) && command.needs_whole_keyspace()
-}
-
-/// Adds the keys that a command may touch.
-#[inline]
-fn declare(lock_set: &mut LockSet, command: &Command, args: &Args<'_>) {
-    if command.needs_whole_keyspace() {
-        lock_set.add_everything();
-    }
-    command.keys(args, |key| lock_set.add_hashed(key.hashed()));
 }

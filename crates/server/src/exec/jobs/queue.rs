@@ -1,13 +1,13 @@
 //! The commands of a block, kept until `EXEC`.
 
 use std::cell::Cell;
-use std::convert::Infallible;
 use std::ops::Range;
 
 use abreast_commands::{Access, Command};
 use abreast_log::varint;
 
 use crate::client::memory::{KEEP_BYTES, trim};
+use crate::client::plan::{Plan, Step};
 use crate::client::request::{ARG_BYTES, Request};
 
 /// Once a block takes this much memory, its further commands are packed.
@@ -138,15 +138,6 @@ impl Packed {
     }
 }
 
-/// A command of a queue, and which of the queue's bytes, places and hashes are its own.
-#[derive(Debug)]
-struct Queued {
-    command: &'static Command,
-    bytes: Range<u32>,
-    places: Range<u32>,
-    hashes: Range<u32>,
-}
-
 /// Adds `items` to a list that is smaller than [`UNPACKED_BYTES`], and says where they are.
 #[inline]
 fn append<T: Clone>(list: &mut Vec<T>, items: &[T]) -> Range<u32> {
@@ -154,22 +145,18 @@ fn append<T: Clone>(list: &mut Vec<T>, items: &[T]) -> Range<u32> {
     (list.len() - items.len()) as u32..list.len() as u32
 }
 
-#[inline]
-fn part<'a, T>(list: &'a [T], range: &Range<u32>) -> &'a [T] {
-    &list[range.start as usize..range.end as usize]
-}
-
-/// The commands since `MULTI`, copied out of the input.
+/// The commands since `MULTI`, copied out of the input. A block that comes in one piece runs from the
+/// input instead, and has only its flags here.
 #[derive(Debug, Default)]
 pub(crate) struct Queue {
     bytes: Vec<u8>,
     places: Vec<Range<usize>>,
     hashes: Vec<u64>,
-    commands: Vec<Queued>,
+    commands: Vec<Step>,
     /// Those that come after `commands`.
     packed: Packed,
     /// A block with a script may find that out only as it runs.
-    pub(super) writes: Cell<bool>,
+    writes: Cell<bool>,
     has_script: bool,
     /// An attempt has been too large, perhaps for what a command wrote before it could know.
     pub(super) is_frugal: Cell<bool>,
@@ -195,9 +182,11 @@ impl Queue {
         if self.packs(request) {
             return self.packed.push(request);
         }
-        self.commands.push(Queued {
-            command,
-            bytes: append(&mut self.bytes, request.bytes),
+        self.bytes.extend_from_slice(request.bytes);
+        self.commands.push(Step {
+            command: Some(command),
+            len: request.bytes.len() as u32,
+            unlisted: 0,
             places: append(&mut self.places, request.places),
             hashes: append(&mut self.hashes, request.hashes),
         });
@@ -216,9 +205,15 @@ impl Queue {
         self.commands.len() + self.packed.count
     }
 
-    /// Whether any of its commands is packed.
-    pub(super) fn is_long(&self) -> bool {
-        self.packed.count > 0
+    /// How many of its commands are packed, and so are not in its [plan](Self::plan).
+    #[inline]
+    pub(super) fn packed_count(&self) -> usize {
+        self.packed.count
+    }
+
+    /// Notes that the block writes.
+    pub(crate) fn start_writing(&self) {
+        self.writes.set(true);
     }
 
     pub(crate) fn writes(&self) -> bool {
@@ -229,12 +224,20 @@ impl Queue {
         self.writes() || self.has_script
     }
 
+    #[inline]
     pub(crate) fn clear(&mut self) {
+        (self.writes, self.has_script, self.is_frugal) = Default::default();
+        if self.count() > 0 {
+            self.drop_commands();
+        }
+    }
+
+    fn drop_commands(&mut self) {
         self.bytes.clear();
         self.places.clear();
         self.hashes.clear();
         self.commands.clear();
-        (self.packed, self.writes, self.has_script, self.is_frugal) = Default::default();
+        self.packed = Packed::default();
         self.trim(KEEP_BYTES);
     }
 
@@ -247,40 +250,20 @@ impl Queue {
         trim(&mut self.commands, keep_bytes / 2);
     }
 
-    /// All the requests of a block that is not [long](UNPACKED_BYTES).
-    pub(crate) fn requests(&self) -> impl Iterator<Item = Request<'_>> {
-        self.unpacked().map(|(_, request)| request)
-    }
-
-    pub(super) fn unpacked(&self) -> impl Iterator<Item = (&'static Command, Request<'_>)> {
-        self.commands.iter().map(|Queued { command, bytes, places, hashes }| {
-            let (bytes, places) = (part(&self.bytes, bytes), part(&self.places, places));
-            let hashes = part(&self.hashes, hashes);
-            (*command, Request { command: Some(command), bytes, places, unlisted: 0, hashes })
-        })
-    }
-
+    /// Its first commands, which are all of them unless it is [long](UNPACKED_BYTES).
     #[inline]
-    pub(super) fn try_each<E>(
+    pub(crate) fn plan(&self) -> Plan<'_> {
+        let Self { commands, bytes, places, hashes, .. } = self;
+        Plan { steps: commands, bytes, places, hashes }
+    }
+
+    /// Shows `visit` the commands after those.
+    #[cold]
+    pub(super) fn try_each_packed<E>(
         &self,
-        mut visit: impl FnMut(&'static Command, Request<'_>) -> Result<(), E>,
+        visit: &mut dyn FnMut(Request<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.unpacked().try_for_each(|(command, request)| visit(command, request))?;
-        self.packed.try_each(|request| {
-            visit(request.command.expect("it was found when it was queued"), request)
-        })
-    }
-
-    #[inline]
-    pub(super) fn each(&self, mut visit: impl FnMut(&'static Command, Request<'_>)) {
-        let Ok(()) = self.try_each(|command, request| {
-            visit(command, request);
-            Ok::<_, Infallible>(())
-        });
-    }
-
-    pub(super) fn all(&self, is_so: impl Fn(&Command) -> bool) -> bool {
-        self.try_each(|command, _| is_so(command).then_some(()).ok_or(())).is_ok()
+        self.packed.try_each(visit)
     }
 }
 
@@ -307,11 +290,14 @@ mod tests {
         }
         assert!((COUNT * 8..COUNT * 10).contains(&queue.size()), "{}", queue.size());
         let mut nth = 0;
-        queue.each(|found, request| {
-            assert_eq!(found.name, "rpush");
+        let check = &mut |request: Request<'_>| {
+            assert_eq!(request.command.unwrap().name, "rpush");
             assert!(request.words().eq([&b"RPUSH"[..], b"album:1:photos", &value(nth)]));
             nth += 1;
-        });
+            Ok::<_, ()>(())
+        };
+        queue.plan().try_for_each(&mut *check).unwrap();
+        queue.try_each_packed(check).unwrap();
         assert_eq!([nth, queue.count()], [COUNT; 2]);
     }
 }

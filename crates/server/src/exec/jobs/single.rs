@@ -5,7 +5,7 @@ use abreast_resp::Reply;
 use abreast_store::{LockSet, Store, Versioned};
 use abreast_view::Interrupted;
 
-use super::{declare, wipes};
+use super::wipes;
 use crate::exec::Job;
 
 /// One data command.
@@ -31,7 +31,10 @@ impl Job for Single<'_> {
 
     fn lock_set(&self, store: &Store) -> LockSet {
         let mut lock_set = store.lock_set();
-        declare(&mut lock_set, self.command, &self.args);
+        if self.command.needs_whole_keyspace() {
+            lock_set.add_everything();
+        }
+        self.command.keys(&self.args, |key| lock_set.add_hash(key.hashed().hash()));
         lock_set
     }
 

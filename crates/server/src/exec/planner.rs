@@ -1,9 +1,9 @@
-//! Has the store fetch what the next few requests will touch, all together. One at a time, waiting
-//! for memory would be most of what they cost, and much of it with a hot key locked.
+//! Makes the [plan](crate::client::plan) of a connection's next few requests: parses them, hashes their
+//! keys, and tells the store what they will touch.
 //!
-//! This is also where keys are hashed. The hashes stay with the request until it has been answered.
+//! The store fetches all that together. One at a time, waiting for memory would be most of what the
+//! requests cost, and much of it with a hot key locked.
 
-use abreast_cluster::Service;
 use abreast_commands::{Access, Context, Flags, Key, ServerCommand, likely_deadline};
 use abreast_store::GroupPrefetch;
 
@@ -17,20 +17,20 @@ const MAX_GROUP: usize = 64;
 /// Of a request with more arguments, the first keys would leave the cache before they were used.
 const MAX_ARGS: usize = 1024;
 
-/// Parses the next group of requests, and warms the store for those that `client` may make.
+/// Plans the next group of requests, and adds to `prefetch` the keys of those that `client` may make.
 /// `open_block` has the commands since a `MULTI` in an earlier group, which may have come long ago.
-pub(crate) fn parse_group(
+pub(crate) fn plan_group(
     input: &mut Input,
     client: &Client,
-    service: &Service,
+    prefetch: &mut GroupPrefetch<'_>,
     mut open_block: Option<&Queue>,
 ) {
-    let (mut prefetch, context) = (service.store.prefetch(), client.context());
+    let context = client.context();
     let mut in_block = open_block.is_some();
     for _ in 0..MAX_GROUP {
         let mut edge = None;
-        let plan = &mut |request: Request<'_>, hashes: &mut Vec<u64>| {
-            edge = add(&mut prefetch, (client, &context), request, hashes);
+        let plan = |request: Request<'_>, hashes: &mut Vec<u64>| {
+            edge = add(prefetch, (client, &context), request, hashes);
         };
         if !input.parse_and_plan(plan) {
             break;
@@ -40,10 +40,7 @@ pub(crate) fn parse_group(
             Some(Edge::Ends) => {
                 in_block = false;
                 if let Some(block) = open_block.take() {
-                    let mut unused = Vec::new();
-                    block.requests().take(MAX_GROUP).for_each(|request| {
-                        _ = add(&mut prefetch, (client, &context), request, &mut unused)
-                    });
+                    add_queued(prefetch, (client, &context), block);
                 }
             }
             Some(Edge::ChangesContext) => break,
@@ -53,7 +50,15 @@ pub(crate) fn parse_group(
             break;
         }
     }
-    prefetch.fetch();
+}
+
+#[inline(never)]
+fn add_queued(prefetch: &mut GroupPrefetch<'_>, client: (&Client, &Context), block: &Queue) {
+    let mut unused = Vec::new();
+    block
+        .plan()
+        .take(MAX_GROUP)
+        .for_each(|request| _ = add(prefetch, client, request, &mut unused));
 }
 
 /// Parses the next group of requests, which will not reach the store.
@@ -74,7 +79,7 @@ enum Edge {
 }
 
 /// Adds what a request will touch. The hashes of its keys go to `hashes`.
-#[inline]
+#[inline(always)]
 fn add(
     prefetch: &mut GroupPrefetch<'_>,
     (client, context): (&Client, &Context),
