@@ -125,7 +125,21 @@ impl Service {
         self.may_log(UNLIMITED)
     }
 
-    /// The same for a write that only deletes, which a nearly full disk still has room for.
+    /// Whether all that [`Self::may_read`] or, if it `writes`, [`Self::may_write`] asks for holds, apart
+    /// from the lease or the freshness. It reads no clock.
+    #[inline]
+    pub fn still_admits(&self, writes: bool) -> bool {
+        let takes_writes = || {
+            !self.read_only.load(SeqCst)
+                && !self.is_full()
+                && self.is_gate_open()
+                && !self.store.is_congested()
+        };
+        !(self.has_ended() || self.is_void.load(SeqCst) || self.is_outvoted.load(SeqCst))
+            && (!writes || takes_writes())
+    }
+
+    /// As [`Self::may_write`], for a write that only deletes, which a nearly full disk still has room for.
     pub fn may_delete(&self) -> Result<(), Unavailable> {
         self.may_log(1)
     }

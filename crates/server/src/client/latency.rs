@@ -6,7 +6,7 @@
 //! connection adds up its waits until it has answered all the input that it holds.
 //!
 //! Every acknowledged write is counted once in each histogram, so their quantiles can be compared.
-//! One that waits only for its commit costs a reading of the clock and a few uncontended additions.
+//! The writes of a group share one reading of the clock, and are counted together.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -60,15 +60,14 @@ impl Wait {
         Histogram { total, writes: buckets.iter().map(|(_, count)| count).sum(), buckets }
     }
 
-    #[inline]
-    fn record(self, waited: Duration) {
+    fn record(self, waited: Duration, writes: u64) {
         static THREADS: AtomicUsize = AtomicUsize::new(0);
         thread_local!(static OWN: &'static Stripe = &STRIPES[THREADS.fetch_add(1, Relaxed) % STRIPE_COUNT]);
         let (stripe, micros) = (OWN.with(|own| *own), waited.as_micros() as u64);
         let bucket = BOUNDS_US.iter().take_while(|&&bound| bound < micros).count();
-        stripe.counts[self as usize][bucket].fetch_add(1, Relaxed);
+        stripe.counts[self as usize][bucket].fetch_add(writes, Relaxed);
         if micros > 0 {
-            stripe.total_us[self as usize].fetch_add(micros, Relaxed);
+            stripe.total_us[self as usize].fetch_add(micros * writes, Relaxed);
         }
     }
 }
@@ -97,11 +96,14 @@ pub(crate) struct PipelineWaits {
     admission: Duration,
     /// The wait that is going on, and its start.
     current: Option<(Wait, Instant)>,
+    /// The writes that have yet to be counted: when the first took its position, and how many they are.
+    uncounted: Option<(CommitTimer, u64)>,
 }
 
 impl PipelineWaits {
     /// Notes why the session has stopped working.
     pub(crate) fn begin(&mut self, pause: &Pause) {
+        self.flush();
         self.add_lock_waits();
         match pause {
             Pause::Input => *self = Self::default(),
@@ -127,28 +129,42 @@ impl PipelineWaits {
     /// Charges this connection with the lock waits of the request that this thread has just run.
     #[inline]
     pub(crate) fn add_lock_waits(&mut self) {
-        self.lock += abreast_store::take_lock_wait();
+        let waited = abreast_store::take_lock_wait();
+        if !waited.is_zero() {
+            self.flush();
+            self.lock += waited;
+        }
     }
 
     /// Counts a write that has just taken its position, and starts timing its commit.
     #[inline]
-    pub(crate) fn record_write(&self) -> CommitTimer {
-        Wait::Lock.record(self.lock);
-        Wait::Disk.record(self.disk);
-        Wait::Admission.record(self.admission);
-        CommitTimer(Instant::now())
+    pub(crate) fn record_write(&mut self) -> CommitTimer {
+        let (timer, writes) =
+            self.uncounted.get_or_insert_with(|| (CommitTimer(Instant::now()), 0));
+        *writes += 1;
+        *timer
+    }
+
+    /// Adds the writes so far to the histograms. The next one reads the clock again.
+    #[inline]
+    pub(crate) fn flush(&mut self) {
+        if let Some((_, writes)) = self.uncounted.take() {
+            Wait::Lock.record(self.lock, writes);
+            Wait::Disk.record(self.disk, writes);
+            Wait::Admission.record(self.admission, writes);
+        }
     }
 }
 
-/// When a write took its position.
-#[derive(Debug)]
+/// When a write, or the first of its group, took its position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct CommitTimer(Instant);
 
 impl CommitTimer {
-    /// Counts the write as committed at `now`.
+    /// Counts so many of its writes as committed at `now`.
     #[inline]
-    pub(crate) fn stop(&self, now: Instant) {
-        Wait::Commit.record(now - self.0);
+    pub(crate) fn stop(self, now: Instant, writes: u64) {
+        Wait::Commit.record(now - self.0, writes);
     }
 }
 

@@ -145,13 +145,16 @@ impl Output {
     }
 
     pub(crate) fn release(&mut self, committed: Position) {
-        let mut now = None;
-        while let Some(hold) = self.holds.front().filter(|hold| hold.position <= committed) {
-            if let Some(timer) = &hold.timer {
-                timer.stop(*now.get_or_insert_with(Instant::now));
-            }
-            self.write_bytes -= hold.write_bytes;
+        let (mut now, mut writes) = (None, 0);
+        let is_due = |hold: &&Hold| hold.position <= committed;
+        while let Some(&Hold { timer, write_bytes, .. }) = self.holds.front().filter(is_due) {
+            self.write_bytes -= write_bytes;
             self.holds.pop_front();
+            let Some(own) = timer else { continue };
+            writes += 1;
+            if self.holds.front().filter(is_due).is_none_or(|next| next.timer != timer) {
+                own.stop(*now.get_or_insert_with(Instant::now), std::mem::take(&mut writes));
+            }
         }
     }
 

@@ -5,6 +5,7 @@
 //! for long is run again at [`IoMode::Blocking`] on a thread of its own, where it holds up no other
 //! client. What meets the locks of such a request [backs off](crate::exec::backoff).
 
+pub(crate) mod admission;
 pub(crate) mod backoff;
 pub(crate) mod expiry;
 pub(crate) mod jobs;
@@ -23,6 +24,7 @@ use abreast_store::{IoMode, LockSet, Misses, Store, Transaction, Undeclared, Ver
 use abreast_view::Interrupted;
 
 use crate::errors;
+use crate::exec::admission::Admission;
 use crate::exec::backoff::poll_interval;
 
 /// A patient job is interrupted only by a checkpoint that it outlasts. If that happens this often,
@@ -144,21 +146,23 @@ pub(crate) struct Limits<'a> {
 pub(crate) fn execute<J: Job>(
     job: &J,
     service: &Service,
-    arrival: Moment,
+    (admission, arrival): (&mut Admission, Moment),
     after_own_writes: bool,
     io_mode: IoMode,
     reply: &mut Reply<'_>,
 ) -> Outcome<J::Effect> {
-    let (start, now_ms) = (reply.mark(), || service.now_ms());
+    let start = reply.mark();
     for _ in 0..if io_mode == IoMode::NonBlocking { 1 } else { PATIENT_ATTEMPTS } {
-        // This is after the request arrived and before its snapshot, as freshness needs.
-        match admit(job, service) {
-            Ok(()) => {}
+        if io_mode == IoMode::Blocking {
+            *admission = Admission::default();
+        }
+        let clock = match admission.admit(job, service, arrival) {
+            Ok(clock) => clock,
             Err(Unavailable::Overloaded) => return Outcome::Overloaded,
             Err(Unavailable::Waking) => return Outcome::Waking,
             Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
-        }
-        let (store, clock) = (&*service.store, service.clock_trust(arrival));
+        };
+        let (store, now_ms) = (&*service.store, || admission.now_ms(service));
         let attempt = match &service.sequencer {
             Some(sequencer) if job.writes() || after_own_writes => {
                 let limits = Limits { disks: job.writes().then_some(service), clock };
@@ -194,14 +198,6 @@ pub(crate) fn execute<J: Job>(
     }
 }
 
-fn admit(job: &impl Job, service: &Service) -> Result<(), Unavailable> {
-    match if job.writes() { service.may_write() } else { service.may_read() } {
-        Err(Unavailable::Full) if job.only_wipes() => service.may_wipe(),
-        Err(Unavailable::Full) if job.only_deletes() => service.may_delete(),
-        verdict => verdict,
-    }
-}
-
 /// A snapshot judges deadlines by the log's time, which is a commit or more behind the clock. If that
 /// made a difference on the primary, the job runs again as a transaction, which logs the expiry.
 /// One that walks all the keys is not worth stopping every writer for. Nor is a slow one worth any
@@ -223,8 +219,10 @@ pub(crate) fn read<J: Job>(
         Err(Interrupted::WouldBlock) => return Ok(Outcome::WouldBlock(snapshot.into_misses())),
         ran => ran?,
     };
+    let mut judged_at_ms = began_ms;
+    let mut time_ms = || *judged_at_ms.get_or_insert_with(now_ms);
     if let Some(sequencer) = sequencer
-        && snapshot.valid_before_ms().is_some_and(|ms| ms <= began_ms.unwrap_or_else(now_ms))
+        && snapshot.valid_before_ms().is_some_and(|ms| ms <= time_ms())
         && !job.lock_set(store).is_everything()
     {
         drop((snapshot, effect));
@@ -240,8 +238,7 @@ pub(crate) fn read<J: Job>(
         return Ok(distrusted(doubt));
     }
     // The log's time stands still while nothing commits, and a backup may be fresh all the same.
-    let latest_ms = || began_ms.unwrap_or_else(now_ms) + clock.delay_ms();
-    let overdue_ms = |deadline| latest_ms().saturating_sub(deadline);
+    let mut overdue_ms = |deadline| (time_ms() + clock.delay_ms()).saturating_sub(deadline);
     if snapshot.valid_before_ms().is_some_and(|deadline| overdue_ms(deadline) > MAX_OVERDUE_MS) {
         return Ok(Outcome::Refused(errors::unavailable(Unavailable::Stale, false)));
     }

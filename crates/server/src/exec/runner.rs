@@ -12,6 +12,7 @@ use crate::client::memory::{QUICK_LIMIT, must_drain_first};
 use crate::client::output::Output;
 use crate::commands::admin::AdminTask;
 use crate::errors;
+use crate::exec::admission::Admission;
 use crate::exec::backoff::{self, Backoff};
 use crate::exec::{Job, Outcome, execute};
 
@@ -228,6 +229,7 @@ pub(crate) struct Runner<'a> {
     pub(crate) protocol: Protocol,
     pub(crate) account: &'a mut Account,
     pub(crate) held_back: &'a mut HeldBack,
+    pub(crate) admission: &'a mut Admission,
     /// The CPU time that a job may use on a thread of its own.
     pub(crate) max_cpu: Option<Duration>,
 }
@@ -261,7 +263,8 @@ impl Runner<'_> {
             let (limit, max_cpu) = limits(io_mode, self.account, load, self.max_cpu);
             let run = || {
                 limit_work(max_cpu, io_mode, writes);
-                execute(job, service, how.arrival, own_writes.is_some(), io_mode, &mut reply)
+                let admission = (&mut *self.admission, how.arrival);
+                execute(job, service, admission, own_writes.is_some(), io_mode, &mut reply)
             };
             or_too_slow(self.account.track(limit, run), io_mode, how)
         };

@@ -55,7 +55,12 @@ impl Session {
         }
         match command.server() {
             None => self.run_single(command, request, args, flags),
-            Some(id) => self.run_server_command((id, command), request, args, flags),
+            Some(id) => {
+                // These may show the time, or take some, and what follows must not run at an earlier one.
+                let handled = self.run_server_command((id, command), request, args, flags);
+                self.end_group();
+                handled
+            }
         }
     }
 
@@ -234,8 +239,8 @@ impl Session {
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let max_cpu = self.client.server.max_cpu;
         let (account, held_back) = (&mut self.account, &mut self.held_back);
-        let output = &mut self.output;
-        (Runner { service, output, protocol, account, held_back, max_cpu }, &self.client)
+        let (output, admission) = (&mut self.output, &mut self.admission);
+        (Runner { service, output, protocol, account, held_back, admission, max_cpu }, &self.client)
     }
 }
 

@@ -32,6 +32,7 @@ use crate::client::output::Output;
 use crate::client::registry::Activity;
 use crate::commands::admin::HeldBackup;
 use crate::commands::sentinel;
+use crate::exec::admission::Admission;
 use crate::exec::jobs::{Queue, Watched};
 use crate::exec::misses::MAX_PARKS;
 use crate::exec::runner::{HeldBack, Pause, RequestFlags};
@@ -76,6 +77,7 @@ pub(crate) struct Session {
     parks: u8,
     max_wait: Duration,
     held_back: HeldBack,
+    admission: Admission,
     /// The next so many bytes of input had come by that moment. So one check of the clock serves
     /// a whole pipeline, and more input does not put it off.
     arrived: (usize, Moment),
@@ -118,6 +120,7 @@ impl Session {
             parks: 0,
             max_wait: MAX_WAIT,
             held_back: HeldBack::default(),
+            admission: Admission::default(),
             arrived: Default::default(),
             is_plain,
             check_began: None,
@@ -166,6 +169,7 @@ impl Session {
         };
         let turn = if patience == IoMode::NonBlocking { QUICK_TURN } else { PATIENT_TURN };
         let pause = self.take_turn(input, flags, now + turn);
+        self.end_group();
         self.held_back.pause(&pause, Instant::now);
         self.check_began = matches!(pause, Pause::Check(_)).then(Instant::now);
         match pause {
@@ -214,6 +218,7 @@ impl Session {
                 let bytes = input.backlog() + self.known_in_socket(input, flags.patience);
                 flags.arrival = Moment::now();
                 self.arrived = (bytes, flags.arrival);
+                self.end_group();
             }
             let before_last = block.as_ref().map_or(0, |block| 1 + block.commands.steps.len());
             let handled = match block {
@@ -242,7 +247,17 @@ impl Session {
             if self.output.end() > enough_output || timed && Instant::now() > turn_ends {
                 return Pause::Turn;
             }
+            if timed {
+                self.end_group();
+            }
         }
+    }
+
+    /// Has the next request check the lease and read the clocks anew.
+    #[inline]
+    fn end_group(&mut self) {
+        self.admission = Admission::default();
+        self.output.waits.flush();
     }
 
     /// How many bytes of requests have surely come, and wait in the socket. Beneath TLS that is not

@@ -150,8 +150,8 @@ impl Session {
         let plan = whole.unwrap_or_else(|| queue.plan());
         let job = Block { plan, queue, watched, client, context, node_state };
         let (account, held_back) = (&mut self.account, &mut self.held_back);
-        let runner =
-            Runner { service, output: &mut self.output, protocol, account, held_back, max_cpu };
+        let (output, admission) = (&mut self.output, &mut self.admission);
+        let runner = Runner { service, output, protocol, account, held_back, admission, max_cpu };
         let (position, settings) = runner.run(&job, load, flags)?.unzip();
         if let Some(settings) = settings.flatten() {
             self.client.adopt(settings);

@@ -1,0 +1,54 @@
+//! Checks the lease and reads the clock once for a group of requests, rather than for each.
+//!
+//! Both have to be done after a request has arrived and before it runs. Every request of a group has
+//! arrived before the first one runs, so one check serves them all. What needs no clock, such as
+//! backpressure and the node's role, is still checked for each request.
+
+use std::cell::Cell;
+
+use abreast_cluster::{ClockTrust, Moment, Service, Unavailable};
+
+use crate::exec::Job;
+
+/// What has been checked for the current group. The default has checked nothing.
+#[derive(Default)]
+pub(crate) struct Admission {
+    /// If the lease or the freshness has been found to hold, how far the clock could then be trusted.
+    clock: Option<ClockTrust>,
+    /// The last reading of the clock since then.
+    now_ms: Cell<Option<u64>>,
+    /// Whether the running job has asked for the time.
+    was_asked: Cell<bool>,
+}
+
+impl Admission {
+    /// Whether `job`, which had come by `arrival`, may run.
+    #[inline]
+    pub(crate) fn admit(
+        &mut self,
+        job: &impl Job,
+        service: &Service,
+        arrival: Moment,
+    ) -> Result<ClockTrust, Unavailable> {
+        self.was_asked.set(false);
+        if let Some(clock) = self.clock.filter(|_| service.still_admits(job.writes())) {
+            return Ok(clock);
+        }
+        *self = Self::default();
+        match if job.writes() { service.may_write() } else { service.may_read() } {
+            Err(Unavailable::Full) if job.only_wipes() => service.may_wipe(),
+            Err(Unavailable::Full) if job.only_deletes() => service.may_delete(),
+            verdict => verdict,
+        }?;
+        Ok(*self.clock.insert(service.clock_trust(arrival)))
+    }
+
+    /// The time to run at. A job that asks again, as it does for another attempt, gets a new reading.
+    #[inline]
+    pub(crate) fn now_ms(&self, service: &Service) -> u64 {
+        let is_first = !self.was_asked.replace(true);
+        let now_ms = self.now_ms.get().filter(|_| is_first).unwrap_or_else(|| service.now_ms());
+        self.now_ms.set(Some(now_ms));
+        now_ms
+    }
+}
