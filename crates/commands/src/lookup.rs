@@ -12,7 +12,7 @@ const LONGEST_NAME: usize = 32;
 
 #[derive(Clone, Copy)]
 struct Slot {
-    spelling: u128,
+    spelling: Spelling,
     /// Whether only this command's name has that spelling, as is true of a short name of letters.
     is_exact: bool,
     command: &'static Command,
@@ -24,23 +24,36 @@ static BY_NAME: LazyLock<[Option<Slot>; SLOTS]> = LazyLock::new(|| {
     for command in Command::all() {
         let name = command.name.as_bytes();
         let spelling = spelling(name).expect("the name is short enough");
-        let is_exact = name.len() < size_of::<u128>() && name.iter().all(u8::is_ascii_lowercase);
+        let is_exact =
+            name.len() <= 2 * size_of::<u64>() && name.iter().all(u8::is_ascii_lowercase);
         let free = probes(spelling).find(|&slot| slots[slot].is_none());
         slots[free.expect("probing never ends")] = Some(Slot { spelling, is_exact, command });
     }
     slots
 });
 
-/// The last 16 bytes of a name as a number, whatever their case.
-#[inline]
-fn spelling(name: &[u8]) -> Option<u128> {
-    let add = |spelling: u128, byte: &u8| spelling << 8 | u128::from(byte | 0x20);
-    (name.len() <= LONGEST_NAME).then(|| name.iter().fold(0, add))
+/// A name's length, and up to eight of its first and of its last bytes, whatever their case.
+type Spelling = (u8, u64, u64);
+
+#[inline(always)]
+fn spelling(name: &[u8]) -> Option<Spelling> {
+    const LOWER_CASE: u64 = u64::from_le_bytes([0x20; 8]);
+    let half = |bytes: &[u8; 4]| u64::from(u32::from_le_bytes(*bytes));
+    let (first, last) = match name.len() {
+        4..8 => (half(name.first_chunk()?), half(name.last_chunk()?)),
+        len @ 1..4 => (half(&[name[0], name[len / 2], name[len - 1], 0]), 0),
+        8..=LONGEST_NAME => {
+            (u64::from_le_bytes(*name.first_chunk()?), u64::from_le_bytes(*name.last_chunk()?))
+        }
+        _ => return None,
+    };
+    Some((name.len() as u8, first | LOWER_CASE, last | LOWER_CASE))
 }
 
 #[inline]
-fn probes(spelling: u128) -> impl Iterator<Item = usize> {
-    let hash = (spelling as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SLOTS.ilog2());
+fn probes((_, first, last): Spelling) -> impl Iterator<Item = usize> {
+    let hash = first ^ last.rotate_left(29);
+    let hash = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SLOTS.ilog2());
     (hash as usize..).map(|slot| slot % SLOTS)
 }
 

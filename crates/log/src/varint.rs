@@ -27,6 +27,10 @@ pub(crate) fn encode(mut value: u64, mut push: impl FnMut(u8)) {
 /// Takes a number off the front of `input`.
 #[inline]
 pub fn take(input: &mut &[u8]) -> Option<u64> {
+    if let [byte @ ..0x80, rest @ ..] = *input {
+        *input = rest;
+        return Some((*byte).into());
+    }
     let mut value = 0;
     for shift in (0..64).step_by(7) {
         let byte = *input.split_off_first()?;

@@ -116,6 +116,39 @@ impl Parser {
     /// cannot be parsed a second time.
     #[inline]
     pub fn parse(&mut self, input: &mut [u8]) -> Result<Option<usize>, ProtocolError> {
+        if self.scanned == 0 {
+            if let Some(len) = self.parse_usual(input) {
+                (self.whole_args, self.unlisted) = (self.args.len(), 0);
+                return Ok(Some(len));
+            }
+            self.args.truncate(self.whole_args);
+        }
+        self.parse_in_pieces(input)
+    }
+
+    /// Parses a request that is whole and well formed, and has only a few short arguments. Since it
+    /// keeps no state in between, it takes half the instructions.
+    #[inline(always)]
+    fn parse_usual(&mut self, input: &[u8]) -> Option<usize> {
+        let (count, mut end) = short_length_line(input).filter(|_| input[0] == b'*')?;
+        if count > self.limits.max_args {
+            return None;
+        }
+        for _ in 0..count {
+            let rest = &input[end..];
+            let (length, len) = short_length_line(rest).filter(|_| rest[0] == b'$')?;
+            let place = end + len..end + len + length;
+            end = place.end + 2;
+            if input.get(place.end..end)? != b"\r\n" {
+                return None;
+            }
+            self.args.push(place);
+        }
+        (end <= self.limits.max_request_bytes).then_some(end)
+    }
+
+    #[inline(never)]
+    fn parse_in_pieces(&mut self, input: &mut [u8]) -> Result<Option<usize>, ProtocolError> {
         let outcome = match input.first() {
             None => Ok(None),
             Some(b'*') => self.parse_array(input),
@@ -235,13 +268,25 @@ fn length_line(
     input: &[u8],
     invalid: ProtocolError,
 ) -> Result<Option<(i64, usize)>, ProtocolError> {
-    let digit = |byte: u8| i64::from(byte - b'0');
+    match short_length_line(input) {
+        Some((number, len)) => Ok(Some((number as i64, len))),
+        None => long_length_line(input, invalid),
+    }
+}
+
+/// The same, if its number has three digits at most.
+#[inline(always)]
+fn short_length_line(input: &[u8]) -> Option<(usize, usize)> {
+    let digit = |byte: u8| usize::from(byte - b'0');
     match *input {
-        [_, ones @ b'0'..=b'9', b'\r', b'\n', ..] => Ok(Some((digit(ones), 4))),
+        [_, ones @ b'0'..=b'9', b'\r', b'\n', ..] => Some((digit(ones), 4)),
         [_, tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
-            Ok(Some((digit(tens) * 10 + digit(ones), 5)))
+            Some((digit(tens) * 10 + digit(ones), 5))
         }
-        _ => long_length_line(input, invalid),
+        [_, hundreds @ b'1'..=b'9', tens @ b'0'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
+            Some((digit(hundreds) * 100 + digit(tens) * 10 + digit(ones), 6))
+        }
+        _ => None,
     }
 }
 

@@ -149,7 +149,7 @@ impl<'a> Reply<'a> {
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
         let bytes = bytes.as_ref();
         if self.make_room(MAX_NUMBER_LINE_BYTES + bytes.len() + 2) {
-            self.number(b'$', bytes.len() as u64);
+            self.put_number(b'$', bytes.len() as u64);
             self.out.extend_from_slice(bytes);
             self.out.extend_from_slice(b"\r\n");
         }
@@ -226,8 +226,17 @@ impl<'a> Reply<'a> {
     pub fn end(&mut self, pending: Pending, len: usize) {
         let end = self.out.len();
         self.aggregate(pending.kind, len);
-        let header_len = self.out.len() - end;
-        self.out[pending.start..].rotate_right(header_len);
+        self.move_back(end, pending.start);
+    }
+
+    /// Moves the line or two that were written since the [`mark`](Self::mark) `from` to the earlier
+    /// mark `to`, ahead of what lies between.
+    pub fn move_back(&mut self, from: usize, to: usize) {
+        // This is several times quicker than rotating.
+        let lines = &mut [0; 2 * MAX_NUMBER_LINE_BYTES][..self.out.len() - from];
+        lines.copy_from_slice(&self.out[from..]);
+        self.out.copy_within(to..from, to + lines.len());
+        self.out[to..][..lines.len()].copy_from_slice(lines);
     }
 
     #[inline]
@@ -244,20 +253,32 @@ impl<'a> Reply<'a> {
 
     #[inline(always)]
     fn number(&mut self, marker: u8, value: u64) {
-        if !self.make_room(MAX_NUMBER_LINE_BYTES) {
-            return;
+        if self.make_room(MAX_NUMBER_LINE_BYTES) {
+            self.put_number(marker, value);
         }
+    }
+
+    #[inline(always)]
+    fn put_number(&mut self, marker: u8, value: u64) {
         let digit = |value: u64| b'0' + value as u8;
         if value < 10 {
             self.out.extend_from_slice(&[marker, digit(value), b'\r', b'\n']);
         } else if value < 100 {
             let (tens, ones) = (digit(value / 10), digit(value % 10));
             self.out.extend_from_slice(&[marker, tens, ones, b'\r', b'\n']);
+        } else if value < 1000 {
+            let [hundreds, tens, ones] = [value / 100, value / 10 % 10, value % 10].map(digit);
+            self.out.extend_from_slice(&[marker, hundreds, tens, ones, b'\r', b'\n']);
         } else {
-            self.out.push(marker);
-            self.out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
-            self.out.extend_from_slice(b"\r\n");
+            self.put_long_number(marker, value);
         }
+    }
+
+    #[inline(never)]
+    fn put_long_number(&mut self, marker: u8, value: u64) {
+        self.out.push(marker);
+        self.out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
+        self.out.extend_from_slice(b"\r\n");
     }
 
     fn line(&mut self, marker: u8, text: &[u8]) {

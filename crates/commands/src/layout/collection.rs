@@ -58,6 +58,13 @@ impl<'k> Collection<'k> {
         (!self.entry.spilled).then(|| Packed::new(self.entry.kind, &self.entry.body))
     }
 
+    /// Counts a member that is being added.
+    #[inline]
+    pub(super) fn add_one(&mut self) {
+        self.len += 1;
+        self.changed = true;
+    }
+
     /// If the packed rows have outgrown the header, gives them up to be written as members.
     #[inline]
     pub(super) fn take_overflow(&mut self) -> Option<Vec<u8>> {

@@ -57,8 +57,14 @@ fn value_field(generation: u64, hash: u32, member: &[u8]) -> Field {
     hashed_field(generation, hash, member)
 }
 
+/// Sets the value of a member that has this [field](Hashed::field).
 #[inline(always)]
-fn put_row(view: &mut dyn View, key: HashedKey<'_>, field: &[u8], (member, value): (&[u8], &[u8])) {
+pub(super) fn put_row(
+    view: &mut dyn View,
+    key: HashedKey<'_>,
+    field: &[u8],
+    (member, value): (&[u8], &[u8]),
+) {
     if is_long(member) {
         long_members::put_pieces(view, key, field, member);
     }
@@ -78,13 +84,6 @@ impl Hashed {
     pub(super) fn field(&self, secret: &HashSecret, member: &[u8]) -> Field {
         let hash = hash_of(secret, member);
         value_field(self.generation + u64::from(hash < self.moved_below), hash, member)
-    }
-
-    /// Sets a member's value.
-    #[inline(always)]
-    pub(super) fn put(&self, view: &mut dyn View, key: HashedKey<'_>, member: &[u8], value: &[u8]) {
-        let field = self.field(view.hash_secret(), member);
-        put_row(view, key, &field, (member, value));
     }
 
     /// Visits the hash, the member and the value of each row whose hash is among `hashes`.

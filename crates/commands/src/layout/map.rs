@@ -2,13 +2,14 @@
 //! empty, and a sorted set's are [`Score`]s.
 
 use std::ops::ControlFlow::{Break, Continue};
+use std::ops::Range;
 
 use abreast_view::{Direction, Interrupted, View, Visitor};
 use smallvec::SmallVec;
 
 use super::collection::Collection;
 use super::field::{HASH_END, sort_key};
-use super::hashed::Hashed;
+use super::hashed::{Hashed, put_row};
 use super::order::Order;
 use super::packed::{self, Packed};
 use super::{Entry, Kind, Rows, Score};
@@ -141,8 +142,19 @@ impl<'k> Map<'k> {
             return Ok(take(rows.value_of(member)));
         }
         let field = self.hashed.field(view.hash_secret(), member);
+        self.read_field(view, &field, take)
+    }
+
+    /// The same for the member of a spilled map that has this field.
+    #[inline(always)]
+    fn read_field<T>(
+        &self,
+        view: &mut dyn View,
+        field: &[u8],
+        take: impl FnOnce(Option<&[u8]>) -> T,
+    ) -> Outcome<T> {
         let (mut take, mut taken) = (Some(take), None);
-        view.read(self.collection.entry.key.hashed(), &field, &mut |value| {
+        view.read(self.collection.entry.key.hashed(), field, &mut |value| {
             taken = take.take().map(|take| take(Some(value)));
         })?;
         Ok(taken.or_else(|| take.map(|take| take(None))).expect("a value is lent at most once"))
@@ -181,38 +193,45 @@ impl<'k> Map<'k> {
         member: &[u8],
         change: impl FnOnce(Option<&[u8]>) -> Outcome<Option<V>>,
     ) -> Outcome<bool> {
-        let (new, old) =
-            self.get(view, member, |old| (change(old), old.map(|old| self.needed_of(old))))?;
-        let Some(new) = new? else { return Ok(false) };
-        let new = new.as_ref();
-        // The row may be copied into the header, on its way to the write set.
+        let kind = self.collection.entry.kind;
+        // As in Redis, setting a hash's field is always a write, which `WATCH` notices.
+        let is_no_change =
+            |old: &[u8], new: &[u8]| kind == Kind::Set || kind == Kind::SortedSet && old == new;
+        let Some(mut rows) = self.collection.packed() else {
+            let field = self.hashed.field(view.hash_secret(), member);
+            let (new, old) = self.read_field(view, &field, |old| {
+                (change(old), old.map(|old| self.needed_of(old)))
+            })?;
+            let Some(new) = new? else { return Ok(false) };
+            // A sorted set's member is copied into its sort key, and that into a field.
+            abreast_budget::admit(2 * member.len())?;
+            match &old {
+                Some(old) if is_no_change(old, new.as_ref()) => return Ok(false),
+                Some(old) => self.remove_from_order(view, member, old)?,
+                None => self.collection.add_one(),
+            }
+            self.put_field(view, &field, member, new.as_ref())?;
+            return Ok(old.is_none());
+        };
+        let old = rows.find(|row| row.member == member);
+        let Some(new) = change(old.as_ref().map(|row| row.value))? else { return Ok(false) };
+        let (new, end) = (new.as_ref(), self.collection.entry.body.len());
+        let (place, is_added) = match old {
+            Some(old) if is_no_change(old.value, new) => return Ok(false),
+            Some(old) => (old.place, false),
+            None => (end..end, true),
+        };
+        // The row is copied into the header, on its way to the record.
         abreast_budget::admit(2 * (member.len() + new.len()))?;
-        match old {
-            None => {
-                self.add_absent(view, member, new)?;
-                return Ok(true);
-            }
-            // As in Redis, setting a hash's field is always a write, which `WATCH` notices.
-            // Comparing two empty slices is surprisingly slow: see `HEADER`.
-            Some(old)
-                if self.collection.entry.kind != Kind::Hash
-                    && ((old.is_empty() && new.is_empty()) || *old == *new) => {}
-            Some(old) if self.collection.entry.spilled => {
-                self.remove_from_order(view, member, &old)?;
-                self.put_member(view, member, new)?;
-            }
-            Some(_) => {
-                let place = self.remove_packed(member).expect("it was just found");
-                self.add_packed(view, place, member, new)?;
-            }
-        }
-        Ok(false)
+        self.collection.len -= usize::from(!is_added);
+        self.add_packed(view, place, member, new)?;
+        Ok(is_added)
     }
 
     /// Removes a member, and says whether there was one.
     pub(crate) fn remove(&mut self, view: &mut dyn View, member: &[u8]) -> Outcome<bool> {
         if !self.collection.entry.spilled {
-            return Ok(self.remove_packed(member).is_some());
+            return Ok(self.remove_packed(member));
         }
         let value = self.get(view, member, |value| value.map(|value| self.needed_of(value)))?;
         let Some(value) = value else { return Ok(false) };
@@ -273,16 +292,16 @@ impl<'k> Map<'k> {
 
     fn add_absent(&mut self, view: &mut dyn View, member: &[u8], value: &[u8]) -> Outcome {
         if !self.collection.entry.spilled {
-            return self.add_packed(view, self.collection.entry.body.len(), member, value);
+            let end = self.collection.entry.body.len();
+            return self.add_packed(view, end..end, member, value);
         }
-        self.collection.len += 1;
-        self.collection.changed = true;
+        self.collection.add_one();
         self.put_member(view, member, value)
     }
 
     fn remove_present(&mut self, view: &mut dyn View, member: &[u8], value: &[u8]) -> Outcome {
         if !self.collection.entry.spilled {
-            self.remove_packed(member).expect("the member is present");
+            assert!(self.remove_packed(member), "the member is present");
             return Ok(());
         }
         self.collection.len -= 1;
@@ -296,39 +315,54 @@ impl<'k> Map<'k> {
         self.remove_from_order(view, member, value)
     }
 
-    /// Adds a row at `offset`, or in a sorted set where it belongs, and spills if it must.
+    /// Adds a row instead of the bytes at `place`, or in a sorted set where it belongs. It spills if it must.
     fn add_packed(
         &mut self,
         view: &mut dyn View,
-        mut offset: usize,
+        mut place: Range<usize>,
         member: &[u8],
         value: &[u8],
     ) -> Outcome {
         let Entry { kind, ref mut body, .. } = self.collection.entry;
         if kind == Kind::SortedSet {
+            body.drain(place);
             let new = (Score::decode(value), member);
             let above = Packed::new(kind, body).find(|r| (Score::decode(r.value), r.member) > new);
-            offset = above.map_or(body.len(), |row| row.place.start);
+            let offset = above.map_or(body.len(), |row| row.place.start);
+            place = offset..offset;
         }
-        packed::splice(kind, body, offset..offset, [(member, value)]);
-        self.collection.len += 1;
-        self.collection.changed = true;
+        packed::splice(kind, body, place, [(member, value)]);
+        self.collection.add_one();
         let Some(body) = self.collection.take_overflow() else { return Ok(()) };
         Packed::new(kind, &body).try_for_each(|row| self.put_member(view, row.member, row.value))
     }
 
-    /// Removes a row, and says where it started.
-    fn remove_packed(&mut self, member: &[u8]) -> Option<usize> {
-        let place = self.collection.packed()?.find(|row| row.member == member)?.place;
-        self.collection.entry.body.drain(place.clone());
+    /// Removes a row, and says whether there was one.
+    fn remove_packed(&mut self, member: &[u8]) -> bool {
+        let row = self.collection.packed().and_then(|mut rows| rows.find(|it| it.member == member));
+        let Some(place) = row.map(|row| row.place) else { return false };
+        self.collection.entry.body.drain(place);
         self.collection.len -= 1;
         self.collection.changed = true;
-        Some(place.start)
+        true
     }
 
     fn put_member(&mut self, view: &mut dyn View, member: &[u8], value: &[u8]) -> Outcome {
+        let field = self.hashed.field(view.hash_secret(), member);
+        self.put_field(view, &field, member, value)
+    }
+
+    /// The same, for a member whose field is known.
+    #[inline(always)]
+    fn put_field(
+        &mut self,
+        view: &mut dyn View,
+        field: &[u8],
+        member: &[u8],
+        value: &[u8],
+    ) -> Outcome {
         let (key, kind) = (self.collection.entry.key.hashed(), self.collection.entry.kind);
-        self.hashed.put(view, key, member, value);
+        put_row(view, key, field, (member, value));
         if kind != Kind::SortedSet {
             return Ok(());
         }

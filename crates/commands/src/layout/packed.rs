@@ -26,6 +26,7 @@ pub(super) struct Packed<'a> {
 }
 
 impl<'a> Packed<'a> {
+    #[inline]
     pub(super) fn new(kind: Kind, body: &'a [u8]) -> Self {
         Self { has_values: has_values(kind), rest: body, offset: 0 }
     }
@@ -72,13 +73,13 @@ impl<'a> Iterator for Packed<'a> {
 }
 
 /// Puts `rows` of a member and a value in the place of `body[place]`.
+#[inline]
 pub(super) fn splice<'a>(
     kind: Kind,
     body: &mut Vec<u8>,
     place: Range<usize>,
     rows: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
 ) {
-    body.drain(place.clone());
     let end = body.len();
     for (member, value) in rows {
         varint::put_bytes(body, member);
@@ -86,9 +87,15 @@ pub(super) fn splice<'a>(
             varint::put_bytes(body, value);
         }
     }
-    body[place.start..].rotate_left(end - place.start);
+    // The rows were put at the end, which is mostly where they belong.
+    if place.start < end {
+        body.extend_from_within(place.end..end);
+        body.copy_within(end.., place.start);
+        body.truncate(body.len() - (end - place.start));
+    }
 }
 
+#[inline]
 fn has_values(kind: Kind) -> bool {
     matches!(kind, Kind::Hash | Kind::SortedSet)
 }

@@ -21,9 +21,13 @@ impl Score {
     /// Reads the bytes, with or without their trailing zeros.
     #[inline]
     pub(crate) fn decode(bytes: &[u8]) -> Self {
-        let mut padded = [0; 8];
-        padded[..bytes.len()].copy_from_slice(bytes);
-        Self(padded)
+        // A copy of so few bytes would take a call, and then stall the read of all eight.
+        let word = |bytes: &[u8; 4]| u64::from(u32::from_be_bytes(*bytes));
+        let bits = match bytes.first_chunk().zip(bytes.last_chunk()) {
+            Some((first, last)) => word(first) << 32 | word(last) << (64 - 8 * bytes.len()),
+            None => bytes.iter().rfold(0, |bits, byte| bits >> 8 | u64::from(*byte) << 56),
+        };
+        Self(bits.to_be_bytes())
     }
 
     pub(crate) fn value(self) -> f64 {

@@ -78,8 +78,7 @@ impl Output {
             let mut reply = self.reply(Protocol::Resp2);
             reply.array(2);
             reply.integer(position.0 as i64);
-            let added = self.bytes.len() - end;
-            self.bytes[start..].rotate_right(added);
+            reply.move_back(end, start);
         }
     }
 
