@@ -10,7 +10,7 @@ use crate::Name;
 pub enum Command {
     /// To the primary: hand over, losing nothing. Ends when the successor has taken office.
     Switchover {
-        /// The successor. By default, the backup that has replayed the most.
+        /// The successor. By default, the fittest backup that proves able to take over.
         to: Option<Name>,
     },
     /// To any node: let a new one join.
@@ -93,4 +93,7 @@ pub enum CommandError {
     /// It does not support the new format level.
     #[error("{0} last started with an earlier version of Abreast: upgrade it, or remove it")]
     NotUpgraded(Name),
+    /// The successor of a switchover never became ready, so writes were not stopped.
+    #[error("{0} cannot reach the coordinator or enough other nodes, so the primary stays")]
+    CutOff(Name),
 }

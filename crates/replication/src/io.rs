@@ -6,8 +6,8 @@ use abreast_log::{Epoch, EpochId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommandError, Config, Edition, Envelope, History, Incarnation, LevelError, LogId, Name, Stamp,
-    StoreHealth, StreamId, SupportedLevels, Time, Timing,
+    CommandError, Config, Edition, Envelope, History, Incarnation, LevelError, LogId, Name, Probe,
+    Readings, Reason, Stamp, StoreHealth, StreamId, SupportedLevels, Time, Timing,
 };
 
 /// What a node has seen of its cluster. It is kept on disk, to show that the coordinator or the
@@ -182,6 +182,10 @@ pub enum Input {
     Store(StoreHealth),
     /// How the store's checkpoints are getting on. Give it before each `Tick`.
     StorePace(StorePace),
+    /// The latest measurements. Give them several times a second while the node leads.
+    Readings(Readings),
+    /// Answers [`Output::Probe`], with whether it passed.
+    Probed(Probe, bool),
     /// The disk has no room for more log, but it has for a copy of the primary's store, and would
     /// have enough with that in the place of its own. Give it again for as long as that is so.
     CopyWouldFit,
@@ -308,6 +312,16 @@ pub enum Output {
     Fresh(Time),
     /// Forget every `Fresh`, at once, and serve no reads until the next.
     StopServing,
+
+    /// Run this test, and answer [`Input::Probed`]. It replaces any that has not begun.
+    Probe(Probe),
+    /// This node has named a successor. Only for the operator's log.
+    HandingOver {
+        /// The successor.
+        to: Name,
+        /// Why.
+        reason: Reason,
+    },
 
     /// The [`Command`](crate::Command) under way has ended.
     Finished(Result<(), CommandError>),

@@ -45,6 +45,7 @@ mod message;
 mod mutation;
 pub mod named;
 mod node;
+mod readings;
 mod recovery;
 mod status;
 mod timing;
@@ -58,9 +59,10 @@ pub use message::{Envelope, StreamId};
 #[cfg(feature = "weakenings")]
 pub use mutation::Mutation;
 pub use node::Node;
+pub use readings::{BackupReadings, DiskTimes, Probe, Readings, Reason};
 pub use recovery::Recovery;
 pub use status::{
-    Degradation, Footing, MemberStatus, Reach, Reception, Report, Role, Status, StoreHealth,
-    Trouble,
+    Degradation, Footing, MemberStatus, Nomination, Reach, Reception, Report, Role, Status,
+    StoreHealth, Trouble,
 };
 pub use timing::{Time, Timing};

@@ -81,6 +81,8 @@ pub enum Mutation {
     ResumeResigned,
     /// Stop writes for a handover as soon as the coordinator answers a read.
     SkipTrialSwap,
+    /// Stop them for a successor that is not in touch with a quorum.
+    SkipQuorumCheck,
     /// Count every step of a handover's last writes from when it began.
     DrainInOneLimit,
     /// Hold the next election as soon as one has failed.
@@ -171,6 +173,7 @@ impl Mutation {
         Self::PassOverAnyLog,
         Self::ResumeResigned,
         Self::SkipTrialSwap,
+        Self::SkipQuorumCheck,
         Self::DrainInOneLimit,
         Self::ElectWithoutPause,
         Self::LeaveLogForCopy,

@@ -101,6 +101,15 @@ pub enum Reach {
     Far,
 }
 
+/// A primary's request that a backup show that it could take over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nomination {
+    /// The backup.
+    pub process: Incarnation,
+    /// The [`Config::version`] when the handover began. The backup must make a later one.
+    pub version: u64,
+}
+
 /// What a node tells every other about itself, with each heartbeat. It is also the node's promise
 /// in an election.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +146,15 @@ pub struct Report {
     pub starved: bool,
     /// The coordinator answered its last request, and has not lately kept refusing its swaps.
     pub coordinated: bool,
+    /// The coordinator has lately kept refusing its swaps.
+    #[serde(default)]
+    pub swaps_refused: bool,
+    /// It is the primary, and is looking for a successor.
+    #[serde(default)]
+    pub nomination: Option<Nomination>,
+    /// It has made its swap for the [`Nomination`] of this version, and is in touch with a quorum.
+    #[serde(default)]
+    pub ready_for: Option<u64>,
     /// It has this epoch, and asks that process to take the next.
     pub successor: Option<Incarnation>,
     /// Whether its store can be believed.

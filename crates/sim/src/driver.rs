@@ -165,6 +165,7 @@ impl World {
                     _ => StorePace::Moving,
                 };
                 self.tell(machine, Input::StorePace(pace));
+                self.give_readings(machine);
                 self.tell(machine, Input::Tick);
                 self.see_to_loss(machine);
                 self.after(self.settings.tick, self.for_process(machine, Step::Tick));
@@ -295,6 +296,8 @@ impl World {
             Output::Commit(through) => self.commit(machine, through),
             Output::Fresh(as_of) => self.process(machine).fresh = Some(as_of),
             Output::StopServing => self.process(machine).fresh = None,
+            Output::Probe(probe) => self.probe(machine, probe),
+            Output::HandingOver { .. } => {}
             Output::Finished(outcome) => self.outcome = Some(outcome),
             Output::Halt(why) => {
                 assert!(why != Halt::WrongCluster || self.coordinator.has_gone_back);
@@ -397,7 +400,7 @@ impl World {
         if self.machines[machine].defect == Some(Defect::FitfulDisk) {
             stuck = stuck.max(ms(2700).saturating_sub(ms(self.now.as_millis() as u64 % 4000)));
         }
-        let delay: Duration = stuck + self.up_to(limit);
+        let delay: Duration = stuck + self.up_to(limit) + self.extra_sync_time(machine, false);
         self.after(delay, self.for_process(machine, Step::DiskDone));
     }
 

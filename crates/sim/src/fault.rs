@@ -116,6 +116,18 @@ pub enum Defect {
     FitfulDisk,
     /// Its replay gets nowhere, with no sign of why.
     FarBehind,
+    /// Each sync of its log takes 100 ms longer.
+    SlowDisk,
+    /// The same, but only when it syncs without a break: as a primary, or in a probe.
+    ThrottledDisk,
+    /// Its store's writes are slow, and it says that it holds back clients for them.
+    SlowStore,
+    /// It says that its disk is nearly full.
+    NearlyFull,
+    /// Its own calls fail, but its peers call it back, so its streams work.
+    CalledBack,
+    /// Its time of day steps forward with every tick.
+    JumpingClock,
 }
 
 /// How a disk comes back.

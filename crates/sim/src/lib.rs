@@ -31,6 +31,7 @@ mod network;
 mod restoring;
 mod run;
 mod schedule;
+mod sensors;
 mod settings;
 mod world;
 

@@ -15,8 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::digests::{DigestReport, Ruling, Verdict};
 use crate::link::{Link, Purpose};
-use crate::node::handover;
-use crate::node::maintenance;
+use crate::node::{maintenance, sensors};
 use crate::primary::group_commit::Turn;
 use crate::runtime::shared::Shared;
 use crate::{DigestCheck, RequestError, Service, clock};
@@ -155,7 +154,7 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
             };
             judge(shared, None, record).await.map(|()| None)
         }
-        Request::ProbeDisk(limit) => match handover::probe(shared) {
+        Request::ProbeDisk(limit) => match sensors::probe_disk(shared) {
             Ok(latency) if latency <= limit => Ok(None),
             _ => Err(CommandError::Unfinished),
         },

@@ -50,11 +50,6 @@ impl Shared {
         }
     }
 
-    /// Whether there may have been a pause since the last call.
-    pub(crate) fn take_wake(&self) -> bool {
-        std::mem::take(&mut self.driver.0.lock().has_woken)
-    }
-
     /// See [`Driver::stop`].
     pub(crate) fn stop_driver(&self) -> Vec<Worker> {
         self.driver.0.lock().stop(self)

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use abreast_log::{Batch, Draft, Epoch, EpochId, Mark, Position};
 use abreast_replication::{
-    CommandError, Envelope, Footing, Input, LogId, MemberStatus, Name, Output, Report, Status,
-    StoreHealth, StorePace, StreamId, Time, Timing,
+    CommandError, Envelope, Footing, Input, LogId, MemberStatus, Name, Output, Probe, Reason,
+    Report, Status, StoreHealth, StorePace, StreamId, Time, Timing,
 };
 use abreast_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -64,8 +64,8 @@ pub(crate) struct Driver {
     checkpointing: Option<(u64, Time)>,
     /// The same for [`Store::read_progress`].
     reading: [Option<(u64, Time)>; 2],
-    /// There may have been a pause since [`handover`](crate::node::handover) last looked.
-    has_woken: bool,
+    /// What the state machine has asked [`sensors`](crate::node::sensors) to run.
+    pub(crate) probe: Option<Probe>,
     /// The one stream of the log to each peer.
     streams: HashMap<Name, Stream>,
     /// The same for checkpoints.
@@ -106,7 +106,7 @@ impl Driver {
             fresh: None,
             checkpointing: None,
             reading: [None; 2],
-            has_woken: false,
+            probe: None,
             streams: HashMap::new(),
             transfers: HashMap::new(),
             has_news: false,
@@ -186,6 +186,11 @@ impl Driver {
             }
             Output::Fresh(time) => self.set_fresh(shared, Some(time)),
             Output::StopServing => self.set_fresh(shared, None),
+            Output::Probe(probe) => self.probe = Some(probe),
+            Output::HandingOver { to, reason: Reason::Ordered } => {
+                tracing::info!(%to, "handing over")
+            }
+            Output::HandingOver { to, reason } => tracing::warn!(%to, "{reason}; handing over"),
             Output::Finished(outcome) => drop(self.commander.take().map(|c| c.send(outcome))),
             Output::Halt(halt) => {
                 shared.fail(halt.into());
@@ -333,7 +338,7 @@ impl Driver {
     /// The machine may have been paused for any time, so the lease and the freshness are void.
     pub(crate) fn wake(&mut self, shared: &Shared) {
         self.machine.handle(clock::now(), Input::Paused);
-        (self.fresh, self.has_woken) = (self.fresh.map(|_| Time::ZERO), true);
+        self.fresh = self.fresh.map(|_| Time::ZERO);
         shared.events.services.void();
     }
 

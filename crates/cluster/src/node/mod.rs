@@ -1,9 +1,9 @@
 //! A node's life, from its start to its stop, and what the server can ask of it.
 
 pub(crate) mod audit;
-pub(crate) mod handover;
 pub(crate) mod listener;
 pub(crate) mod maintenance;
+pub(crate) mod sensors;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -238,7 +238,7 @@ impl Node {
         archive::fresh_checkpoint(&self.shared).await
     }
 
-    /// Has the primary hand over, losing nothing: by default to the backup that has replayed most.
+    /// Has the primary hand over, losing nothing: by default to the fittest backup.
     pub async fn switchover(&self, to: Option<String>) -> Result<(), RequestError> {
         let command = Command::Switchover { to: to.map(parse).transpose()? };
         requests::ask_primary(&self.shared, Request::Command(command)).await.map(drop)
@@ -365,7 +365,8 @@ fn start_threads(
         shared.spawn("herald", async |shared| {
             tokio::join!(
                 maintenance::keep_announcing(shared),
-                handover::keep_watch(shared),
+                sensors::keep_reading(shared),
+                sensors::keep_probing(shared),
                 store_retry::keep_looking(shared),
                 audit::keep_clearing_doubts(shared),
             );
@@ -391,6 +392,8 @@ async fn tick_and_coordinate(
 
 /// Does nothing on a backup.
 async fn hand_over_to_any(shared: &Arc<Shared>) {
+    // The stop would end it anyway.
+    shared.drive(|driver| driver.machine.abandon_operation());
     let request = Request::Command(Command::Switchover { to: None });
     match tokio::time::timeout(HANDOVER_LIMIT, requests::ask(shared, shared.name, request)).await {
         Ok(Ok(_)) => tracing::info!("handed over"),

@@ -116,6 +116,12 @@ impl Node {
         count >= 3 && self.is_within(self.timing.patience, last)
     }
 
+    /// The same for any node in touch, since a quiet one makes no swaps.
+    pub(super) fn are_any_swaps_refused(&self) -> bool {
+        let mut reports = self.peers.iter().filter_map(|peer| self.live_report(peer));
+        self.are_swaps_refused() || reports.any(|report| report.swaps_refused)
+    }
+
     pub(super) fn on_config_read(&mut self, config: Config) {
         let (Request::Read(known) | Request::Swap(known, _)) = self.take_request(false);
         let has_gone_back = config.version < known

@@ -136,9 +136,8 @@ impl Node {
         }
         let mut voices = self.live_reports();
         voices.retain(|(_, report)| report.leaderless);
-        let able = voices.iter().filter(|(_, report)| !report.stalled).count();
         // A leader needs a backup, and so does not stand alone even if it is a quorum alone.
-        if able < 2 || self.quorum(&voices).is_err() {
+        if !self.can_save_writes(&voices) || self.quorum(&voices).is_err() {
             return;
         }
         let agreed = *self.watch.agreed.insert(agreed.unwrap_or(self.now));
@@ -173,13 +172,24 @@ impl Node {
         (self.watch.failures >= MANY_FAILURES).then_some(Trouble::ElectionsFail { holder })
     }
 
-    /// How many nodes should try to lead before this one. None if it should not at all.
-    fn rank_among(&self, mut voices: Vec<Voice>) -> Option<u32> {
+    /// The one order in which nodes should lead, in an election or a handover: the fittest first.
+    pub(super) fn ranked(&self, mut voices: Vec<Voice>) -> Vec<Voice> {
         voices.retain(|(_, report)| is_fit(report));
         voices.sort_by_key(|&(name, report)| {
             let merit = (report.readable, report.durable, self.config.sync_set.contains(&name));
             (report.reach == Reach::Far, report.ailment.is_some(), Reverse(merit), name)
         });
+        voices
+    }
+
+    /// Whether one of `voices` could save a write on another.
+    pub(super) fn can_save_writes(&self, voices: &[Voice]) -> bool {
+        voices.iter().filter(|(_, report)| !report.stalled).count() >= 2
+    }
+
+    /// How many nodes should try to lead before this one. None if it should not at all.
+    fn rank_among(&self, voices: Vec<Voice>) -> Option<u32> {
+        let voices = self.ranked(voices);
         let place = voices.iter().position(|(name, _)| *name == self.name)?;
         // The fittest may keep failing for a reason that it cannot see, so each gets two tries.
         let failures = (self.config.epoch.0 - self.config.floor.epoch.0) as usize;

@@ -9,11 +9,12 @@ use std::collections::BTreeSet;
 
 use abreast_log::{EpochId, Position};
 
+use super::handover::Handover;
 use super::log::Work;
 use super::{Node, State};
 use crate::message::Message;
 use crate::mutation::Mutation;
-use crate::{CommandError, Footing, LogId, Name, Output, StoreHealth, Time};
+use crate::{Footing, LogId, Name, Output, Time};
 
 #[derive(Debug)]
 pub(super) struct Leader {
@@ -27,21 +28,7 @@ pub(super) struct Leader {
     pub(super) ready: Option<Time>,
     /// The record with which its sequencer last opened: `first`, unless a handover has failed.
     pub(super) opened: Position,
-    /// It has stopped taking writes, to hand over to this node.
-    handover: Option<Name>,
-    /// How far the writes that it had then have come, and since when.
-    drain: (Drain, Time),
-    /// Since when it has been trying to give the next epoch away.
-    yielding: Option<Time>,
-}
-
-/// What the last writes before a handover are waiting for, in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Drain {
-    Seal,
-    OwnDisk,
-    Backup,
-    Done,
+    pub(super) handover: Option<Handover>,
 }
 
 impl Node {
@@ -77,7 +64,10 @@ impl Node {
 
     /// Whether clients are waiting for this leader to begin or to end.
     pub(super) fn is_changing_hands(&self) -> bool {
-        self.leader().is_some_and(|leader| leader.lease == Time::ZERO || leader.handover.is_some())
+        self.leader().is_some_and(|leader| {
+            leader.lease == Time::ZERO
+                || leader.handover.as_ref().is_some_and(Handover::has_stopped_writes)
+        })
     }
 
     pub(super) fn begin_leading(&mut self) {
@@ -93,8 +83,6 @@ impl Node {
             ready: None,
             opened: after.position.next(),
             handover: None,
-            drain: (Drain::Done, Time::ZERO),
-            yielding: None,
         });
         self.open();
     }
@@ -120,7 +108,7 @@ impl Node {
         self.stop_feeds();
     }
 
-    fn close(&mut self) {
+    pub(super) fn close(&mut self) {
         if self.log.work == Work::Appending {
             self.log.work = Work::Closing;
             self.outbox.push_back(Output::Close);
@@ -129,7 +117,8 @@ impl Node {
 
     pub(super) fn advance_leader(&mut self) {
         let Some(leader) = self.leader() else { return };
-        let (first, opened, handover) = (leader.first, leader.opened, leader.handover);
+        let (first, opened) = (leader.first, leader.opened);
+        let is_leaving = leader.handover.as_ref().is_some_and(Handover::has_stopped_writes);
         if self.log.durable >= first.position {
             self.become_trusted();
         }
@@ -140,9 +129,8 @@ impl Node {
         self.decide_who_counts();
         self.advance_lease(opened);
         self.advance_commit();
-        match handover {
-            Some(_) => self.advance_handover(),
-            None => self.advance_sync_set(),
+        if !is_leaving {
+            self.advance_sync_set();
         }
     }
 
@@ -210,80 +198,18 @@ impl Node {
         }
     }
 
-    /// The backups that could take over, with how far each has replayed. There are none while the
-    /// sync set has an unhealthy node in it, which the election might have to wait for.
-    pub(super) fn successors(&self) -> Vec<(Position, Name)> {
-        let backups = || self.peers.iter().filter(|peer| self.config.sync_set.contains(&peer.name));
-        if !backups().all(|peer| self.is_healthy(peer)) {
-            return Vec::new();
-        }
-        let reports = backups().filter_map(|peer| Some((peer.report?, peer.name)));
-        let sound = reports.filter(|(report, _)| report.store == StoreHealth::Sound);
-        sound.map(|(report, name)| (report.readable, name)).collect()
-    }
-
-    pub(super) fn begin_handover(&mut self, to: Name) {
-        self.close();
-        let now = self.now;
-        let leader = self.leader_mut();
-        (leader.handover, leader.drain) = (Some(to), (Drain::Seal, now));
-    }
-
-    /// Whether the last writes have yet to be answered, and are still worth waiting for. Each step
-    /// has its own limit, so that a long one does not use up the time of the next.
-    fn is_draining(&mut self) -> bool {
-        let (now, end) = (self.now, self.log.end().position);
-        // A seal waits for no disk, but may have a huge record to copy.
-        let (step, limit) = match self.log.work {
-            Work::Closing => (Drain::Seal, self.timing.patience / 2),
-            // A disk that is merely slow is waited for: new writes would be no quicker.
-            _ if self.log.durable < end => (Drain::OwnDisk, self.timing.disk),
-            _ if self.log.committed < end => (Drain::Backup, self.timing.disk),
-            _ => (Drain::Done, Time::ZERO),
-        };
-        let restarts = !self.is_weakened(Mutation::DrainInOneLimit);
-        let drain = &mut self.leader_mut().drain;
-        if restarts && step > drain.0 {
-            *drain = (step, now);
-        }
-        let since = drain.1;
-        step != Drain::Done && self.is_within(limit, since)
-    }
-
-    /// Gives the next epoch away once every write has had its answer. Adopting it ends this one.
-    fn advance_handover(&mut self) {
-        if self.leader_mut().yielding.is_none() && self.is_draining() {
-            return;
-        }
-        let now = self.now;
-        let yielding = *self.leader_mut().yielding.get_or_insert(now);
-        if !self.is_within(self.timing.silence * 2, yielding) && self.log.work == Work::Idle {
-            self.resume();
-        }
-    }
-
-    /// The node that a handover is ready to give the next epoch to.
-    pub(super) fn handover_successor(&self) -> Option<Name> {
-        let leader = self.leader()?;
-        leader.yielding.and(leader.handover)
-    }
-
-    /// Takes writes again, since nobody can raise the epoch and so nobody could be elected.
+    /// Takes writes again, after a handover whose successor has not raised the epoch.
     ///
     /// It has not resigned, so the backups are still bound. If a swap that timed out lands after
     /// all, it fences this node as any election would.
-    fn resume(&mut self) {
+    pub(super) fn resume(&mut self) {
         if self.is_weakened(Mutation::ResumeResigned) {
             self.resigned = self.config.epoch;
         }
         let opened = self.log.end().position.next();
         let leader = self.leader_mut();
-        (leader.handover, leader.yielding) = (None, None);
         (leader.lease, leader.opened) = (Time::ZERO, opened);
         self.outbox.push_back(Output::StopLeading);
         self.open();
-        if self.is_switching_over() {
-            self.finish_operation(Err(CommandError::Unfinished));
-        }
     }
 }

@@ -111,6 +111,11 @@ impl Node {
         }
     }
 
+    /// Whether the peer has lately echoed one of this node's reports.
+    pub(super) fn is_heard_by(&self, peer: &Peer) -> bool {
+        peer.link.returned.is_some() && self.is_within(self.timing.silence, peer.link.returned_at)
+    }
+
     /// What a round trip to `name` takes beyond the little that timeouts allow for, if it is heard.
     pub fn delay(&self, name: Name) -> Duration {
         let link = self.live_links().find(|(peer, _)| *peer == name);

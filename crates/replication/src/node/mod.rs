@@ -15,7 +15,8 @@
 //! | `loss` | what an operator is told may be lost, and going on without it |
 //! | `search` | when to look for what damage has cost the log |
 //! | `lead` | taking office, commit, the lease, stepping down |
-//! | `progress` | giving way to a node that would do better |
+//! | `progress`, `reception` | what keeps this node from making progress |
+//! | `handover` | giving the role to a node that would do better |
 //! | `sync_set` | which backups count, and changing that |
 //! | `feed`, `follow` | the two ends of a stream; trust |
 //! | `copy` | a new store, which travels beside the log |
@@ -29,6 +30,7 @@ mod evidence;
 mod feed;
 mod follow;
 mod fresh;
+mod handover;
 mod lead;
 mod links;
 mod log;
@@ -50,6 +52,7 @@ use self::elect::{Candidate, Watch};
 use self::evidence::Evidence;
 use self::follow::Follow;
 use self::fresh::Freshness;
+use self::handover::Grounds;
 use self::lead::Leader;
 use self::log::Log;
 use self::loss::Acceptance;
@@ -95,6 +98,7 @@ pub struct Node {
     resigned: Epoch,
     watch: Watch,
     progress: Progress,
+    grounds: Grounds,
     /// Where records come from. None on a leader.
     follow: Option<Follow>,
     /// No new stream is asked for before this, so that one that keeps failing does not spin.
@@ -188,6 +192,7 @@ impl Node {
             resigned: Epoch::default(),
             watch: Watch::default(),
             progress: Progress::default(),
+            grounds: Grounds::default(),
             follow: None,
             follow_at: now,
             rebuild_at: now,
@@ -227,7 +232,7 @@ impl Node {
         // These come thousands of times a second. Whatever else follows from them can wait a tick.
         let routine = match &input {
             Input::Appended(_) | Input::Synced(_) | Input::Readable(_) => true,
-            Input::Watermark(_) | Input::StorePace(_) => true,
+            Input::Watermark(_) | Input::StorePace(_) | Input::Readings(_) => true,
             Input::Message(envelope) => {
                 matches!(envelope.message, Message::Ack { .. } | Message::Commit { .. })
             }
@@ -255,6 +260,8 @@ impl Node {
             Input::Readable(position) => self.log.readable = position,
             Input::Store(health) => self.on_store_judged(health),
             Input::StorePace(pace) => self.progress.store = pace,
+            Input::Readings(readings) => self.grounds.readings = readings,
+            Input::Probed(probe, has_passed) => self.on_probed(probe, has_passed),
             Input::CopyWouldFit => self.begin_copy(),
             Input::Searched(process) => self.on_searched(process, Searched::Yes),
             Input::SearchFailed(process) => self.on_searched(process, Searched::Failed),
@@ -284,6 +291,7 @@ impl Node {
             self.advance_acceptance();
             self.advance_leader();
             self.advance_progress();
+            self.advance_handover();
             self.advance_follow();
             self.advance_copies();
             self.advance_freshness();

@@ -1,15 +1,12 @@
 //! An operator's commands, and the status that tells which are needed.
 
-use abreast_log::{Epoch, Position};
+use abreast_log::Epoch;
 
-use super::elect::is_fit;
-use super::log::Work;
-use super::peers::Peer;
 use super::{Node, Phase, State};
 use crate::mutation::Mutation;
 use crate::{
-    Command, CommandError, Config, Footing, Member, MemberStatus, Name, Output, Reach, Report,
-    Role, Status, StoreHealth, Time, Trouble,
+    Command, CommandError, Config, Footing, Member, MemberStatus, Name, Output, Reach, Reason,
+    Report, Role, Status, StoreHealth, Time, Trouble,
 };
 
 /// A command under way.
@@ -19,15 +16,11 @@ pub(super) struct Operation {
     began: Time,
     /// The epoch then.
     epoch: Epoch,
-    /// The version of the config then.
-    version: u64,
 }
 
 #[derive(Clone, Debug)]
 enum Goal {
-    /// Writes go on until the successor has replayed through the position, so that it has little
-    /// left to do when they stop.
-    Switchover(Name, Position),
+    Switchover(Option<Name>),
     Add(Member),
     Remove(Name),
     AcceptLoss,
@@ -53,8 +46,7 @@ impl Node {
         }
         self.set_time(now);
         let goal = self.goal_of(command)?;
-        let Config { epoch, version, .. } = self.config;
-        self.operation = Some(Operation { goal, began: self.now, epoch, version });
+        self.operation = Some(Operation { goal, began: self.now, epoch: self.config.epoch });
         self.read_config();
         self.advance();
         Ok(())
@@ -65,16 +57,17 @@ impl Node {
             Command::Switchover { .. } | Command::RemoveMember { .. } if !self.is_in_office() => {
                 Err(CommandError::NotPrimary)
             }
-            Command::Switchover { to: Some(to) } => {
-                self.config.member(to).ok_or(CommandError::NotMember(to))?;
-                Ok(Goal::Switchover(to, self.log.committed))
+            Command::Switchover { to: Some(to) } if self.config.member(to).is_none() => {
+                Err(CommandError::NotMember(to))
             }
-            Command::Switchover { to: None } => {
-                // It takes office by a swap, so it had better reach the coordinator.
-                let rank = |it: &(Position, Name)| (self.is_coordinated(it.1), *it);
-                let best = self.successors().into_iter().max_by_key(rank);
-                let (_, to) = best.ok_or(CommandError::NoBackup)?;
-                Ok(Goal::Switchover(to, self.log.committed))
+            Command::Switchover { to: None } if !self.has_possible_successor() => {
+                Err(CommandError::NoBackup)
+            }
+            Command::Switchover { to } => {
+                let names = self.peers.iter().map(|peer| peer.name);
+                let candidates = names.filter(|name| to.is_none_or(|to| to == *name)).collect();
+                self.begin_handover(Reason::Ordered, candidates);
+                Ok(Goal::Switchover(to))
             }
             Command::AddMember { name, peer_address } => match self.config.member(name) {
                 Some(_) => Err(CommandError::AlreadyMember(name)),
@@ -99,10 +92,7 @@ impl Node {
     /// with a sound store: one that only saves the log is healthy too, but the log is trimmed. A
     /// member that is down may have such a store, unless it has never started.
     fn can_spare(&self, name: Name) -> bool {
-        let could_take_over = |peer: &Peer| {
-            peer.name != name && self.is_healthy(peer) && self.live_report(peer).is_some_and(is_fit)
-        };
-        self.peers.iter().any(could_take_over)
+        self.peers.iter().any(|peer| peer.name != name && self.could_take_over(peer))
             || self.peer(name).is_some_and(|peer| peer.incarnation.is_none())
     }
 
@@ -122,7 +112,7 @@ impl Node {
         let Some(Operation { goal, began, epoch, .. }) = &self.operation else { return };
         let (goal, began, same_epoch) = (goal.clone(), *began, *epoch == self.config.epoch);
         let outcome = match goal {
-            Goal::Switchover(to, replayed) => self.advance_switchover(to, replayed, same_epoch),
+            Goal::Switchover(to) => self.advance_switchover(to, same_epoch),
             Goal::Add(member) => self.advance_add(member),
             Goal::Remove(name) => self.advance_remove(name),
             Goal::AcceptLoss => self.advance_accept_loss(same_epoch),
@@ -137,11 +127,13 @@ impl Node {
             None if self.is_accepting_loss() && same_epoch && self.is_search_awaited() => {
                 self.finish_operation(Err(CommandError::Searching));
             }
+            None if self.is_switching_over() => self.finish_operation(Err(self.switchover_error())),
             None => self.abandon_operation(),
         }
     }
 
-    pub(super) fn abandon_operation(&mut self) {
+    /// Ends the command under way, if any, as [`CommandError::Unfinished`].
+    pub fn abandon_operation(&mut self) {
         self.finish_operation(Err(CommandError::Unfinished));
     }
 
@@ -151,43 +143,20 @@ impl Node {
         }
     }
 
-    fn is_coordinated(&self, name: Name) -> bool {
-        self.peer(name).and_then(|peer| peer.report).is_some_and(|it| it.coordinated)
+    fn has_possible_successor(&self) -> bool {
+        self.peers.iter().any(|peer| self.could_take_over(peer))
     }
 
-    fn advance_switchover(
-        &mut self,
-        to: Name,
-        replayed: Position,
-        same_epoch: bool,
-    ) -> Option<Outcome> {
+    fn advance_switchover(&self, to: Option<Name>, same_epoch: bool) -> Option<Outcome> {
+        let is_wanted = |primary| to.map_or(primary != self.name, |to| primary == to);
         match self.primary() {
-            Some(primary) if primary == to => return Some(Ok(())),
-            Some(_) if !same_epoch => return Some(Err(CommandError::Unfinished)),
-            _ => {}
-        }
-        let is_ready = |&(readable, name): &(Position, Name)| name == to && readable >= replayed;
-        // By now the successor would have noticed too, if the coordinator were down.
-        let is_long = |since: Time| !self.is_within(self.timing.patience / 2, since);
-        let is_left_to_successor =
-            self.coordinator.failing_since.is_some_and(is_long) && self.is_coordinated(to);
-        if (self.has_lease() || self.is_waking())
-            && self.log.work == Work::Appending
-            && (self.coordinator.can_swap() || is_left_to_successor)
-            && self.successors().iter().any(is_ready)
-        {
-            // Writes must not stop only to find that the coordinator is down, or full.
-            let has_swapped = |it: &Operation| self.coordinator.swapped > it.version;
-            if self.operation.as_ref().is_some_and(has_swapped)
-                || is_left_to_successor
-                || self.is_weakened(Mutation::SkipTrialSwap)
-            {
-                self.begin_handover(to);
-            } else {
-                self.swap(|_| {});
+            Some(primary) if is_wanted(primary) => Some(Ok(())),
+            Some(_) if !same_epoch => Some(Err(CommandError::Unfinished)),
+            _ if same_epoch && to.is_none() && !self.has_possible_successor() => {
+                Some(Err(CommandError::NoBackup))
             }
+            _ => None,
         }
-        None
     }
 
     fn advance_add(&mut self, member: Member) -> Option<Outcome> {
@@ -367,7 +336,7 @@ impl Node {
                 troubles.extend(self.leader_without_lease(live).map(Trouble::NoLease));
             }
         }
-        if self.are_swaps_refused() {
+        if self.are_any_swaps_refused() {
             troubles.push(Trouble::CoordinatorRefuses);
         } else if self.coordinator.failing {
             troubles.push(Trouble::NoCoordinator);

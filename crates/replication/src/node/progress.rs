@@ -1,34 +1,23 @@
 //! A leader is judged by its progress, and not by its heartbeats.
 //!
-//! Each node watches itself for an [`Degradation`], and reports it. A leader that has one, while two
-//! others could go on without it, names a successor in its reports. Whichever of the two reaches the
-//! coordinator raises the epoch. The leader keeps its lease until that fences it, so that it can go
-//! on if it recovers before the coordinator does. A new leader that turns out to be far behind
-//! passes the role on in the same way, and so does one whose links are too slow for a lease.
-//!
-//! All of this only decides when there is an election, and for whom. A wrong guess loses no write.
+//! Each node watches itself for a [`Degradation`], and reports it. A leader that has one
+//! [hands over](super::handover), and a backup that has one ranks low as a successor.
 
 use std::time::Duration;
 
 use abreast_log::Position;
 
-use super::elect::is_fit;
+use super::Node;
 use super::log::Work;
 use super::peers::Peer;
 use super::reception::Losses;
-use super::{Node, State};
 use crate::mutation::Mutation;
-use crate::{Degradation, Incarnation, LogId, Name, Output, Reach, Report, Role, StorePace, Time};
+use crate::{Degradation, LogId, Output, Reach, Reason, Report, Role, StorePace, Time};
 
 /// Lost time is forgiven at this fraction of the rate at which it is lost.
 pub(super) const FORGIVENESS: u32 = 4;
-/// How often the limit on lost time doubles, at most.
-const MAX_DOUBLINGS: u32 = 3;
-/// How long a node remembers that it gave way for lost time, and that its log reached nobody.
-const YIELD_MEMORY: Duration = Duration::from_secs(600);
+/// How long a node remembers that its log reached nobody.
 const STREAM_MEMORY: Duration = Duration::from_secs(60);
-/// After so many failed elections, any leader is better than one more.
-const MAX_FAILURES_TO_PASS_ON: u32 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Progress {
@@ -39,20 +28,13 @@ pub(super) struct Progress {
     store_doubted_until: Time,
     /// How long the disk has held this node up of late: a leaky bucket.
     lost: Duration,
-    /// How often it has given way for that, or for its links. It may be the role that slows them.
-    yields: u32,
-    yielded_at: Time,
     /// How long the leader has had more for this node, and nothing has come.
     pub(super) starved: Duration,
     /// When its log last reached nobody, and what was committed then.
     muted: Option<(Time, Position)>,
-    /// Since when it has led with an ailment, and had a successor.
-    outdone: Option<Time>,
     /// Since when its links have been too slow for a lease.
-    far: Option<Time>,
+    pub(super) far: Option<Time>,
     pub(super) losses: Losses,
-    /// See [`Report::successor`].
-    pub(super) successor: Option<Incarnation>,
     /// The first record of an epoch that it has given up, which it is about to cut.
     pub(super) retracting: Option<LogId>,
 }
@@ -64,7 +46,7 @@ impl Node {
     }
 
     fn lost_time_limit(&self) -> Duration {
-        self.timing.disk * (2 << self.progress.yields.min(MAX_DOUBLINGS))
+        self.timing.disk * (2 << self.repeats(Reason::Hanging))
     }
 
     pub(super) fn ailment(&self) -> Option<Degradation> {
@@ -88,17 +70,14 @@ impl Node {
     }
 
     /// The report of the leader of this epoch, if that is another node and is heard.
-    fn leaders_report(&self) -> Option<&Report> {
+    pub(super) fn leaders_report(&self) -> Option<&Report> {
         let report = self.live_report(self.peer(self.config.leader?)?)?;
         (report.epoch == self.config.epoch).then_some(report)
     }
 
     /// Follows the adoption of a higher epoch, before the node has left the earlier.
     pub(super) fn leave_epoch(&mut self) {
-        let is_slow = self.progress.lost >= self.lost_time_limit() || self.progress.far.is_some();
-        if self.progress.successor.take().is_some() && is_slow {
-            (self.progress.yields, self.progress.yielded_at) = (self.progress.yields + 1, self.now);
-        }
+        self.grounds.leave_epoch(self.now);
         (self.progress.starved, self.progress.retracting) = (Duration::ZERO, None);
         self.progress.losses.neglect = Duration::ZERO;
     }
@@ -116,13 +95,6 @@ impl Node {
             self.judge_replay();
         }
         self.retract();
-        let chosen = self.handover_successor().or_else(|| self.better_leader());
-        self.progress.successor = chosen.and_then(|name| self.config.member(name)?.incarnation);
-        let is_asked =
-            self.leaders_report().is_some_and(|it| it.successor == Some(self.incarnation));
-        if let Some(next) = chosen.or(is_asked.then_some(self.name)) {
-            self.raise_epoch(next);
-        }
     }
 
     fn count_lost_time(&mut self, step: Duration) {
@@ -142,9 +114,6 @@ impl Node {
         progress.starved = if is_owed { progress.starved + step } else { Duration::ZERO };
         if progress.store != StorePace::Moving {
             progress.store_doubted_until = self.now + self.timing.disk * 2;
-        }
-        if self.now > progress.yielded_at + YIELD_MEMORY {
-            progress.yields = 0;
         }
     }
 
@@ -200,76 +169,5 @@ impl Node {
             self.log.begin_cut(self.now, after);
             self.outbox.push_back(Output::Cut(after));
         }
-    }
-
-    /// The node that should have the next epoch, because this one gets nowhere with its own.
-    fn better_leader(&mut self) -> Option<Name> {
-        let outdone = self.progress.outdone.take();
-        if matches!(self.state, State::Backup) || self.is_weakened(Mutation::KeepRole) {
-            return None;
-        }
-        if let Some(better) = self.nearer_node().or_else(|| self.node_far_ahead()) {
-            return Some(better);
-        }
-        let is_stopped = self.is_stalled() || self.ailment() == Some(Degradation::Streams);
-        let is_curable = |it| it != Degradation::Packets || !self.has_moved_for_losses();
-        if !self.is_in_office() || !is_stopped && !self.ailment().is_some_and(is_curable) {
-            return None;
-        }
-        let does_better = |it: &Report| (is_stopped || it.steady) && it.reach != Reach::Far;
-        let mut voices = self.live_reports();
-        voices.retain(|(name, _)| self.peer(*name).is_some_and(|peer| self.is_sound(peer)));
-        // The successor needs a backup other than this node.
-        if voices.iter().filter(|(_, report)| does_better(report)).count() < 2 {
-            return None;
-        }
-        let able = voices.iter().filter(|(name, it)| {
-            self.config.sync_set.contains(name) && is_fit(it) && it.coordinated && does_better(it)
-        });
-        let (.., successor) =
-            able.map(|(name, it)| (it.ailment.is_none(), it.readable, *name)).max()?;
-        // Without the coordinator it cannot drop a backup that is gone. But it can make up the
-        // quorum itself, if it can send its log.
-        voices.extend((!is_stopped).then(|| (self.name, self.report())));
-        self.quorum(&voices).ok()?;
-        // Disks that share a fault neither stall nor recover at quite the same moment.
-        let since = *self.progress.outdone.insert(outdone.unwrap_or(self.now));
-        (!is_stopped || !self.is_within(self.timing.disk / 2, since)).then_some(successor)
-    }
-
-    /// A node that could have a lease, if this leader's links are too slow for one. Its link to this
-    /// node is slow, so the quick one that it reports is to a third, which can be its backup.
-    fn nearer_node(&self) -> Option<Name> {
-        let wait = self.timing.disk * self.progress.yields.min(MAX_DOUBLINGS);
-        if self.is_within(wait, self.progress.far?) || self.has_lease() {
-            return None;
-        }
-        let mut voices = self.live_reports();
-        self.quorum(&voices).ok()?;
-        voices.retain(|(name, it)| {
-            let is_beyond = self.peer(*name).is_some_and(|peer| peer.link.is_slow());
-            is_beyond && it.reach == Reach::Near && is_fit(it) && it.coordinated
-        });
-        let best = voices.into_iter().max_by_key(|(_, it)| (it.ailment.is_none(), it.readable));
-        best.map(|(name, _)| name)
-    }
-
-    /// A node that was further, seconds ago, than this leader has got by now.
-    fn node_far_ahead(&self) -> Option<Name> {
-        let (ahead, since) = self.watch.ahead;
-        if self.log.readable >= ahead
-            || self.leader().is_some_and(|leader| leader.lease != Time::ZERO)
-            || self.is_within(self.timing.disk, since)
-            || self.watch.failures >= MAX_FAILURES_TO_PASS_ON
-            || self.config.loss_since(self.config.floor.epoch).is_some()
-        {
-            return None;
-        }
-        let mut voices = self.live_reports();
-        self.quorum(&voices).ok()?;
-        voices.retain(|(_, it)| is_fit(it) && it.coordinated && it.ailment.is_none());
-        voices.retain(|(_, it)| it.reach != Reach::Far);
-        let (name, report) = voices.into_iter().max_by_key(|(_, report)| report.readable)?;
-        (report.readable >= ahead).then_some(name)
     }
 }

@@ -9,28 +9,28 @@ use abreast_sim::Defect::*;
 use abreast_sim::Fault::*;
 use abreast_sim::{Fault, Loss, Promise, Settings, Violation, World, name_of};
 
-type Outcome = Result<(), Violation>;
+pub(crate) type Outcome = Result<(), Violation>;
 
-const fn ms(milliseconds: u64) -> Duration {
+pub(crate) const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
 /// A cluster that is whole and under load, with machine 0 as its primary.
-fn cluster(seed: u64, members: usize, weakening: Option<Mutation>) -> World {
+pub(crate) fn cluster(seed: u64, members: usize, weakening: Option<Mutation>) -> World {
     let mut world = World::new(seed, Settings { members, weakening, ..Settings::default() });
     world.run_until_whole().and_then(|_| world.run_for(ms(1000 + seed * 7))).unwrap();
     assert_eq!(world.primary(), Some(0));
     world
 }
 
-fn story(members: usize, tell: impl Fn(&mut World) -> Outcome) {
+pub(crate) fn story(members: usize, tell: impl Fn(&mut World) -> Outcome) {
     for seed in 0..10 {
         tell(&mut cluster(seed, members, None)).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     }
 }
 
 /// The story ends well, and with the weakening it breaks the promise.
-fn needs(
+pub(crate) fn needs(
     (weakening, promise): (Mutation, Promise),
     members: usize,
     tell: impl Fn(&mut World) -> Outcome,
@@ -40,22 +40,22 @@ fn needs(
     assert!((0..10).any(|seed| outcome(seed).is_err_and(|why| why.promise == promise)));
 }
 
-const GIVING_WAY: (Mutation, Promise) = (Mutation::KeepRole, Promise::Recovers);
+pub(crate) const GIVING_WAY: (Mutation, Promise) = (Mutation::KeepRole, Promise::Recovers);
 
-fn inject(world: &mut World, faults: impl IntoIterator<Item = Fault>) {
+pub(crate) fn inject(world: &mut World, faults: impl IntoIterator<Item = Fault>) {
     faults.into_iter().for_each(|fault| world.inject(fault));
 }
 
-fn expect(holds: bool, how: &str) -> Outcome {
+pub(crate) fn expect(holds: bool, how: &str) -> Outcome {
     if holds { Ok(()) } else { Err(Violation { promise: Promise::Recovers, how: how.into() }) }
 }
 
-fn recovers_within(world: &mut World, limit_ms: u64) -> Outcome {
+pub(crate) fn recovers_within(world: &mut World, limit_ms: u64) -> Outcome {
     let took = world.run_until_steady()?;
     expect(took <= ms(limit_ms), &format!("it took {took:?}"))
 }
 
-fn says(world: &World, machine: usize, trouble: &Trouble) -> bool {
+pub(crate) fn says(world: &World, machine: usize, trouble: &Trouble) -> bool {
     world.status(machine).is_some_and(|status| status.troubles.contains(trouble))
 }
 

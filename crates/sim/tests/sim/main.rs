@@ -3,6 +3,7 @@
 //! These tests are one program, since each program is linked and optimized by itself.
 
 mod defects;
+mod handovers;
 mod last_copies;
 mod losses;
 mod rebuilds;
