@@ -34,6 +34,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "`abreast status` says what is wrong", see: When something fails }
 
+      - alert: AbreastZoneRisk
+        expr: abreast_zone_risk == 1 and abreast_primary == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: The loss of a zone would not be survived, see: A node is down }
+
       - alert: AbreastNodeDown
         expr: up{job=~"abreast.*"} == 0
         for: 2m

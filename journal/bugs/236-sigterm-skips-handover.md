@@ -1,6 +1,6 @@
 # B236: on SIGTERM a primary gives up its handover at the first refusal
 
-**Open.** Nothing is lost.
+**Mended.** Nothing was lost.
 
 **Found by** a tester of the operator's tasks.
 
@@ -11,8 +11,7 @@
 
 **Cause.** `hand_over_to_any` in `crates/cluster/src/node/mod.rs` asks once for a switchover, and takes `Busy` and `NoBackup` as final. There is no successor while the sync set has an unhealthy node.
 
-**Why it is open.** No fix was tried. The likely one is to abandon the waiting command, unless it is a handover that has begun, and to ask again for 2 s while some backup is healthy.
-The first half changes the state machine, and needs the simulator. The second changes every stop of a whole cluster: the primary would drop the backups that have gone, and hand over to one that is going.
-There was no time left to test either as it needs.
+**Fix.** A stop abandons the command that is waiting. A switchover is refused only if no backup is healthy, and otherwise waits for the sync set to be cleaned.
+It ends as soon as the last healthy backup has gone, so a stop of the whole cluster is no slower. See [one-handover.md](../decisions/one-handover.md).
 
-**Test.** `tests/bugs/failover/sigterm_skips_handover.py`, with `busy` and `lost`. Both are expected to fail, and `lost` is a race.
+**Tests.** `tests/bugs/failover/sigterm_skips_handover.py`, with `busy` and `lost`, and `a_switchover_waits_until_a_backup_that_has_just_died_…` in the simulator.

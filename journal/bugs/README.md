@@ -238,7 +238,7 @@
 | [B233](233-python-undecodable-reply.md) | a reply that was no UTF-8 left a session's position behind | mended | [1](../../tests/bugs/clients/python_undecodable_reply.py) |
 | [B234](234-join-lost-between-bursts.md) | B131's fourth fix lost joins that were made before | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
 | [B235](235-position-in-block-is-stale.md) | `POSITION` inside a block gave the position from before the block | mended | [1](../../tests/bugs/requests/position_in_block_is_stale.py) |
-| [B236](236-sigterm-skips-handover.md) | on SIGTERM a primary gives up its handover at the first refusal | **open** | [1](../../tests/bugs/failover/sigterm_skips_handover.py) |
+| [B236](236-sigterm-skips-handover.md) | on SIGTERM a primary gives up its handover at the first refusal | mended | [1](../../tests/bugs/failover/sigterm_skips_handover.py) |
 | [B237](237-ioredis-stays-on-stale-backup.md) | ioredis never left a stale backup | mended | [1](../../tests/bugs/clients/ioredis_stays_on_stale_backup.py) |
 | [B238](238-redis-py-retries-dead-sentinel.md) | redis-py 6.0 to 8.1 retried a dead Sentinel | mended | [1](../../tests/bugs/clients/redis_py_retries_dead_sentinel.py) |
 | [B239](239-many-epochs-stop-elections.md) | a log of 19,000 epochs stopped all elections | mended | [1](../../tests/bugs/failover/many_epochs_stop_elections.py) |

@@ -51,6 +51,7 @@
 - [Fewer misses, on data ten times the memory](misses.md)
 - [Watching a node without slowing it](monitor.md)
 - [A workload with an old store](old-store-workload.md)
+- [One handover, decided by the state machine](one-handover.md)
 - [One miss path](one-miss-path.md)
 - [Checking histories from outside](outside-check.md)
 - [Messages through the log, a cursor and a mailbox](pubsub.md)
@@ -83,3 +84,4 @@
 - [Three workers at one claim](three-workers-at-one-claim.md)
 - [The receiver of a copy checks it against the operator's verdict](verdicts.md)
 - [The primary's write path](write-path.md)
+- [Surviving the loss of a zone](zones.md)

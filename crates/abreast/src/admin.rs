@@ -37,7 +37,7 @@ pub(crate) enum Command {
     Switchover {
         #[command(flatten)]
         node: Target,
-        /// The new primary [default: the backup that has replayed most]
+        /// The new primary [default: the fittest backup]
         #[arg(long, value_name = "NAME")]
         to: Option<String>,
     },
@@ -203,8 +203,14 @@ fn print_report(Report { cluster, store }: &Report) {
         "SCRUBBED",
         "",
     ];
-    let rows: Vec<_> =
-        [heading.map(str::to_owned)].into_iter().chain(cluster.members.iter().map(row)).collect();
+    let rows = [heading.map(str::to_owned)].into_iter().chain(cluster.members.iter().map(row));
+    let mut rows: Vec<_> = rows.map(Vec::from).collect();
+    if cluster.members.iter().any(|member| member.zone.is_some()) {
+        let zones = cluster.members.iter().map(|member| member.zone.as_deref().unwrap_or("-"));
+        for (row, zone) in rows.iter_mut().zip(["ZONE"].into_iter().chain(zones)) {
+            row.insert(row.len() - 1, zone.to_owned());
+        }
+    }
     for row in &rows {
         let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
         let cells = row.iter().enumerate().map(|(i, cell)| format!("{cell:<0$}  ", width(i)));
@@ -226,6 +232,7 @@ fn print_report(Report { cluster, store }: &Report) {
         cluster.members.iter().for_each(|member| println!("{}", origin(member)));
     }
     upgrade_progress(cluster).iter().for_each(|line| println!("{line}"));
+    cluster.zone_risk.iter().for_each(|risk| println!("Zones: {risk}"));
     cluster.throttled.iter().for_each(|why| println!("Holding writes back: {why}"));
     cluster.troubles.iter().for_each(|trouble| println!("Trouble: {trouble}"));
 }

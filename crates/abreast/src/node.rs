@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use abreast_cluster::{Node, Tuning};
+use abreast_cluster::{Node, Tuning, Zone};
 use abreast_replay::Strategy;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
@@ -33,6 +33,12 @@ pub(crate) struct Args {
     /// This member's name, as given to `init`.
     #[arg(long, env = "ABREAST_NAME")]
     name: String,
+    // Off by default, since only the operator knows which machines fail together. With it a whole
+    // zone can be lost, and each write waits for a round trip to another. Set it wherever two nodes
+    // share a rack or a zone. See journal/decisions/zones.md.
+    /// This node's failure domain. If the members name several, each write is saved in two.
+    #[arg(long, value_name = "NAME", env = "ABREAST_ZONE")]
+    zone: Option<Zone>,
     /// The data folder.
     #[arg(long, env = "ABREAST_DIR")]
     dir: PathBuf,
@@ -157,6 +163,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
 
     let node = Node::start(abreast_cluster::Options {
         name: args.name,
+        zone: args.zone,
         dir: args.dir,
         peer_listen: args.peer_listen,
         sentinel_address,

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitCode, Stdio};
 use std::time::{Duration, Instant};
 
+use abreast_cluster::Zone;
 use anstream::println;
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
@@ -35,9 +36,12 @@ pub(crate) struct Args {
     /// The first node's port for Redis Cluster's clients. The others follow it [default: none]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..65_000))]
     cluster_port: Option<u16>,
-    /// How many backups a new cluster has [default: 3]
+    /// How many backups a new cluster has [default: 3, or as --zones says]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=15))]
     backups: Option<u16>,
+    /// The zone of each node in turn, as a,a,b,c [default: as in the last run]
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    zones: Vec<Zone>,
     #[arg(from_global)]
     config: Option<PathBuf>,
     /// Passed on to each `abreast node`.
@@ -50,6 +54,7 @@ struct Member {
     name: String,
     peer_address: String,
     client_port: u16,
+    zone: Option<Zone>,
 }
 
 /// A running node. Dropping it kills it.
@@ -95,7 +100,7 @@ fn find_or_create(args: &Args, dir: &Path, url: &str) -> anyhow::Result<Vec<Memb
     let path = dir.join("members.json");
     if !path.exists() {
         let member = |i| Ok((format!("n{i}"), free_address(args.port + i + PEER_OFFSET)?));
-        let members = (0..=args.backups.unwrap_or(3)).map(member);
+        let members = (0..args.size()?).map(member);
         let members: Vec<_> = members.collect::<anyhow::Result<_>>()?;
         abreast_vfs::real().write_atomically(&path, &serde_json::to_vec(&members)?)?;
     }
@@ -105,9 +110,13 @@ fn find_or_create(args: &Args, dir: &Path, url: &str) -> anyhow::Result<Vec<Memb
         Err(error) => return Err(error.into()),
     }
     let present = abreast_cluster::members(&url.parse()?)?;
-    let members: Vec<_> = (first.into_iter().zip(args.port..))
+    let zones = zones_of(args, dir, first.len())?;
+    let members: Vec<_> = (first.into_iter().zip(0u16..))
         .filter(|(member, _)| present.contains(member))
-        .map(|((name, peer_address), client_port)| Member { name, peer_address, client_port })
+        .map(|((name, peer_address), index)| {
+            let zone = zones.get(usize::from(index)).copied();
+            Member { name, peer_address, client_port: args.port + index, zone }
+        })
         .collect();
     ensure!(!members.is_empty(), "every member in {} has been removed", dir.display());
     let backups = members.len() - 1;
@@ -119,12 +128,39 @@ fn find_or_create(args: &Args, dir: &Path, url: &str) -> anyhow::Result<Vec<Memb
     Ok(members)
 }
 
+/// The zones of the `size` members that the cluster began with, which are kept for the next run.
+fn zones_of(args: &Args, dir: &Path, size: usize) -> anyhow::Result<Vec<Zone>> {
+    let path = dir.join("zones.json");
+    if !args.zones.is_empty() {
+        args.check_zones(size)?;
+        abreast_vfs::real().write_atomically(&path, &serde_json::to_vec(&args.zones)?)?;
+    }
+    Ok(if path.exists() { serde_json::from_slice(&fs::read(path)?)? } else { Vec::new() })
+}
+
 fn free_address(preferred: u16) -> anyhow::Result<String> {
     let probe = TcpListener::bind((HOST, preferred)).or_else(|_| TcpListener::bind((HOST, 0)))?;
     Ok(probe.local_addr()?.to_string())
 }
 
 impl Args {
+    /// How many nodes a new cluster has.
+    fn size(&self) -> anyhow::Result<u16> {
+        let size = match (self.backups, self.zones.len()) {
+            (Some(backups), _) => backups + 1,
+            (None, 0) => 4,
+            (None, zones @ 2..=16) => zones as u16,
+            (None, _) => bail!("--zones must list 2 to 16 names, one for each node"),
+        };
+        self.check_zones(size.into()).map(|()| size)
+    }
+
+    fn check_zones(&self, size: usize) -> anyhow::Result<()> {
+        let fits = [0, size].contains(&self.zones.len());
+        ensure!(fits, "--zones must list {size} names, one for each node");
+        Ok(())
+    }
+
     fn start(
         &self,
         dir: &Path,
@@ -144,6 +180,7 @@ impl Args {
             .arg(dir.join(&name))
             .args(["--sentinel-listen", &free_address(port + SENTINEL_OFFSET)?])
             .args(["--http-listen", &http_address])
+            .args(member.zone.map(|zone| format!("--zone={zone}")))
             .args(self.config.iter().flat_map(|path| ["--config".as_ref(), path.as_os_str()]))
             .args(&self.node_options);
         if let Some(first) = self.cluster_port {

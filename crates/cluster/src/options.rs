@@ -9,13 +9,15 @@ use std::time::Duration;
 use abreast_store::Backend;
 use abreast_vfs::Vfs;
 
-use crate::{PeerTls, Secret, Timing, Url};
+use crate::{PeerTls, Secret, Timing, Url, Zone};
 
 /// What [`Node::start`](crate::Node::start) needs to know.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// This member's name.
     pub name: String,
+    /// Its failure domain, unless it is one by itself.
+    pub zone: Option<Zone>,
     /// The data folder. It is created if need be.
     pub dir: PathBuf,
     /// The default, except in tests.

@@ -56,7 +56,8 @@ function show(report) {
   const { store } = report;
   const usage = store ? ` · ${size(store.memory_bytes)} in memory · ${size(store.disk_bytes + report.log_bytes)} on disk` : "";
   $("viewpoint").textContent = `As seen from ${report.name}${usage}`;
-  $("troubles").replaceChildren(...troubles.map((trouble) => tag("li", "notice", sentence(trouble))));
+  const notices = troubles.concat(report.zone_risk ?? []);
+  $("troubles").replaceChildren(...notices.map((notice) => tag("li", "notice", sentence(notice))));
   $("nodes").replaceChildren(...report.members.map((member) => nodeRow(member, report)));
   showSummary(report);
   showDigests(report);
@@ -128,7 +129,8 @@ function nodeRow(member, report) {
   ];
   const [tone, words] = state(member);
   const kind = member.name === report.primary ? "primary" : member.reachable ? "" : "faint";
-  return tag("tr", kind, tag("td", "", dot(member), member.name), ...cells.map((cell) => tag("td", "", cell)), tag("td", tone, words));
+  const name = member.zone ? `${member.name} (${member.zone})` : member.name;
+  return tag("tr", kind, tag("td", "", dot(member), name), ...cells.map((cell) => tag("td", "", cell)), tag("td", tone, words));
 }
 
 // The gravest thing that can be said of a member.

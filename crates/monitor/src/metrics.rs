@@ -1,5 +1,6 @@
 //! A report as Prometheus metrics. Each node speaks for itself, so no label names a node.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use abreast_budget::Budget;
@@ -50,6 +51,14 @@ impl Scrape {
         out.gauge("members", "Members of the cluster", count(|_| true))?;
         out.gauge("members_reachable", "Members heard from lately", count(|m| m.reachable))?;
         out.gauge("members_in_sync", "Members that may confirm writes", count(|m| m.in_sync_set))?;
+        let zones = |is: fn(&&MemberStatus) -> bool| {
+            let zones = status.members.iter().filter(is).flat_map(|member| &member.zone);
+            zones.collect::<BTreeSet<_>>().len() as u64
+        };
+        out.gauge("zones", "Zones that the members name", zones(|_| true))?;
+        out.gauge("zones_reachable", "Zones heard from lately", zones(|m| m.reachable))?;
+        let is_at_risk = status.zone_risk.is_some();
+        out.flag("zone_risk", "Whether the loss of a zone would not be survived", is_at_risk)?;
         out.gauge(
             "troubles",
             "Troubles that `abreast status` lists",

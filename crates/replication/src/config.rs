@@ -8,7 +8,7 @@ use abreast_log::{Epoch, EpochId, Mark, Position};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
-use crate::{FormatLevel, History, LogId, Recovery, Stamp};
+use crate::{FormatLevel, History, LogId, Placement, Recovery, Stamp, Zone};
 
 /// Of how many of the latest epochs the coordinator keeps the ids.
 const REMEMBERED_EPOCHS: u64 = 64;
@@ -90,6 +90,9 @@ pub struct Member {
     /// The newest level that the build of its last start supports.
     #[serde(default)]
     pub newest_level: FormatLevel,
+    /// The zone that it named at its last start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<Zone>,
 }
 
 impl Member {
@@ -103,6 +106,7 @@ impl Member {
             doubt: None,
             start_id: None,
             newest_level: FormatLevel::default(),
+            zone: None,
         }
     }
 }
@@ -170,8 +174,11 @@ pub struct Config {
     #[serde(default)]
     pub recovery: Option<Recovery>,
     /// The primary and the backups that may confirm a write. Every committed record is on two of
-    /// them. All are members.
+    /// them that `placement` sets apart. All are members.
     pub sync_set: BTreeSet<Name>,
+    /// The zones that are in force. It follows the members' own words, as soon as that is safe.
+    #[serde(default, skip_serializing_if = "Placement::is_empty")]
+    pub placement: Placement,
     /// In the order in which they were added.
     pub members: Vec<Member>,
 }
@@ -205,6 +212,7 @@ impl Config {
             recovery: None,
             level: FormatLevel::default(),
             sync_set: BTreeSet::new(),
+            placement: Placement::default(),
             members: Vec::new(),
         }
     }

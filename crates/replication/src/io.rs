@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CommandError, Config, Edition, Envelope, History, Incarnation, LevelError, LogId, Name, Probe,
-    Readings, Reason, Stamp, StoreHealth, StreamId, SupportedLevels, Time, Timing,
+    Readings, Reason, Stamp, StoreHealth, StreamId, SupportedLevels, Time, Timing, Zone,
 };
 
 /// What a node has seen of its cluster. It is kept on disk, to show that the coordinator or the
@@ -71,6 +71,8 @@ impl Seen {
 pub struct Start {
     /// This member.
     pub name: Name,
+    /// Its failure domain, unless it is one by itself.
+    pub zone: Option<Zone>,
     /// What its build supports.
     pub levels: SupportedLevels,
     /// `HOST:PORT` for clients, to be recorded in the coordinator.

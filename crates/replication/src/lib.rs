@@ -45,6 +45,7 @@ mod message;
 mod mutation;
 pub mod named;
 mod node;
+mod placement;
 mod readings;
 mod recovery;
 mod status;
@@ -59,6 +60,7 @@ pub use message::{Envelope, StreamId};
 #[cfg(feature = "weakenings")]
 pub use mutation::Mutation;
 pub use node::Node;
+pub use placement::{Placement, Zone, ZoneRisk};
 pub use readings::{BackupReadings, DiskTimes, Probe, Readings, Reason};
 pub use recovery::Recovery;
 pub use status::{

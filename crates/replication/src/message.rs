@@ -58,7 +58,7 @@ pub(crate) enum Message {
     /// To a peer that knows an older one. Every copy came from the coordinator, so it is as good.
     Config(#[serde(with = "named")] Box<Config>),
     /// To every peer. Numbered, so that one that was overtaken can be dropped.
-    Report(u64, #[serde(with = "named")] Report, Holdings, Option<Box<Descent>>, Echo),
+    Report(u64, #[serde(with = "named")] Box<Report>, Holdings, Option<Box<Descent>>, Echo),
 
     /// Asks for the log: a backup of its leader, or a candidate of the node with the best.
     Follow(StreamId, Request),

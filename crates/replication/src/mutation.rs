@@ -15,7 +15,7 @@ pub enum Mutation {
     StartAtAnyLevel,
     /// Elect the longest log.
     ElectLongest,
-    /// Elect with two of the sync set missing.
+    /// Elect with two failure domains of the sync set missing.
     ElectWithTwoMissing,
     /// After a restart, go on from the config on disk and do not ask the coordinator.
     #[cfg(feature = "weakenings")]
@@ -131,6 +131,24 @@ pub enum Mutation {
     IgnoreNewerCopy,
     /// On a recovered value, elect a log that ends before the old floor.
     ForgetOldFloor,
+    /// Commit on the word of a backup in the primary's zone.
+    CommitInOwnZone,
+    /// Hold a lease on the word of such a backup.
+    LeaseFromOwnZone,
+    /// Take office with only such a backup.
+    OfficeInOwnZone,
+    /// Drop a backup once one in the primary's zone holds all that is committed.
+    ShrinkToOwnZone,
+    /// Let an election go by the zones that the members last named.
+    ElectByNamedZones,
+    /// Put new zones in force before all that is committed is in two of them.
+    PlaceEarly,
+    /// Count a backup that a swap under way may have moved into the primary's zone.
+    CountWhileMoving,
+    /// Let an election go by the zones of a recovered value.
+    ElectByRecoveredZones,
+    /// Let an election miss only one node, whatever its zone.
+    ElectWithoutZones,
 }
 
 #[cfg(feature = "weakenings")]
@@ -197,5 +215,14 @@ impl Mutation {
         Self::VouchForRestoredValue,
         Self::IgnoreNewerCopy,
         Self::ForgetOldFloor,
+        Self::CommitInOwnZone,
+        Self::LeaseFromOwnZone,
+        Self::OfficeInOwnZone,
+        Self::ShrinkToOwnZone,
+        Self::ElectByNamedZones,
+        Self::PlaceEarly,
+        Self::CountWhileMoving,
+        Self::ElectByRecoveredZones,
+        Self::ElectWithoutZones,
     ];
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use abreast_log::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, Incarnation, LogId, Name};
+use crate::{Config, Incarnation, LogId, Name, ZoneRisk};
 
 /// What a node is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -209,6 +209,8 @@ pub struct Status {
     pub members: Vec<MemberStatus>,
     /// What is wrong, the gravest first.
     pub troubles: Vec<Trouble>,
+    /// None if no zone is named, or the loss of any one would be survived.
+    pub zone_risk: Option<ZoneRisk>,
 }
 
 /// Something that an operator should know. Its `Display` says why it matters and what to do.
@@ -372,6 +374,12 @@ pub enum Trouble {
     /// See [`Degradation`].
     #[error("{0} would hold up writes as a primary, since {1}")]
     Ailing(Name, Degradation),
+    /// A write needs two zones.
+    #[error(
+        "no backup in another zone can save a write: start a member there, or add one. To go on \
+         in one zone, restart a backup without --zone"
+    )]
+    NoOtherZone,
 }
 
 impl Trouble {

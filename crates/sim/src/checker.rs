@@ -11,6 +11,8 @@ use crate::disk::State;
 pub enum Promise {
     /// An acknowledged write was durable on two nodes, and every later primary has it.
     Saved,
+    /// Once zones are in force, it was durable in two of them.
+    TwoZones,
     /// A position means the same state on every node, for ever.
     Identical,
     /// A node never shows an older position than it has shown.
@@ -53,7 +55,7 @@ pub(crate) struct Checker {
     /// The highest position that a primary has shown or acknowledged.
     linearized: Position,
     /// For each write, the machines that have had it durable, one bit each.
-    copies: Vec<u32>,
+    pub(crate) copies: Vec<u32>,
     /// `ledger` and `acknowledged` as they were before the last loss was forgiven.
     unforgiven: (Vec<u64>, Vec<(Duration, Position)>),
     /// The first.

@@ -100,6 +100,7 @@ impl World {
         let had = machine.disk.loss.iter().flat_map(Outline::ends).map(Into::into).collect();
         let start = Start {
             name: machine.name,
+            zone: machine.zone_name(),
             levels: machine.levels,
             client_address: String::new(),
             history: machine.disk.recover(),
@@ -465,6 +466,7 @@ impl World {
         self.replay(machine);
         for record in answered {
             self.checker.acknowledge(self.now, machine, record.write, record.id.position);
+            self.require_two_zones(machine, record);
             self.machines[machine].shown = record.id.position;
             self.counts.writes += 1;
         }

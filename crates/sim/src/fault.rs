@@ -26,6 +26,8 @@ pub enum Fault {
     CopyDisk(usize),
     /// Puts another build on the machine, for its next start.
     InstallBuild(usize, SupportedLevels),
+    /// Puts the machine in this zone, or in none, for its next start.
+    Place(usize, Option<u8>),
     /// Starts a process, unless one runs.
     Start(usize),
     /// The stopped machine tells those that call it now that a process is opening its data.
@@ -187,6 +189,7 @@ impl World {
                 machine.backup = machine.disk.clone();
             }
             Fault::InstallBuild(machine, levels) => self.machines[machine].levels = levels,
+            Fault::Place(machine, zone) => self.machines[machine].zones.push(zone),
             Fault::Start(index) => {
                 if self.machines[index].process.is_none() && !self.machines[index].retired {
                     self.start(index);
@@ -292,6 +295,7 @@ impl World {
     fn start_twin(&mut self, machine: usize) {
         self.machines[machine].retired = true;
         let twin = self.add_machine(self.machines[machine].name);
+        self.machines[twin].zones = self.machines[machine].zones.clone();
         self.machines[twin].shown = self.machines[machine].shown;
     }
 

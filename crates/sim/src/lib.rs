@@ -34,9 +34,10 @@ mod schedule;
 mod sensors;
 mod settings;
 mod world;
+mod zones;
 
 pub use checker::{Promise, Violation};
 pub use fault::{Defect, Fault, Loss};
-pub use run::{Failure, run_seed, run_seeds};
+pub use run::{Failure, ZONED_SEEDS, run_seed, run_seeds};
 pub use settings::Settings;
 pub use world::{Counts, World, name_of};

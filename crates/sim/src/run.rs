@@ -12,6 +12,9 @@ use rand::rngs::SmallRng;
 use crate::settings::ms;
 use crate::{Counts, Promise, Settings, Violation, World};
 
+/// Seeds from this one on have zones, and faults that strike whole zones.
+pub const ZONED_SEEDS: u64 = 1_000_000_000;
+
 /// A seed that breaks a promise.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("seed {seed}: {violation}")]
@@ -25,7 +28,9 @@ pub struct Failure {
 /// Runs one seed, printing what happens if `tracing`. If it damages a log, it runs a second time with
 /// holes in that place, so that neither fault makes the other rarer. The counts are the first run's.
 pub fn run_seed(seed: u64, weakening: Option<Mutation>, tracing: bool) -> Result<Counts, Failure> {
-    let settings = Settings { weakening, ..Settings::draw(&mut SmallRng::seed_from_u64(!seed)) };
+    let rng = &mut SmallRng::seed_from_u64(!seed);
+    let settings = Settings { weakening, ..Settings::draw(rng) };
+    let settings = if seed >= ZONED_SEEDS { settings.draw_zones(rng) } else { settings };
     let new_world = |has_holes| {
         let mut world = World::new(seed, settings.clone());
         (world.tracing, world.has_holes) = (tracing, has_holes);

@@ -4,12 +4,12 @@
 //! that needs three faults of one kind hides in a run that has a little of everything. Faults
 //! favour the leader, and some lie in wait for the moments when it has just changed something.
 //!
-//! One limit is the design's own: two copies survive the loss of one disk at a time. So no disk is
-//! lost until the node that lost the last is trusted again.
+//! One limit is the design's own: two copies survive the loss of one disk at a time, or of one
+//! zone. So no disk is lost until the nodes that lost the last are trusted again.
 
 use std::time::Duration;
 
-use abreast_replication::{Command, Config, StoreHealth};
+use abreast_replication::{Command, Config, Report, StoreHealth};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -29,8 +29,8 @@ pub(crate) struct Schedule {
     span: Duration,
     /// The chance of a fault just as a leader begins, or changes the sync set.
     ambush: f64,
-    /// The machine that last lost a disk.
-    victim: Option<usize>,
+    /// The machines that last lost their disks.
+    victims: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +50,9 @@ enum Kind {
     Outage,
     Switchover,
     ChangeMembers,
+    LoseZone,
+    CutOffZone,
+    ChangeZone,
 }
 
 impl World {
@@ -74,13 +77,15 @@ impl World {
             ChangeMembers,
         ];
         let mut kinds = vec![Crash];
-        for kind in all {
+        let zonal = [LoseZone, LoseZone, CutOffZone, ChangeZone];
+        let has_zones = !self.settings.zones.is_empty();
+        for kind in all.into_iter().chain(zonal.into_iter().filter(|_| has_zones)) {
             kinds.extend(std::iter::repeat_n(kind, self.pick(&[0, 0, 0, 1, 2, 6])));
         }
         let (gap, span) = (self.pick(&[400, 1200, 3000]), self.pick(&[300, 1500, 5000]));
         let ambush = self.pick(&[0.0, 0.1, 0.4]);
         self.schedule =
-            Some(Schedule { kinds, gap: ms(gap), span: ms(span), ambush, victim: None });
+            Some(Schedule { kinds, gap: ms(gap), span: ms(span), ambush, victims: Vec::new() });
         self.after(Duration::ZERO, Event::DrawFault);
     }
 
@@ -100,13 +105,13 @@ impl World {
     /// other faults join it, and at last all are mended, to show that nothing was lost.
     pub(crate) fn outlast_a_defect(&mut self) -> Result<(), Violation> {
         use Fault::*;
-        if self.config().members.len() < 3 || !self.rng.random_bool(0.15) {
+        if self.domains() < 3 || !self.rng.random_bool(0.15) {
             return Ok(());
         }
         // Faults that were drawn earlier have yet to end.
         self.run_for(ms(10_000))?;
         self.run_until_whole()?;
-        let Some(machine) = self.primary().filter(|_| self.config().members.len() >= 3) else {
+        let Some(machine) = self.primary().filter(|_| self.domains() >= 3) else {
             return Ok(());
         };
         if self.rng.random() {
@@ -139,13 +144,13 @@ impl World {
     /// The same for one node's link, which becomes slow at once or by degrees. Another node may die
     /// meanwhile, if that leaves two to go on.
     pub(crate) fn outlast_a_slow_link(&mut self) -> Result<(), Violation> {
-        if self.config().members.len() < 3 || !self.rng.random_bool(0.1) {
+        if self.domains() < 3 || !self.rng.random_bool(0.1) {
             return Ok(());
         }
         self.run_for(ms(10_000))?;
         self.run_until_whole()?;
         let members = self.members();
-        let Some(primary) = self.primary().filter(|_| members.len() >= 3) else { return Ok(()) };
+        let Some(primary) = self.primary().filter(|_| self.domains() >= 3) else { return Ok(()) };
         let anyone = self.pick(&members);
         let slow = self.pick(&[primary, anyone, anyone]);
         if self.rng.random_bool(0.3) {
@@ -160,7 +165,7 @@ impl World {
         }
         let span = self.up_to(pace * steps + ms(4000));
         self.run_for(span)?;
-        if members.len() >= 4 && self.rng.random() {
+        if self.domains() >= 4 && self.rng.random() {
             self.inject(Fault::Kill(primary));
         }
         self.run_until_steady()?;
@@ -176,7 +181,7 @@ impl World {
     /// not have the best log. Other faults join in while the elections go on.
     pub(crate) fn outlast_a_hung_backup(&mut self) -> Result<(), Violation> {
         use Fault::*;
-        if self.config().members.len() < 4 || !self.rng.random_bool(0.1) {
+        if self.domains() < 4 || !self.rng.random_bool(0.1) {
             return Ok(());
         }
         self.run_for(ms(10_000))?;
@@ -301,24 +306,64 @@ impl World {
                 self.command_leader(Command::Switchover { to });
             }
             Kind::ChangeMembers => self.change_members(machine),
+            Kind::LoseZone => self.lose_zone(machine, span),
+            Kind::CutOffZone => {
+                let side = self.zone_around(machine).iter().map(|machine| 1 << machine).sum();
+                if self.rng.random() {
+                    self.inject(Fault::HideCoordinator(side));
+                }
+                self.for_a_while(Fault::Isolate(side), span * 2, Fault::Heal);
+            }
+            Kind::ChangeZone if self.are_victims_mended() => {
+                self.draw_zone(machine);
+                self.for_a_while(Fault::Kill(machine), span, start);
+            }
+            Kind::ChangeZone => {}
         }
     }
 
+    fn draw_zone(&mut self, machine: usize) {
+        let zone = self.pick(&[None, Some(1), Some(1), Some(2), Some(2), Some(3)]);
+        self.inject(Fault::Place(machine, zone));
+    }
+
+    fn lose_zone(&mut self, machine: usize, span: Duration) {
+        let zone = self.zone_around(machine);
+        let may_lose_disks = self.are_victims_mended() && self.may_lose_together(&zone);
+        let loss =
+            self.pick(&[None, Some(Loss::Empty), Some(Loss::Old)]).filter(|_| may_lose_disks);
+        let is_silent = self.rng.random();
+        for &machine in &zone {
+            let fault = match loss {
+                Some(loss) => Fault::LoseDisk(machine, loss),
+                None if is_silent => Fault::PowerCut(machine),
+                None => Fault::Kill(machine),
+            };
+            let span = span + self.up_to(span);
+            self.for_a_while(fault, span, Fault::Start(machine));
+        }
+        if let Some(schedule) = self.schedule.as_mut().filter(|_| loss.is_some()) {
+            schedule.victims = zone;
+        }
+    }
+
+    fn report_of(&self, machine: usize) -> Option<Report> {
+        let status = self.status(machine)?;
+        status.members.iter().find(|member| member.name == status.name)?.report
+    }
+
+    fn are_victims_mended(&self) -> bool {
+        let is_mended = |report: Report| report.trusted && report.store == StoreHealth::Sound;
+        let mut victims = self.schedule.iter().flat_map(|schedule| &schedule.victims);
+        victims.all(|victim| self.report_of(*victim).is_some_and(is_mended))
+    }
+
     fn strike_disk(&mut self, kind: Kind, machine: usize, span: Duration) {
-        let report_of = |machine: usize| {
-            let status = self.status(machine)?;
-            status.members.iter().find(|member| member.name == status.name)?.report
-        };
-        let is_mended = |victim: usize| {
-            report_of(victim)
-                .is_some_and(|report| report.trusted && report.store == StoreHealth::Sound)
-        };
-        let victim = self.schedule.as_ref().and_then(|schedule| schedule.victim);
-        if self.machines[machine].retired || !victim.is_none_or(is_mended) {
+        if self.machines[machine].retired || !self.are_victims_mended() {
             return;
         }
         // A twin of a process that has yet to announce itself might turn out to be the earlier.
-        let can_twin = report_of(machine).is_some() && self.machines.len() < MAX_MACHINES;
+        let can_twin = self.report_of(machine).is_some() && self.machines.len() < MAX_MACHINES;
         let mut victim = machine;
         match kind {
             Kind::Twin if can_twin => {
@@ -344,7 +389,7 @@ impl World {
             }
         }
         if let Some(schedule) = &mut self.schedule {
-            schedule.victim = Some(victim);
+            schedule.victims = vec![victim];
         }
     }
 
@@ -388,7 +433,10 @@ impl World {
                 return self.command_leader(Command::RemoveMember { name });
             }
             name = name_of(self.machines.len());
-            self.add_machine(name);
+            let added = self.add_machine(name);
+            if !self.settings.zones.is_empty() {
+                self.draw_zone(added);
+            }
         }
         self.command_leader(Command::AddMember { name, peer_address: String::new() });
     }

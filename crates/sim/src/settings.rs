@@ -15,6 +15,8 @@ pub(crate) const fn ms(milliseconds: u64) -> Duration {
 pub struct Settings {
     /// How many members the cluster starts with.
     pub members: usize,
+    /// A digit for the zone of each of the first machines, or `-` for none.
+    pub zones: &'static str,
     /// Between two ticks.
     pub tick: Duration,
     /// One way across the network.
@@ -46,6 +48,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             members: 4,
+            zones: "",
             tick: Timing::TICK,
             network: ms(1),
             unreliability: 0.0,
@@ -63,6 +66,13 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The same surroundings for a cluster with zones.
+    pub(crate) fn draw_zones(self, rng: &mut impl Rng) -> Self {
+        let choices = ["1123", "1123", "1223", "11223", "112233", "1122", "112", "112-", "----"];
+        let zones = choices.choose(rng).expect("there is a choice");
+        Self { members: zones.len(), zones, ..self }
+    }
+
     /// Anything from kind to barely workable.
     pub(crate) fn draw(rng: &mut impl Rng) -> Self {
         fn one_of<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
@@ -70,6 +80,7 @@ impl Settings {
         }
         Self {
             members: one_of(rng, &[2, 3, 3, 3, 4, 4, 4, 5]),
+            zones: "",
             tick: ms(one_of(rng, &[20, 50, 100])),
             network: ms(one_of(rng, &[1, 5, 40])),
             unreliability: one_of(rng, &[0.0, 0.01, 0.15]),

@@ -26,6 +26,8 @@ pub fn name_of(machine: usize) -> Name {
 #[derive(Debug)]
 pub(crate) struct Machine {
     pub(crate) name: Name,
+    /// Every zone that it has been in. Its next process names the last.
+    pub(crate) zones: Vec<Option<u8>>,
     /// Those of the build that its next process runs.
     pub(crate) levels: SupportedLevels,
     pub(crate) disk: Disk,
@@ -184,6 +186,7 @@ impl World {
         let drift = self.settings.drift;
         self.machines.push(Machine {
             name,
+            zones: vec![self.settings.zone_of(self.machines.len())],
             disk: Disk::default(),
             levels: SupportedLevels::default(),
             backup: Disk::default(),

@@ -12,7 +12,7 @@ from rewind import *
 
 HOW = sys.argv[2] if len(sys.argv) > 2 else "full"
 # The node that wins a tie among successors.
-CUT = 1 if HOW == "full" else 3
+CUT = 1
 
 
 class OwnWay(Cluster):

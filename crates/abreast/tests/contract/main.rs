@@ -30,6 +30,7 @@ mod sizes;
 mod transactions;
 mod up;
 mod work;
+mod zones;
 
 use std::path::Path;
 use std::process::Command;

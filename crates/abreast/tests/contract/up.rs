@@ -15,12 +15,14 @@ use crate::common::{Connection, Ports, abreast, cli, eventually, print_logs, run
 struct Site {
     dir: TempDir,
     ports: Ports,
+    /// For `up` itself.
+    options: Vec<&'static str>,
     up: Option<Child>,
 }
 
 impl Site {
     fn new() -> Self {
-        Self { ports: Ports::claim(), dir: TempDir::new().unwrap(), up: None }
+        Self { ports: Ports::claim(), dir: TempDir::new().unwrap(), options: Vec::new(), up: None }
     }
 
     fn command(&self) -> Command {
@@ -28,6 +30,7 @@ impl Site {
         command.args(["up", "--port", &self.ports.client(0).port().to_string(), "--dir"]);
         command
             .arg(self.dir.path())
+            .args(&self.options)
             .args("-- --memory 32MiB --threads 2 --replay-threads 2".split(' '));
         command
     }
@@ -100,6 +103,23 @@ fn up_runs_four_nodes_until_it_is_stopped_and_finds_its_data_again() {
         }
     }
     wait_until("the nodes follow it", || site.is_silent());
+}
+
+#[test]
+fn up_puts_each_node_in_its_zone_and_remembers_them() {
+    let mut site = Site::new();
+    site.options = vec!["--zones=a,b", "--backups=3"];
+    assert!(run(&mut site.command()).failure().contains("--zones must list 4 names"));
+    for options in [vec!["--zones=a,b,c"], Vec::new()] {
+        site.options = options;
+        site.start();
+        let status = cli(&["status", "--json", &site.ports.client(0).to_string()]).success();
+        let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+        let zones = status["members"].as_array().unwrap().iter().map(|member| &member["zone"]);
+        assert_eq!(Vec::from_iter(zones), ["a", "b", "c"]);
+        site.signal(Signal::TERM);
+        assert!(site.exit_status().success());
+    }
 }
 
 /// B255

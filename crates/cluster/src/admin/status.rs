@@ -33,6 +33,9 @@ pub struct Status {
     pub failovers: Vec<Failover>,
     /// What is wrong and what to do about it, the gravest first.
     pub troubles: Vec<String>,
+    /// Why the loss of a zone would not be survived. None if it would, or if no zone is named.
+    #[serde(default)]
+    pub zone_risk: Option<String>,
     /// If the troubles offer to accept a loss: the position after which writes may be lost.
     pub loss_after: Option<Position>,
     /// Why this node, as primary, is holding writes back or refusing them.
@@ -52,6 +55,9 @@ pub struct Status {
 pub struct MemberStatus {
     /// Its name.
     pub name: String,
+    /// The zone that it named at its last start.
+    #[serde(default)]
+    pub zone: Option<String>,
     /// `HOST:PORT` for its peers.
     pub peer_address: String,
     /// `HOST:PORT` for clients, once it has started.
@@ -201,6 +207,7 @@ impl Status {
                 members,
                 failovers: driver.failovers.recent.iter().cloned().collect(),
                 troubles,
+                zone_risk: seen.zone_risk.as_ref().map(ToString::to_string),
                 loss_after: seen.troubles.iter().find_map(Trouble::loss_after),
                 throttled: throttle.map(|throttle| throttle.to_string()),
                 throttled_by: throttle.map(Throttle::cause),
@@ -264,6 +271,7 @@ fn describe(
     let backpressure = if reachable { gossip.backpressure } else { Backpressure::default() };
     MemberStatus {
         name: name.to_string(),
+        zone: member.zone.map(|zone| zone.to_string()),
         peer_address: member.peer_address.clone(),
         client_address: member.client_address.clone(),
         sentinel_address: gossip.sentinel_address,

@@ -54,7 +54,7 @@ async fn save_batches(
 /// cannot, only deletions come, and it needs those.
 pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
     let is_out = shared.room.lock().is_out();
-    is_out && shared.inspect(|it| it.others_rooms().filter(|room| !room.is_short()).count()) >= 2
+    is_out && shared.inspect(|it| it.can_others_save_writes(|_| true))
 }
 
 /// A copy is in vain if the log that follows it has been trimmed here. If that keeps happening, the
@@ -77,13 +77,8 @@ fn should_let_copy_catch_up(shared: &Shared) -> bool {
         let is_well = |it: Report| {
             it.store != StoreHealth::Wrong && !(it.copying || it.rebuilding || it.stalled)
         };
-        let stands_in = |member: &&MemberStatus| {
-            (member.name != shared.name && member.in_sync_set && member.reachable)
-                && member.report.is_some_and(is_well)
-                && !driver.peers.gossip(member.name).room.is_short()
-        };
         (is_outrun || members.iter().any(has_too_much))
-            && members.iter().filter(stands_in).count() >= 2
+            && driver.can_others_save_writes(|member| member.report.is_some_and(is_well))
     })
 }
 

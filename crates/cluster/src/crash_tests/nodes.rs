@@ -56,6 +56,7 @@ impl Watched {
             coordinator: coordinator.clone(),
             memory: 32 << 20,
             replay: abreast_replay::Options { threads: 1, ..Default::default() },
+            zone: None,
             peer_secret: None,
             peer_tls: None,
             free_bytes: None,

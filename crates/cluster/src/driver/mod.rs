@@ -18,7 +18,7 @@ use tokio::time::MissedTickBehavior;
 
 pub(crate) use self::lock::DriverLock;
 use crate::admin::failovers::Failovers;
-use crate::backup::relay::routes::{Route, Routes};
+use crate::backup::relay::routes::{Observation, Route, Routes};
 use crate::coordinator::Call;
 use crate::peers::notes::Note;
 use crate::peers::table::{Contact, Peers};
@@ -291,7 +291,9 @@ impl Driver {
             if lacks_store(member.report) { room.awaiting_copy(copy_bytes) } else { room }
                 .allowance()
         };
-        let backups = || members.iter().filter(|m| m.name != name && m.in_sync_set);
+        let placement = &self.machine.config().placement;
+        let backups =
+            || members.iter().filter(|m| placement.are_apart(name, m.name) && m.in_sync_set);
         let roomiest = backups().filter(|m| m.reachable).map(allowance_of).max();
         let theirs = roomiest.or_else(|| backups().map(allowance_of).min());
         own.allowance().min(theirs.unwrap_or(UNLIMITED))
@@ -304,11 +306,12 @@ impl Driver {
         others.map(|m| self.peers.gossip(m.name).room)
     }
 
-    /// How the disks stand of the other members that a write could be saved on.
-    pub(crate) fn others_rooms(&self) -> impl Iterator<Item = DiskSpace> {
-        let Status { name, members, .. } = self.machine.status();
-        let others = members.into_iter().filter(move |m| m.name != name);
-        others.filter(|m| m.in_sync_set && m.reachable).map(|m| self.peers.gossip(m.name).room)
+    /// Whether writes could be saved without this node, on members that have room and pass the `test`.
+    pub(crate) fn can_others_save_writes(&self, test: impl Fn(&MemberStatus) -> bool) -> bool {
+        let Status { name, mut members, .. } = self.machine.status();
+        members.retain(|m| m.name != name && m.in_sync_set && m.reachable && test(m));
+        members.retain(|m| !self.peers.gossip(m.name).room.is_short());
+        self.machine.config().placement.domains(members.iter().map(|m| m.name)) >= 2
     }
 
     fn stop_leading(&mut self, shared: &Shared) {
@@ -385,8 +388,17 @@ impl Driver {
             self.machine.handle(clock::now(), input);
             self.dispatch(shared, None);
         }
-        let (hubs, confirmed) = (shared.options.tuning.hubs, |name| self.machine.confirmed(name));
-        self.routes.update(clock::now(), hubs.get(), self.end.position, confirmed);
+        let observe = |name| Observation {
+            confirmed: self.machine.confirmed(name),
+            round_trip: self.machine.round_trip(name),
+            zone: self.machine.config().member(name).and_then(|member| member.zone),
+        };
+        self.routes.update(
+            clock::now(),
+            shared.options.tuning.hubs.get(),
+            self.end.position,
+            observe,
+        );
         let is_late =
             |l: &Leadership| clock::now() > l.sealed_at + MAX_UNSEALED && l.has_unsealed();
         if self.leadership.as_ref().is_some_and(is_late) {

@@ -100,6 +100,7 @@ impl Node {
         let loss = folder.loss()?;
         let start = Start {
             name,
+            zone: options.zone,
             levels,
             client_address: options.client_address.clone(),
             history: outline(writer.log()),

@@ -215,6 +215,7 @@ impl Cluster {
             coordinator: Url::File(self.coordinator_dir()),
             memory: 32 << 20,
             replay: abreast_replay::Options { threads: 2, before_write, ..Default::default() },
+            zone: None,
             peer_secret: Some(Secret::new("secret")),
             peer_tls: None,
             free_bytes: Some(Arc::clone(&self.free_bytes[index])),

@@ -208,6 +208,7 @@ impl Node {
         config.outdated_by.remove(&self.name);
         member.incarnation = Some(Incarnation(config.version + 1));
         member.newest_level = self.levels.newest;
+        member.zone = self.zone;
         member.start_id = Some(self.epoch_id);
         member.client_address = Some(self.client_address.clone());
         // The epoch was given to an earlier process, whose records this disk may have forgotten.

@@ -1,10 +1,10 @@
 //! Elections.
 //!
 //! There are no votes: the coordinator gives an epoch to one node, which then has to find every
-//! committed record. Each such record is on two nodes of the sync set, so it is enough to hear from
-//! all of them but one, once they have adopted the epoch and so confirm nothing more for the old
-//! primary. A node's report is that promise. The best of those logs holds all that is committed,
-//! and the candidate fetches it before it leads.
+//! committed record. Each such record is in two [failure domains](crate::Placement) of the sync set.
+//! So it is enough to hear from all its nodes but those of one domain, once they have adopted the
+//! epoch and so confirm nothing more for the old primary. A node's report is that promise. The best
+//! of those logs holds all that is committed, and the candidate fetches it before it leads.
 //!
 //! The same quorum is asked twice. Before the epoch is raised it is asked of the nodes that miss
 //! their leader, which keeps one node with a bad link from deposing a working primary, and a
@@ -18,7 +18,9 @@ use super::log::Work;
 use super::{Node, State};
 use crate::message::Want;
 use crate::mutation::Mutation;
-use crate::{Degradation, Footing, LogId, Name, Reach, Report, Role, StoreHealth, Time, Trouble};
+use crate::{
+    Degradation, Footing, LogId, Name, Placement, Reach, Report, Role, StoreHealth, Time, Trouble,
+};
 
 /// So many failed elections in a row are worth an operator's attention.
 const MANY_FAILURES: u32 = 5;
@@ -184,7 +186,8 @@ impl Node {
 
     /// Whether one of `voices` could save a write on another.
     pub(super) fn can_save_writes(&self, voices: &[Voice]) -> bool {
-        voices.iter().filter(|(_, report)| !report.stalled).count() >= 2
+        let able = voices.iter().filter(|(_, report)| !report.stalled).map(|(name, _)| *name);
+        self.config.required_placement().domains(able) >= 2
     }
 
     /// How many nodes should try to lead before this one. None if it should not at all.
@@ -270,6 +273,20 @@ impl Node {
         if has_run { self.config.floor.max(first) } else { self.config.floor }
     }
 
+    /// The placement by which every committed record is known to be in two domains. A recovered
+    /// value may have an old one.
+    fn proven_placement(&self) -> Placement {
+        if self.is_weakened(Mutation::ElectByNamedZones) {
+            self.config.named_placement(None)
+        } else if self.config.is_blank() && !self.is_weakened(Mutation::ElectByRecoveredZones)
+            || self.is_weakened(Mutation::ElectWithoutZones)
+        {
+            Placement::default()
+        } else {
+            self.config.placement.clone()
+        }
+    }
+
     /// The best log among `voices` and who has it, if it is sure to hold every committed record.
     pub(super) fn quorum(&self, voices: &[Voice]) -> Result<(Name, LogId), Trouble> {
         let (stuck, voices): (Vec<_>, Vec<_>) = voices.iter().partition(|(_, it)| it.stalled);
@@ -278,15 +295,16 @@ impl Node {
         if !holders.is_empty() {
             return Err(Trouble::Forked { holders, after: self.loss_after(voices) });
         }
-        let sync_set = &self.config.sync_set;
+        let (sync_set, placement) = (&self.config.sync_set, self.proven_placement());
         let present = || voices.iter().filter(|(name, _)| sync_set.contains(name));
         let trust_all = self.is_weakened(Mutation::TrustRestarted);
         let trusted = || present().filter(|(_, report)| report.trusted || trust_all);
         let may_miss = if self.is_weakened(Mutation::ElectWithTwoMissing) { 2 } else { 1 };
         let best = self.best(trusted());
         let matched = stuck.iter().filter(|voice| self.adds_promise(voice, best.1));
+        let promised = trusted().chain(matched).map(|(name, _)| *name).collect();
         if trusted().next().is_some()
-            && trusted().count() + matched.count() + may_miss >= sync_set.len()
+            && placement.domains(sync_set - &promised) <= may_miss
             && !self.is_outdated()
         {
             return Ok(best);
@@ -309,7 +327,10 @@ impl Node {
             report.searching > Some(best.1) && !self.is_weakened(Mutation::ElectBeforeSearch)
         };
         let growing: Vec<_> = present().filter(may_grow).collect();
-        if lost.len() >= 2 || best.1 < self.floor() || !(lost.is_empty() || growing.is_empty()) {
+        if placement.domains(lost.iter().copied()) >= 2
+            || best.1 < self.floor()
+            || !(lost.is_empty() || growing.is_empty())
+        {
             return Err(Trouble::DisksLost { lost, after });
         }
         // A torn write is no news to an operator, unless the search for it fails.

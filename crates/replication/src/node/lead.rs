@@ -11,6 +11,7 @@ use abreast_log::{EpochId, Position};
 
 use super::handover::Handover;
 use super::log::Work;
+use super::peers::Peer;
 use super::{Node, State};
 use crate::message::Message;
 use crate::mutation::Mutation;
@@ -22,7 +23,7 @@ pub(super) struct Leader {
     pub(super) first: LogId,
     /// Never goes back while it serves, so a backup that it rests on leaves only once another backs it too.
     pub(super) lease: Time,
-    /// Backups that a swap of unknown outcome may have dropped from the sync set.
+    /// Backups that a swap of unknown outcome may have dropped from the sync set, or put in its zone.
     pub(super) doubted: BTreeSet<Name>,
     /// Since when it has been ready to take office.
     pub(super) ready: Option<Time>,
@@ -76,14 +77,14 @@ impl Node {
         self.follow = None;
         // If its data was unproven, an operator has made it the cluster's.
         self.footing = Footing::Whole;
-        self.state = State::Leader(Leader {
+        self.state = State::Leader(Box::new(Leader {
             first: LogId { epoch, position: after.position.next() },
             lease: Time::ZERO,
             doubted: BTreeSet::new(),
             ready: None,
             opened: after.position.next(),
             handover: None,
-        });
+        }));
         self.open();
     }
 
@@ -137,7 +138,11 @@ impl Node {
     fn take_office(&mut self, first: LogId) {
         let holders = self.peers.iter().filter(|peer| peer.confirmed() >= first.position);
         let mut sync_set: BTreeSet<Name> = holders.map(|peer| peer.name).collect();
-        if !sync_set.is_empty() && self.log.durable >= first.position {
+        let placement = self.config.required_placement();
+        let is_apart = |name: &Name| {
+            placement.are_apart(self.name, *name) || self.is_weakened(Mutation::OfficeInOwnZone)
+        };
+        if sync_set.iter().any(is_apart) && self.log.durable >= first.position {
             sync_set.insert(self.name);
             let log = self.proven_history().cloned().unwrap_or_default();
             let whole_log = self.untrimmed(&log);
@@ -145,7 +150,7 @@ impl Node {
                 config.relearn_epochs(&whole_log);
                 config.inherit(&log);
                 config.raise_floor(first);
-                config.sync_set = sync_set;
+                (config.sync_set, config.placement) = (sync_set, placement);
             });
             let now = self.now;
             self.leader_mut().ready.get_or_insert(now);
@@ -157,6 +162,17 @@ impl Node {
         }
     }
 
+    /// The backups whose confirmations count. With the `mutation`, so do those in this node's zone.
+    fn counted(&self, mutation: Mutation) -> impl Iterator<Item = &Peer> {
+        let is_beside = |name| {
+            self.config.sync_set.contains(&name)
+                && !self.config.placement.are_apart(self.name, name)
+        };
+        self.peers
+            .iter()
+            .filter(move |it| it.counts || self.is_weakened(mutation) && is_beside(it.name))
+    }
+
     /// Commits what is durable here and on a backup that counts; on a backup, what the primary has.
     pub(super) fn advance_commit(&mut self) {
         let elsewhere = match &self.state {
@@ -164,8 +180,8 @@ impl Node {
             // Those writes are safe, but a client should not hear so from a node that was replaced.
             State::Leader(leader) if leader.lease != Time::ZERO && !self.has_lease() => None,
             State::Leader(leader) => {
-                let counted = self.peers.iter().filter(|peer| peer.counts);
-                let confirmed = counted.map(|peer| peer.confirmed()).max();
+                let confirmed =
+                    self.counted(Mutation::CommitInOwnZone).map(|peer| peer.confirmed()).max();
                 confirmed
                     .filter(|confirmed| *confirmed.min(&self.log.durable) >= leader.first.position)
             }
@@ -190,7 +206,7 @@ impl Node {
         if self.log.committed.min(self.log.readable) < opened {
             return;
         }
-        let counted = self.peers.iter().filter(|peer| peer.counts);
+        let counted = self.counted(Mutation::LeaseFromOwnZone);
         let until = counted.map(|peer| peer.backs_lease_until()).max().unwrap_or_default();
         if until > self.leader_mut().lease && self.is_lease_valid(until) {
             self.leader_mut().lease = until;

@@ -100,7 +100,7 @@ impl Node {
     pub(super) fn reach(&self) -> Reach {
         let could_back =
             |peer: &&Peer| self.live_report(peer).is_some_and(|it| !it.stalled && !it.rebuilding);
-        let links = || self.peers.iter().filter(could_back).map(|peer| &peer.link);
+        let links = || self.possible_backers().filter(could_back).map(|peer| &peer.link);
         let quick = || links().filter(|link| link.is_quick(&self.timing));
         if quick().any(|link| link.is_in_time(self.now, &self.timing)) {
             Reach::Near
@@ -114,6 +114,12 @@ impl Node {
     /// Whether the peer has lately echoed one of this node's reports.
     pub(super) fn is_heard_by(&self, peer: &Peer) -> bool {
         peer.link.returned.is_some() && self.is_within(self.timing.silence, peer.link.returned_at)
+    }
+
+    /// The last round trip to `name`, if there has been one.
+    pub fn round_trip(&self, name: Name) -> Option<Duration> {
+        let link = &self.peer(name)?.link;
+        link.returned.map(|_| link.round_trip)
     }
 
     /// What a round trip to `name` takes beyond the little that timeouts allow for, if it is heard.

@@ -79,14 +79,16 @@ impl Node {
         }
         let voices = self.usable_reports();
         let (_, kept) = self.best(voices.iter());
-        self.acceptance = Some(Acceptance { shown, kept, alone: voices.len() < 2 });
+        self.acceptance = Some(Acceptance { shown, kept, alone: !self.can_save_writes(&voices) });
         Ok(())
     }
 
     /// Whether there is a backup, and every member that does not answer has had time to. So must
     /// a damaged log have had, to be restored.
     pub(super) fn has_heard_all_there_are(&self) -> bool {
-        (self.usable_reports().len() >= 2 && self.has_waited_for_all() && !self.is_search_awaited())
+        (self.can_save_writes(&self.live_reports())
+            && self.has_waited_for_all()
+            && !self.is_search_awaited())
             || self.is_weakened(Mutation::ForceAtOnce)
     }
 

@@ -17,7 +17,7 @@
 //! | `lead` | taking office, commit, the lease, stepping down |
 //! | `progress`, `reception` | what keeps this node from making progress |
 //! | `handover` | giving the role to a node that would do better |
-//! | `sync_set` | which backups count, and changing that |
+//! | `sync_set` | which backups count, and changing the sync set and the zones |
 //! | `feed`, `follow` | the two ends of a stream; trust |
 //! | `copy` | a new store, which travels beside the log |
 //! | `fresh` | when reads may be served |
@@ -64,13 +64,14 @@ use crate::message::{Holdings, Message};
 use crate::mutation::Mutation;
 use crate::{
     Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Report, Stamp, Start,
-    StoreHealth, SupportedLevels, Time, Timing,
+    StoreHealth, SupportedLevels, Time, Timing, Zone,
 };
 
 /// One process's part in replication. See the [crate] for how to drive it.
 #[derive(Debug)]
 pub struct Node {
     name: Name,
+    zone: Option<Zone>,
     client_address: String,
     levels: SupportedLevels,
     epoch_id: EpochId,
@@ -157,7 +158,7 @@ enum Phase {
 enum State {
     Backup,
     Candidate(Candidate),
-    Leader(Leader),
+    Leader(Box<Leader>),
 }
 
 impl Node {
@@ -174,6 +175,7 @@ impl Node {
         let lost = start.damaged || start.seen.may_be_old;
         let mut node = Self {
             name: start.name,
+            zone: start.zone,
             client_address: start.client_address,
             levels: start.levels,
             epoch_id: start.epoch_id,

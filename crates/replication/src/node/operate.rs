@@ -2,6 +2,7 @@
 
 use abreast_log::Epoch;
 
+use super::elect::Voice;
 use super::{Node, Phase, State};
 use crate::mutation::Mutation;
 use crate::{
@@ -92,12 +93,14 @@ impl Node {
     /// with a sound store: one that only saves the log is healthy too, but the log is trimmed. A
     /// member that is down may have such a store, unless it has never started.
     fn can_spare(&self, name: Name) -> bool {
-        self.peers.iter().any(|peer| peer.name != name && self.could_take_over(peer))
+        let placement = self.config.named_placement(Some(name));
+        let mut others = self.peers.iter().filter(|peer| peer.name != name);
+        others.any(|peer| placement.are_apart(self.name, peer.name) && self.could_take_over(peer))
             || self.peer(name).is_some_and(|peer| peer.incarnation.is_none())
     }
 
-    pub(super) fn is_removing(&self, name: Name) -> bool {
-        matches!(self.operation, Some(Operation { goal: Goal::Remove(leaving), .. }) if leaving == name)
+    pub(super) fn member_being_removed(&self) -> Option<Name> {
+        if let Goal::Remove(name) = self.operation.as_ref()?.goal { Some(name) } else { None }
     }
 
     pub(super) fn is_switching_over(&self) -> bool {
@@ -300,20 +303,21 @@ impl Node {
             reachable: live.iter().any(|(reachable, _)| *reachable == name),
             report: self.peer(name).map_or_else(|| Some(self.report()), |peer| peer.report),
         };
+        let mut usable = live.clone();
+        usable.retain(|(_, report)| !report.stalled && !report.rebuilding);
         Status {
             name: self.name,
             config: self.config.member(self.name).map(|_| self.config.clone()),
             primary: self.primary(),
             members: self.config.members.iter().map(member_status).collect(),
-            troubles: self.troubles(&live),
+            troubles: self.troubles(&live, &usable),
+            zone_risk: self.config.zone_risk(&Vec::from_iter(usable.iter().map(|it| it.0))),
         }
     }
 
-    fn troubles(&self, live: &[(Name, Report)]) -> Vec<Trouble> {
+    fn troubles(&self, live: &[Voice], usable: &[Voice]) -> Vec<Trouble> {
         let mut troubles = Vec::new();
         if self.phase == Phase::Running {
-            let usable =
-                live.iter().filter(|(_, report)| !report.stalled && !report.rebuilding).count();
             troubles.extend(self.blockage().or_else(|| self.coordinator_is_old(None)));
             let is_awaiting =
                 self.config.recovery.is_some() && live.len() < self.config.members.len();
@@ -326,8 +330,10 @@ impl Node {
             };
             let members = self.config.members.iter().filter(holds_up);
             troubles.extend(members.map(|member| Trouble::SearchHeldUp(member.name)));
-            if usable < 2 {
+            if usable.len() < 2 {
                 troubles.push(Trouble::NoBackup);
+            } else if !self.can_save_writes(usable) {
+                troubles.push(Trouble::NoOtherZone);
             }
             if troubles.is_empty() && live.iter().all(|(_, report)| report.role != Role::Primary) {
                 troubles.push(self.failing_elections().unwrap_or(Trouble::Electing));

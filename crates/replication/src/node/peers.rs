@@ -170,7 +170,7 @@ impl Node {
             Message::Config(_) => unreachable!("adopted above"),
             Message::Report(number, ..) if number <= peer.report_number => {}
             Message::Report(number, report, holdings, descent, mut echo) => {
-                (peer.report_number, peer.report, peer.descent) = (number, Some(report), descent);
+                (peer.report_number, peer.report, peer.descent) = (number, Some(*report), descent);
                 // It may still be echoing the clock of an earlier process.
                 echo.yours.take_if(|_| report.version < self.incarnation.0);
                 peer.link.hear(self.now, echo, &self.timing);
@@ -274,7 +274,7 @@ impl Node {
             }
             let (holdings, descent) = (self.holdings.clone(), self.descent().map(Box::new));
             let echo = self.peers[index].link.echo(self.now);
-            self.send(name, Message::Report(self.numbered, report, holdings, descent, echo));
+            self.send(name, Message::Report(self.numbered, report.into(), holdings, descent, echo));
         }
     }
 }

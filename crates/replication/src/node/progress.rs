@@ -117,11 +117,12 @@ impl Node {
         }
     }
 
-    /// The leader is to blame if none of those that follow it gets anything, not even a checkpoint.
+    /// The leader is to blame if no follower that could count gets anything, not even a checkpoint.
     fn judge_streams(&mut self) {
         let follows = |peer: &&Peer| self.is_within(self.timing.silence, peer.pinged);
         let followers = || {
-            let reports = self.peers.iter().filter(follows).filter_map(|it| self.live_report(it));
+            let reports =
+                self.possible_backers().filter(follows).filter_map(|it| self.live_report(it));
             reports.filter(|report| report.epoch == self.config.epoch && !report.stalled)
         };
         if followers().all(|it| it.starved) && followers().any(|it| !it.rebuilding) {

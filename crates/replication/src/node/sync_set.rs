@@ -4,6 +4,9 @@
 //! primary may not know for a long time. So every committed record, and the lease, must rest on a
 //! backup that is in both. One that leaves stops counting first; then the primary waits until one
 //! that stays backs everything; then it swaps. One that joins counts once the swap is seen.
+//!
+//! Only a backup outside the primary's zone counts at all. A change of zones takes the same steps,
+//! since a backup that moves into the primary's zone is as good as gone.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +15,7 @@ use abreast_log::Position;
 use super::Node;
 use super::peers::Peer;
 use crate::mutation::Mutation;
-use crate::{Name, Report, Time};
+use crate::{Name, Placement, Report, Time};
 
 /// How a backup keeps up with those whose links are not quick.
 #[derive(Debug, Default)]
@@ -52,7 +55,7 @@ impl Node {
             && (peer.link.is_in_time(self.now, &self.timing) || !self.is_outrun(peer))
     }
 
-    /// Whether another sound backup has a quick link, and saves the log no later.
+    /// Whether another sound backup that could count has a quick link, and saves the log no later.
     fn is_outrun(&self, peer: &Peer) -> bool {
         let keeps_pace = |other: &Peer| {
             self.now >= other.pace.trails_until || self.is_weakened(Mutation::PreferTrailing)
@@ -67,7 +70,7 @@ impl Node {
                 && self.is_sound(other)
                 && is_fed(other)
         };
-        self.peers.iter().any(does_better) && !self.is_weakened(Mutation::KeepSlowBackup)
+        self.possible_backers().any(does_better) && !self.is_weakened(Mutation::KeepSlowBackup)
     }
 
     /// Whether the peer could be relied on in an election, and is following.
@@ -75,7 +78,7 @@ impl Node {
         let is_well = |report: &Report| report.trusted && !report.stalled && !report.rebuilding;
         self.live_report(peer).is_some_and(is_well)
             && self.is_within(self.timing.silence, peer.pinged)
-            && !self.is_removing(peer.name)
+            && self.member_being_removed() != Some(peer.name)
     }
 
     /// Whether the peer is in the sync set, however any swap in doubt has ended.
@@ -84,36 +87,67 @@ impl Node {
             && self.leader().is_some_and(|leader| !leader.doubted.contains(&peer.name))
     }
 
-    fn is_staying(&self, peer: &Peer) -> bool {
-        self.is_surely_in(peer) && self.is_healthy(peer)
+    /// The peers on which this node could save a write as leader: those outside its zone.
+    pub(super) fn possible_backers(&self) -> impl Iterator<Item = &Peer> {
+        let placement = self.config.required_placement();
+        self.peers.iter().filter(move |peer| placement.are_apart(self.name, peer.name))
+    }
+
+    /// The placement that should be in force: see [`Config::required_placement`](crate::Config).
+    fn wanted_placement(&self) -> Placement {
+        let named = self.config.named_placement(self.member_being_removed());
+        let makes_it_possible = |peer: &Peer| {
+            self.config.sync_set.contains(&peer.name)
+                && named.are_apart(self.name, peer.name)
+                && self.is_healthy(peer)
+        };
+        let is_due = !self.config.placement.is_empty() || self.peers.iter().any(makes_it_possible);
+        if is_due { named } else { Placement::default() }
     }
 
     pub(super) fn decide_who_counts(&mut self) {
+        let wanted = self.wanted_placement();
+        let placements = [&self.config.placement, &wanted];
+        let may_count = |peer: &Peer| {
+            self.is_surely_in(peer)
+                && placements.iter().all(|it| it.are_apart(self.name, peer.name))
+        };
         // With no healthy backup, nobody can leave, and an unhealthy one is better than none.
-        let any_stays = self.peers.iter().any(|peer| self.is_staying(peer));
-        for index in 0..self.peers.len() {
-            let peer = &self.peers[index];
+        let any_stays = self.peers.iter().any(|peer| may_count(peer) && self.is_healthy(peer));
+        let counts = |peer: &Peer| {
             let in_set = self.config.sync_set.contains(&peer.name);
-            self.peers[index].counts = self.is_staying(peer)
-                || (self.is_surely_in(peer) && !any_stays)
-                || (in_set && self.is_weakened(Mutation::CountLeaving))
-                || (!in_set && self.is_weakened(Mutation::CountOutsiders));
-        }
+            let is_apart = self.config.placement.are_apart(self.name, peer.name);
+            let is_moving = is_apart && !wanted.are_apart(self.name, peer.name);
+            (may_count(peer) && (self.is_healthy(peer) || !any_stays))
+                || (in_set && is_apart && self.is_weakened(Mutation::CountLeaving))
+                || (in_set && is_moving && self.is_weakened(Mutation::CountWhileMoving))
+                || (!in_set && self.is_weakened(Mutation::CountOutsiders))
+        };
+        let counts: Vec<bool> = self.peers.iter().map(counts).collect();
+        self.peers.iter_mut().zip(counts).for_each(|(peer, counts)| peer.counts = counts);
     }
 
     pub(super) fn advance_sync_set(&mut self) {
         let Some(leader) = self.leader() else { return };
+        let wanted = self.wanted_placement();
         let needed = self.log.committed.max(leader.first.position);
         let backs_everything = |peer: &Peer| {
-            (peer.confirmed() >= needed || self.is_weakened(Mutation::ShrinkEarly))
+            self.is_surely_in(peer)
+                && self.is_healthy(peer)
+                && (wanted.are_apart(self.name, peer.name)
+                    || self.is_weakened(Mutation::ShrinkToOwnZone))
+                && (peer.confirmed() >= needed || self.is_weakened(Mutation::ShrinkEarly))
                 && (peer.backs_lease_until() >= leader.lease || !self.has_lease())
         };
-        let may_drop =
-            self.peers.iter().any(|peer| self.is_staying(peer) && backs_everything(peer));
+        let is_backed = self.peers.iter().any(backs_everything);
+        let placement = match is_backed || self.is_weakened(Mutation::PlaceEarly) {
+            true => wanted,
+            false => self.config.placement.clone(),
+        };
         let is_in = |peer: &Peer| self.config.sync_set.contains(&peer.name);
         let belongs = |peer: &Peer| {
             if is_in(peer) {
-                self.is_healthy(peer) || !may_drop
+                self.is_healthy(peer) || !is_backed
             } else {
                 self.is_welcome(peer)
                     && peer.has_caught_up()
@@ -121,13 +155,19 @@ impl Node {
             }
         };
         // A swap that changes nothing still settles a doubt.
-        if leader.doubted.is_empty() && self.peers.iter().all(|peer| belongs(peer) == is_in(peer)) {
+        if leader.doubted.is_empty()
+            && placement == self.config.placement
+            && self.peers.iter().all(|peer| belongs(peer) == is_in(peer))
+        {
             return;
         }
         let backups = self.peers.iter().filter(|peer| belongs(peer)).map(|peer| peer.name);
         let next: BTreeSet<Name> = backups.chain([self.name]).collect();
-        let leaving = &self.config.sync_set - &next;
-        if self.swap(|config| config.sync_set = next) {
+        let mut leaving = self.config.sync_set.clone();
+        leaving.retain(|&name| {
+            name != self.name && !(next.contains(&name) && placement.are_apart(self.name, name))
+        });
+        if self.swap(|config| (config.sync_set, config.placement) = (next, placement)) {
             self.leader_mut().doubted.extend(leaving);
         }
     }

@@ -72,6 +72,7 @@ pub(crate) fn start(
             coordinator: coordinator.clone(),
             memory,
             replay: Default::default(),
+            zone: None,
             peer_secret: None,
             peer_tls: None,
             storage: storage.clone(),

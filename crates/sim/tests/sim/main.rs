@@ -10,3 +10,4 @@ mod rebuilds;
 mod seeds;
 mod stories;
 mod upgrades;
+mod zones;

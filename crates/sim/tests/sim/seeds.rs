@@ -1,7 +1,7 @@
 //! Random faults: the rules keep the promises, and no weaker rules do.
 
 use abreast_replication::Mutation;
-use abreast_sim::{Promise, run_seed, run_seeds};
+use abreast_sim::{Promise, ZONED_SEEDS, run_seed, run_seeds};
 
 #[test]
 fn the_promises_hold_under_random_faults() {
@@ -11,6 +11,14 @@ fn the_promises_hold_under_random_faults() {
     let rare = [counts.uncertain_writes, counts.cuts, counts.installs, counts.unknown_swaps];
     assert!(rare.iter().all(|&count| count > 100), "{counts:?}");
     assert!(counts.primaries > 10_000 && counts.stale_refusals > 10_000, "{counts:?}");
+}
+
+#[test]
+fn the_promises_hold_while_zones_are_lost_and_changed() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let seeds = ZONED_SEEDS..ZONED_SEEDS + 2000;
+    let counts = run_seeds(seeds, None, threads).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(counts.primaries > 4000 && counts.installs > 100, "{counts:?}");
 }
 
 #[test]
@@ -57,7 +65,7 @@ fn electing_with_two_missing_loses_a_write() {
 
 #[test]
 fn taking_the_promise_from_disk_loses_a_write() {
-    breaks(Mutation::PromiseFromDisk, Promise::Saved, 25440);
+    breaks(Mutation::PromiseFromDisk, Promise::Saved, 42798);
 }
 
 #[test]
@@ -103,4 +111,14 @@ fn ignoring_a_pause_that_the_clock_missed_serves_a_stale_read() {
 #[test]
 fn vouching_without_a_lease_serves_a_stale_read() {
     breaks(Mutation::VouchWithoutLease, Promise::Fresh, 23);
+}
+
+#[test]
+fn a_lease_from_the_primarys_own_zone_makes_two_writers() {
+    breaks(Mutation::LeaseFromOwnZone, Promise::OneWriter, ZONED_SEEDS + 107);
+}
+
+#[test]
+fn shrinking_the_sync_set_to_one_zone_loses_a_write() {
+    breaks(Mutation::ShrinkToOwnZone, Promise::Saved, ZONED_SEEDS + 280);
 }

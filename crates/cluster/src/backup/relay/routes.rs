@@ -1,16 +1,19 @@
 //! Which way the log goes to each backup. Any choice is safe, so this is only about speed.
 //!
-//! A few backups are hubs. One that falls behind gives its place to a backup that keeps up, so a
-//! slow or distant hub does not last. The others each get the log from a hub, except on a *detour*,
-//! when the primary sends it: at the start, while far behind, and after standing still. A detour
-//! ends by the clock, and not once the backup is prompt, because on a primary that is short of
-//! bandwidth the detours themselves would keep everybody late.
+//! A few backups are hubs. They are spread over the zones, and are otherwise the nearest backups.
+//! One that falls behind gives its place to a backup that keeps up.
+//!
+//! The others each get the log from a hub: one in their own zone if there is one, and never one that
+//! is much further from the primary than they are. On a *detour* the primary sends it itself: at the
+//! start, while far behind, and after standing still. A detour ends by the clock, and not once the
+//! backup is prompt, because on a primary that is short of bandwidth the detours themselves would
+//! keep everybody late.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use abreast_log::Position;
-use abreast_replication::{Name, Time};
+use abreast_replication::{Name, Time, Zone};
 use tokio::sync::watch;
 
 /// A hub that is this far behind the quickest backup is late.
@@ -20,6 +23,20 @@ const FAR_BEHIND: Duration = Duration::from_secs(1);
 /// A backup that confirms nothing for this long has lost its hub. Calling one takes 6 round trips.
 const STUCK: Duration = Duration::from_millis(600);
 const DETOUR: Duration = Duration::from_secs(1);
+/// A hub that has lost its place does not get it back for so long, unless another hub is late.
+const DEMOTION: Duration = Duration::from_secs(5);
+/// A backup's distance is its shortest round trip in so long, which leaves out waits for a core.
+const DISTANCE_WINDOW: Duration = Duration::from_secs(2);
+/// A smaller difference in distance is noise.
+const NOTICEABLE: Duration = Duration::from_micros(500);
+
+/// What the primary knows of a backup at present.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Observation {
+    pub(crate) confirmed: Position,
+    pub(crate) round_trip: Option<Duration>,
+    pub(crate) zone: Option<Zone>,
+}
 
 /// What a shipper is told whenever its backup's hub changes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,7 +47,7 @@ pub(crate) struct Route {
     pub(crate) confirmed: Position,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Backup {
     route: watch::Sender<Route>,
     confirmed: Position,
@@ -39,6 +56,28 @@ struct Backup {
     detour_until: Time,
     /// Picks its hub.
     turn: usize,
+    /// The last hub behind which it stood still.
+    shunned: Option<Name>,
+    demoted_until: Time,
+    zone: Option<Zone>,
+    /// Its shortest round trips in the last [`DISTANCE_WINDOW`] and in this one.
+    round_trips: [Option<Duration>; 2],
+    window_ends: Time,
+}
+
+impl Backup {
+    fn note_round_trip(&mut self, now: Time, round_trip: Option<Duration>) {
+        if now >= self.window_ends {
+            (self.round_trips, self.window_ends) =
+                ([self.round_trips[1], None], now + DISTANCE_WINDOW);
+        }
+        self.round_trips[1] = self.round_trips[1].into_iter().chain(round_trip).min();
+    }
+
+    fn is_much_nearer_than(&self, other: &Self) -> bool {
+        let distance = |backup: &Self| backup.round_trips.into_iter().flatten().min();
+        distance(self).zip(distance(other)).is_some_and(|(own, other)| own * 2 + NOTICEABLE < other)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -54,9 +93,9 @@ impl Routes {
     /// Notes a new stream, which lasts until the result is dropped.
     pub(crate) fn add(&mut self, now: Time, name: Name) -> watch::Receiver<Route> {
         let (route, receiver) = watch::channel(Route::default());
-        let (confirmed, detour_until) = (Position::ZERO, now + DETOUR);
-        self.backups
-            .insert(name, Backup { route, confirmed, moved_at: now, detour_until, turn: 0 });
+        let backup =
+            Backup { route, moved_at: now, detour_until: now + DETOUR, ..Backup::default() };
+        self.backups.insert(name, backup);
         self.deal_turns();
         receiver
     }
@@ -67,11 +106,14 @@ impl Routes {
         now: Time,
         hubs: usize,
         end: Position,
-        confirmed: impl Fn(Name) -> Position,
+        observe: impl Fn(Name) -> Observation,
     ) {
         self.backups.retain(|_, backup| !backup.route.is_closed());
         for (name, backup) in &mut self.backups {
-            let before = std::mem::replace(&mut backup.confirmed, confirmed(*name));
+            let Observation { confirmed, round_trip, zone } = observe(*name);
+            backup.zone = zone;
+            backup.note_round_trip(now, round_trip);
+            let before = std::mem::replace(&mut backup.confirmed, confirmed);
             if before != backup.confirmed || before >= end || backup.route.borrow().hub.is_none() {
                 backup.moved_at = now;
             }
@@ -90,18 +132,29 @@ impl Routes {
         for place in 0..wanted {
             let hub = self.hubs.get(place).and_then(|name| self.backups.get(name));
             let keeps_up = |backup: &Backup| Some(backup.confirmed) >= due;
-            let others = self.backups.iter().filter(|(name, _)| !self.hubs.contains(name));
-            let Some((&name, other)) = others.max_by_key(|(_, other)| other.confirmed) else {
-                break;
+            let rest = self.hubs.iter().enumerate().filter(|(index, _)| *index != place);
+            let served: BTreeSet<_> =
+                rest.filter_map(|(_, it)| self.backups.get(it)?.zone).collect();
+            let adds_zone = |backup: &Backup| backup.zone.is_some_and(|it| !served.contains(&it));
+            let is_better = |other: &Backup, hub: &Backup| {
+                let is_better_placed =
+                    (adds_zone(other), other.is_much_nearer_than(hub)) > (adds_zone(hub), false);
+                keeps_up(other)
+                    && (!keeps_up(hub) || is_better_placed && now >= other.demoted_until)
             };
-            if hub.is_some_and(|hub| keeps_up(hub) || !keeps_up(other)) {
-                continue;
-            }
+            let others = self.backups.iter().filter(|(name, other)| {
+                !self.hubs.contains(name) && hub.is_none_or(|hub| is_better(other, hub))
+            });
+            let merit =
+                |(_, other): &(_, &Backup)| (keeps_up(other), adds_zone(other), other.confirmed);
+            let Some((&name, other)) = others.max_by_key(merit) else { continue };
             // The two trade places, so that each hub keeps its share.
             let turn = other.turn;
             if let Some(hub) = self.hubs.get_mut(place) {
                 let former = std::mem::replace(hub, name);
-                self.backups.entry(former).and_modify(|former| former.turn = turn);
+                self.backups.entry(former).and_modify(|former| {
+                    (former.turn, former.demoted_until) = (turn, now + DEMOTION);
+                });
             } else {
                 self.hubs.push(name);
                 self.deal_turns();
@@ -120,16 +173,27 @@ impl Routes {
         for (name, backup) in &mut self.backups {
             if now > backup.moved_at + STUCK {
                 tracing::info!(peer = %name, "the log does not get through its hub");
-                backup.turn += 1;
-                backup.detour_until = now + DETOUR;
+                (backup.shunned, backup.detour_until) = (backup.route.borrow().hub, now + DETOUR);
             }
+        }
+        for (name, backup) in &self.backups {
             let is_far_behind = backup.confirmed < self.best[0].1;
             let is_direct = is_far_behind || now < backup.detour_until || self.hubs.contains(name);
-            let hub = (!is_direct).then(|| self.hubs[backup.turn % self.hubs.len()]);
+            let hub = if is_direct { None } else { self.hub_for(backup) };
             if backup.route.borrow().hub != hub {
                 backup.route.send_replace(Route { hub, confirmed: backup.confirmed });
             }
         }
+    }
+
+    fn hub_for(&self, backup: &Backup) -> Option<Name> {
+        let mut hubs = self.hubs.clone();
+        hubs.retain(|hub| !backup.is_much_nearer_than(&self.backups[hub]));
+        let merit =
+            |hub: &Name| (Some(*hub) != backup.shunned, self.backups[hub].zone == backup.zone);
+        let best = hubs.iter().map(merit).max()?;
+        hubs.retain(|hub| merit(hub) == best);
+        Some(hubs[backup.turn % hubs.len()])
     }
 }
 
@@ -142,6 +206,8 @@ mod tests {
         routes: Routes,
         streams: BTreeMap<Name, watch::Receiver<Route>>,
         ms: u64,
+        /// The zone and the round trip of each backup that has one.
+        places: BTreeMap<Name, Observation>,
     }
 
     impl Story {
@@ -149,7 +215,7 @@ mod tests {
             let mut routes = Routes::default();
             let names = (0..9).map(|index| format!("n{index}").parse().unwrap());
             let streams = names.map(|name| (name, routes.add(Time::ZERO, name))).collect();
-            let mut story = Self { routes, streams, ms: 0 };
+            let mut story = Self { routes, streams, ms: 0, places: BTreeMap::new() };
             story.run(2000, |_, end| end);
             story
         }
@@ -157,9 +223,23 @@ mod tests {
         fn run(&mut self, ms: u64, confirmed: impl Fn(Name, u64) -> u64) {
             for _ in 0..ms / 10 {
                 self.ms += 10;
-                let confirmed = |name| Position(confirmed(name, self.ms));
-                self.routes.update(Time::from_millis(self.ms), 3, Position(self.ms), confirmed);
+                let observe = |name| Observation {
+                    confirmed: Position(confirmed(name, self.ms)),
+                    ..self.places.get(&name).copied().unwrap_or_default()
+                };
+                self.routes.update(Time::from_millis(self.ms), 3, Position(self.ms), observe);
             }
+        }
+
+        /// Gives each backup a zone, or `-` for none, and a round trip in milliseconds.
+        fn place(&mut self, zones: &str, round_trips: [u64; 9]) {
+            let places = zones.chars().zip(round_trips).map(|(zone, ms)| Observation {
+                zone: (zone != '-').then(|| zone.to_string().parse().unwrap()),
+                round_trip: Some(Duration::from_millis(ms)),
+                ..Observation::default()
+            });
+            self.places = self.streams.keys().copied().zip(places).collect();
+            self.run(100, |_, end| end);
         }
 
         fn served_by(&self, hub: Option<Name>) -> Vec<Name> {
@@ -169,6 +249,28 @@ mod tests {
 
         fn shares(&self) -> Vec<usize> {
             self.served_by(None).into_iter().map(|hub| self.served_by(Some(hub)).len()).collect()
+        }
+    }
+
+    #[test]
+    fn a_near_backup_is_never_behind_a_distant_hub() {
+        for near in 0..9 {
+            let (mut story, name) = (Story::begin(), format!("n{near}").parse().unwrap());
+            story.place("---------", std::array::from_fn(|it| if it == near { 0 } else { 10 }));
+            assert!(story.routes.hubs.contains(&name) && story.shares() == [2, 2, 2]);
+            story.run(100, |it, end| if it == name { end - 80 } else { end });
+            assert!(!story.routes.hubs.contains(&name) && story.served_by(None).contains(&name));
+        }
+    }
+
+    #[test]
+    fn the_log_crosses_into_each_zone_once() {
+        let mut story = Story::begin();
+        story.place("aaabbbccc", [0, 0, 0, 2, 2, 2, 9, 9, 9]);
+        assert_eq!(story.shares(), [2, 2, 2]);
+        for hub in story.served_by(None) {
+            let is_beside = |name| story.places[&name].zone == story.places[&hub].zone;
+            assert!(story.served_by(Some(hub)).into_iter().all(is_beside));
         }
     }
 

@@ -29,6 +29,9 @@ use super::peers::Peer;
 use crate::mutation::Mutation;
 use crate::{CommandError, Name, Nomination, Output, Probe, Reason, Report, Time};
 
+/// The pause after a handover that has failed.
+const REST: Time = Time::from_secs(5);
+
 /// A handover by a primary that works.
 #[derive(Debug)]
 pub(super) struct Handover {
@@ -163,7 +166,7 @@ impl Node {
             asked_at(name).is_some() && report.ready_for == Some(handover.version)
         });
         let has_turn = |name: &Name| {
-            let turn = self.timing.lease + self.delay(*name);
+            let turn = self.timing.heartbeat * 10 + self.delay(*name);
             asked_at(name).is_some_and(|at| self.is_within(turn, at))
         };
         if let Some(&(name, report)) = ready {
@@ -239,7 +242,7 @@ impl Node {
 
     fn give_up_handover(&mut self) {
         self.leader_mut().handover = None;
-        self.grounds.rests_until = self.now + self.timing.patience / 2;
+        self.grounds.rests_until = self.now + REST;
     }
 
     fn nominees_report(&self) -> Option<(Name, &Report)> {
@@ -282,11 +285,16 @@ impl Node {
 
     /// See [`Report::ready_for`].
     fn judge_readiness(&mut self) {
+        // Once writes have stopped for it, one failed request is no reason to give up.
+        let is_named =
+            self.leaders_report().is_some_and(|it| it.successor == Some(self.incarnation));
         let is_ready = |nomination: &Nomination| {
             let mut voices = self.live_reports();
             voices.retain(|(name, _)| self.peer(*name).is_none_or(|peer| self.is_heard_by(peer)));
             self.has_swapped_for(*nomination)
-                && !self.coordinator.failing
+                && (is_named || !self.coordinator.failing)
+                && !self.are_swaps_refused()
+                && self.can_save_writes(&voices)
                 && (self.quorum(&voices).is_ok() || self.is_weakened(Mutation::SkipQuorumCheck))
         };
         let nomination = self.leaders_report().and_then(|report| report.nomination);

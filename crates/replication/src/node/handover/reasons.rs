@@ -25,6 +25,8 @@ const REASONS: [Reason; 10] = [
     Reason::SlowLog,
     Reason::SlowStore,
 ];
+/// How long a working primary must have had a fault. One stall shows for a second, and is not enough.
+const PERSISTENCE: Duration = Duration::from_secs(3);
 /// How long a working primary puts up with a fault that it has handed over for, at first and at most.
 const FIRST_PAUSE: Duration = Duration::from_secs(60);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
@@ -118,11 +120,10 @@ impl Node {
             _ if reason.is_urgent() => since,
             // Writes are being refused, and the role does not fill a disk.
             Reason::DiskFull => self.grounds.rests_until,
-            // One stall shows for a second, and is not enough.
             _ => {
                 let backoff = self.grounds.backoff(reason, self.now);
                 let paused_until = backoff.map_or(Time::ZERO, |it| it.last + it.pause());
-                (since + self.timing.disk * 3 / 2).max(paused_until).max(self.grounds.rests_until)
+                (since + PERSISTENCE).max(paused_until).max(self.grounds.rests_until)
             }
         }
     }
