@@ -107,7 +107,7 @@ def scripts_are_kept(bed: Bed) -> None:
 def subscribers(bed: Bed) -> None:
     client, listeners = bed.client(), [subscriber(bed, slot) for slot in (0, 3)]
     replies = [bed.client(1)("PUBLISH", "news", 0), bed.client(0, "reader")("PUBLISH", "news", 0)]
-    replies += [client("PUBLISH", "+switch-master", 0), bed.client()("SUBSCRIBE", "__keyspace@0__:k")]
+    replies += [client("PUBLISH", "+switch-master", 0)]
     expect("P155", refused(replies[0], "READONLY") and all(map(refused, replies)), f"refusals: {replies}")
     bed.network.split([3], [0, 1, 2])
     assert wait_for(lambda: refused(bed.access.ask(3, "GET", "k"), "MASTERDOWN"), 20)

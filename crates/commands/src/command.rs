@@ -1,13 +1,16 @@
 //! A row of the table, and how it is run.
 
 use abreast_resp::Reply;
-use abreast_view::{Interrupted, View};
+use abreast_view::{Interrupted, Space, View};
 
+use crate::blocking::Wait;
+use crate::context::Context;
 use crate::failure::{Failure, Outcome, arity_text};
 use crate::flags::{Flags, Permission};
 use crate::key_spec::KeySpec;
 use crate::layout::{Hint, Key, stored_key};
 use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
+use crate::notifications::run_and_notify;
 use crate::request::{Args, keep_hash};
 use crate::server_command::{ScriptCommand, ServerCommand};
 
@@ -194,37 +197,105 @@ impl Command {
     ///
     /// # Panics
     /// If its access is [`Access::Server`].
+    #[inline]
     pub fn run(
         &self,
         view: &mut dyn View,
         args: &Args<'_>,
         reply: &mut Reply,
     ) -> Result<(), Interrupted> {
+        if self.run_or_wait(view, args, reply)?.is_some() {
+            reply.null_array();
+        }
+        Ok(())
+    }
+
+    /// The same, but a blocking command that has nothing to give writes no reply, and asks to wait.
+    pub fn run_or_wait(
+        &self,
+        view: &mut dyn View,
+        args: &Args<'_>,
+        reply: &mut Reply,
+    ) -> Result<Option<Box<Wait>>, Interrupted> {
         let Action::Data(handler) = self.action else {
             panic!("the server answers its own commands")
         };
         if !self.accepts(args.len()) {
             wrong_arity(self.name, reply);
-            return Ok(());
+            return Ok(None);
         }
         let mut longest_key = 0;
         self.key_names(args, |_, key| longest_key = longest_key.max(key.len()));
         if longest_key > MAX_KEY_BYTES {
             reply.error(KEY_TOO_LONG);
-            return Ok(());
+            return Ok(None);
         }
         let start = reply.mark();
-        let outcome = handler(view, args, reply);
+        let catalog = view.catalog()?;
+        let space = catalog.space(args.context().database);
+        let outcome = match (space, args.context().space, catalog.notifications) {
+            (Space::ZERO, Space::ZERO, 0) if args.context().tracked.is_none() => {
+                handler(view, args, reply)
+            }
+            _ => self.run_in_full(handler, space, view, args, reply),
+        };
         // Replies and writes do not fail when they go over the memory budget: they are left out.
         let Err(failure) = abreast_budget::step().map_err(Failure::from).and(outcome) else {
-            return Ok(());
+            return Ok(None);
         };
         reply.rewind(start);
         match failure {
             Failure::Interrupted(why) => return Err(why),
             Failure::Error(text) => reply.error(&*text),
+            Failure::Wait(wait) => return Ok(Some(wait)),
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Does what client tracking needs, if anything, before the handler runs.
+    fn track(&self, view: &mut dyn View, args: &Args<'_>) {
+        let Context { tracked: Some(tracked), audience: Some(audience), .. } = *args.context()
+        else {
+            return;
+        };
+        let writes = self.access == Access::Write;
+        if tracked.notes_reads {
+            self.keys(args, |key| {
+                audience.note_use(tracked.client, key.name(), key.hashed(), writes)
+            });
+        }
+        if tracked.signs_writes && writes {
+            abreast_view::sign(view, tracked.client);
+        }
+    }
+
+    /// Runs `handler` with all that most requests do without: tracking, notifications and counts.
+    /// `space` is the one that its database really has. If the request's guess was another,
+    /// the keys that were declared for it are not the ones that it needs.
+    #[inline(never)]
+    fn run_in_full(
+        &self,
+        handler: Handler,
+        space: Space,
+        view: &mut dyn View,
+        args: &Args<'_>,
+        reply: &mut Reply,
+    ) -> Outcome {
+        let (guess, context) = (args.context().space, Context { space, ..*args.context() });
+        let (args, mut declared) = (&args.in_context(&context), Ok(()));
+        if guess != space {
+            self.keys(args, |key| declared = declared.and_then(|()| view.declare(key.hashed())));
+        }
+        declared?;
+        self.track(view, args);
+        let outcome = match view.catalog()?.notifications != 0 && view.is_writable() {
+            true => run_and_notify((self, handler), view, args, reply),
+            false => handler(view, args, reply),
+        };
+        if !matches!(outcome, Err(Failure::Interrupted(_))) {
+            view.save_counts()?;
+        }
+        outcome
     }
 }
 

@@ -1,29 +1,32 @@
 //! On whose behalf a request runs, and where.
 
-use abreast_view::HashSecret;
+use abreast_resp::parse_integer;
+use abreast_view::{Author, Database, HashSecret, Interrupted, Space, View};
 
+use crate::blocking::Attempt;
 use crate::events::Audience;
 use crate::flags::Permission;
 
-/// One of the numbered keyspaces that `SELECT` chooses from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Database(u8);
+pub(crate) const NO_SUCH_DATABASE: &str = "ERR DB index is out of range";
 
-impl Database {
-    /// How many the format of stored keys allows for.
-    pub const COUNT: u8 = 16;
-    /// The one that a connection starts in.
-    pub const ZERO: Self = Self(0);
-
-    /// The database with this number, if there is one.
-    pub fn new(number: i64) -> Option<Self> {
-        u8::try_from(number).ok().filter(|number| *number < Self::COUNT).map(Self)
+/// The database that an argument of `SELECT`, `MOVE` or `COPY` names, or else Redis's error.
+pub fn parse_database(word: &[u8]) -> Result<Database, &'static str> {
+    let number = parse_integer(word).ok_or("ERR value is not an integer or out of range")?;
+    if i32::try_from(number).is_err() {
+        return Err("ERR value is out of range, value must between -2147483648 and 2147483647");
     }
+    Database::new(number).ok_or(NO_SUCH_DATABASE)
+}
 
-    /// Its number.
-    pub fn number(self) -> u8 {
-        self.0
-    }
+/// A request of a client that caches what it reads.
+#[derive(Clone, Copy, Debug)]
+pub struct Tracked {
+    /// Who that is.
+    pub client: Author,
+    /// The [`Audience`] is told of each key that it uses.
+    pub notes_reads: bool,
+    /// Its record is [signed](abreast_view::sign).
+    pub signs_writes: bool,
 }
 
 /// What a request knows besides its words. It reaches jobs and handlers inside
@@ -32,11 +35,18 @@ impl Database {
 pub struct Context {
     /// What its keys are hashed with. It must be the view's.
     pub secret: HashSecret,
-    /// Where its keys are.
+    /// The database that it has selected.
     pub database: Database,
+    /// Where that database's keys are. For a handler it is exact. Before that it is a guess, good for
+    /// locking and prefetching, which [`Command::run`](crate::Command::run) corrects.
+    pub space: Space,
     /// What its user may do.
     pub permission: Permission,
-    /// Whom `PUBLISH` counts. None outside a node.
+    /// Whether a blocking command may wait, and whether it has.
+    pub attempt: Attempt,
+    /// What client tracking needs of it, if its client has that on.
+    pub tracked: Option<Tracked>,
+    /// The node's other clients. None outside a node.
     pub audience: Option<&'static dyn Audience>,
 }
 
@@ -45,7 +55,15 @@ impl Context {
     pub const PUBLIC: Self = Self {
         secret: HashSecret::PUBLIC,
         database: Database::ZERO,
+        space: Space::ZERO,
         permission: Permission::Admin,
+        attempt: Attempt::Only,
+        tracked: None,
         audience: None,
     };
+
+    /// The same in another database, with the space that `view` has for it.
+    pub fn select(&self, view: &mut dyn View, database: Database) -> Result<Self, Interrupted> {
+        Ok(Self { database, space: view.catalog()?.space(database), ..*self })
+    }
 }

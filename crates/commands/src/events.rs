@@ -2,7 +2,7 @@
 
 use abreast_budget::OverBudget;
 use abreast_log::Event;
-use abreast_view::View;
+use abreast_view::{Author, HashedKey, View};
 
 /// The longest channel or pattern.
 pub const MAX_CHANNEL_BYTES: usize = 1024;
@@ -14,6 +14,8 @@ pub const NEW_REPLICA: &str = "+slave";
 
 const PUBLISHED: u8 = 1;
 const PUBLISHED_TO_SHARD: u8 = 2;
+pub(crate) const NOTIFIED: u8 = 3;
+// `abreast_view::sign` has 4.
 
 /// Whether only the node itself publishes on `channel`. Clients go where these messages tell them to.
 pub fn is_sentinel_channel(channel: &[u8]) -> bool {
@@ -31,10 +33,16 @@ pub struct Message<'a> {
     pub text: &'a [u8],
 }
 
-/// A node's subscribers.
+/// A node's subscribers, blocked clients and tracked clients.
 pub trait Audience: std::fmt::Debug + Sync {
     /// How many subscriptions `message` is for. Trying the patterns counts as the request's work.
     fn receivers(&self, message: Message<'_>) -> Result<usize, OverBudget>;
+
+    /// Whether a blocked command with this [label](crate::Wait::label) waits for `key`.
+    fn waits_for(&self, key: HashedKey<'_>, label: &[u8]) -> bool;
+
+    /// A [tracked](crate::Tracked) client's command is about to use `key`.
+    fn note_use(&self, client: Author, name: &[u8], key: HashedKey<'_>, writes: bool);
 }
 
 impl<'a> Message<'a> {

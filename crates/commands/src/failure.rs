@@ -5,6 +5,8 @@ use std::borrow::Cow;
 use abreast_budget::OverBudget;
 use abreast_view::Interrupted;
 
+use crate::blocking::Wait;
+
 /// What a command, or a step of one, comes to.
 pub(crate) type Outcome<T = ()> = Result<T, Failure>;
 
@@ -14,6 +16,8 @@ pub(crate) enum Failure {
     Interrupted(Interrupted),
     /// The client gets this error. A handler makes all its checks before its first write.
     Error(Cow<'static, str>),
+    /// A blocking command has nothing to give yet.
+    Wait(Box<Wait>),
 }
 
 impl From<Interrupted> for Failure {

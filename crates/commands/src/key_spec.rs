@@ -39,6 +39,11 @@ pub(crate) const WHOLE: KeySpec = KeySpec::Whole;
 /// `numkeys key…`.
 pub(crate) const COUNTED: KeySpec =
     KeySpec::Found { find: |words| [0..0, counted_at(1, words)], has_first: false };
+/// `key… timeout`.
+pub(crate) const ALL_BUT_LAST: KeySpec = KeySpec::Range { first: 1, last: -2, step: 1 };
+/// `timeout numkeys key…`.
+pub(crate) const COUNTED_SECOND: KeySpec =
+    KeySpec::Found { find: |words| [0..0, counted_at(2, words)], has_first: false };
 /// `destination numkeys key…`.
 pub(crate) const ONE_AND_COUNTED: KeySpec =
     KeySpec::Found { find: |words| [1..2, counted_at(2, words)], has_first: true };

@@ -6,6 +6,7 @@
 //! abandoned and run again.
 
 mod args;
+mod blocking;
 mod command;
 mod context;
 mod describe;
@@ -20,14 +21,17 @@ mod key_spec;
 mod layout;
 pub mod limits;
 mod lookup;
+mod notifications;
 mod reference;
 mod request;
 mod server_command;
 mod table;
 
+pub use abreast_view::Database;
 pub use args::{Words, keyword};
+pub use blocking::{Attempt, Wait};
 pub use command::{Access, Command, unknown_command, unknown_subcommand, wrong_arity};
-pub use context::{Context, Database};
+pub use context::{Context, Tracked, parse_database};
 pub use describe::{describe, help};
 pub use events::{
     Audience, MAX_CHANNEL_BYTES, Message, NEW_REPLICA, SWITCH_MASTER, is_sentinel_channel,
@@ -35,9 +39,13 @@ pub use events::{
 pub use flags::{Flags, Permission};
 pub use glob::{Glob, KeptGlob};
 pub use handlers::import::{IMPORT_LANES, import_holds_expired_keys};
-pub use layout::{Key, deadline, export_key, key_name, likely_deadline, stored_key};
+pub use layout::{
+    Key, deadline, delete_stored, export_key, key_name, likely_deadline, name_in_write, stored_key,
+};
+pub use notifications::{Classes, Notification, notify_expired};
 pub use reference::reference_page;
 pub use request::{Args, Unlisted, kept_hashes};
 pub use server_command::{
     ClientCommand, ClusterCommand, ScriptCommand, ScriptKind, ServerCommand, Subscription,
+    TrackingCommand,
 };

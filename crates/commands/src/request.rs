@@ -51,13 +51,18 @@ impl<'a> Args<'a> {
     }
 
     /// Spares it hashing its keys again. `hashes` must be what [`Command::hash_keys`] made of the
-    /// same words, in the same database.
+    /// same words, in any context.
     ///
     /// [`Command::hash_keys`]: crate::Command::hash_keys
     #[inline]
     #[must_use]
     pub fn with_hashes(self, hashes: &'a [u64]) -> Self {
         Self { hashes, ..self }
+    }
+
+    /// The same request in another context.
+    pub(crate) fn in_context(self, context: &'a Context) -> Self {
+        Self { context, ..self }
     }
 
     /// On whose behalf it runs, and where.
@@ -120,7 +125,7 @@ impl<'a> Args<'a> {
 /// It fails if that leaves out a key which [`kept_hashes`] would expect.
 #[inline(always)]
 pub(crate) fn keep_hash(hashes: &mut Vec<u64>, first: usize, place: usize, key: &Key<'_>) -> bool {
-    let hash = key.hashed().hash();
+    let hash = key.name_hash().unwrap_or(UNKNOWN);
     if place > MOST_HASHES || first + place <= hashes.len() {
         return place > MOST_HASHES;
     }

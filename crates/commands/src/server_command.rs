@@ -43,6 +43,9 @@ pub enum ServerCommand {
     Subscribe(Subscription),
     Sync,
     Time,
+    Tracking(TrackingCommand),
+    /// `CLIENT UNBLOCK`.
+    UnblockClient,
     Unsubscribe(Subscription),
     Unwatch,
     /// `WAIT` or `WAITAOF`.
@@ -76,6 +79,19 @@ pub enum ClusterCommand {
     Replicas,
     Shards,
     Slots,
+}
+
+/// The subcommands of `CLIENT` for client tracking.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrackingCommand {
+    /// `CACHING`.
+    Caching,
+    /// `TRACKINGINFO`.
+    Info,
+    /// `GETREDIR`.
+    Redirection,
+    /// `TRACKING`.
+    Switch,
 }
 
 /// What a client subscribes to.

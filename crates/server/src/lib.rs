@@ -5,14 +5,19 @@
 //! that it speaks of is committed. All of that happens on one [`net::worker`] thread, with no lock but
 //! those of the keys' shards. What the node may do at present comes from its `Service`.
 
+mod audience;
+mod blocking;
 mod client;
 mod commands;
+mod databases;
 mod errors;
 mod exec;
+mod key_changes;
 mod net;
 mod pubsub;
 mod scripting;
 mod session;
+mod tracking;
 
 use std::io::{self, Write};
 use std::net::{TcpListener, TcpStream};
@@ -20,7 +25,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_budget::Budget;
-use abreast_cluster::Node;
+use abreast_cluster::{Node, Service};
 use abreast_lobby::Lobby;
 use abreast_log::MAX_RECORD_BYTES;
 use abreast_resp::Limits;
@@ -42,6 +47,7 @@ const REQUEST_LIMITS: Limits =
     Limits { max_request_bytes: 4 * MAX_RECORD_BYTES, max_args: 16 << 20 };
 
 const NO_ROOM: &[u8] = b"-ERR max number of clients reached\r\n";
+const TIDY_INTERVAL: Duration = Duration::from_millis(100);
 const DRAIN_POLL: Duration = Duration::from_millis(10);
 
 /// How to serve.
@@ -76,8 +82,12 @@ struct Server {
     budget: &'static Budget,
     primary_watch: PrimaryWatch,
     sentinel_name: String,
-    /// It lasts as long as the process, as the budget does.
+    audience: &'static audience::NodeAudience,
+    /// These two are the parts of `audience`.
     broker: &'static pubsub::Broker,
+    blocked: &'static blocking::Blocked,
+    tracking: tracking::Tracking,
+    key_feed: tokio::sync::watch::Sender<key_changes::feed::Demand>,
     holdings: commands::wait::Holdings,
     started: Instant,
     port: u16,
@@ -89,6 +99,20 @@ struct Server {
     lobby: Option<Lobby>,
     clients: Registry,
     scripting: scripting::Scripting,
+    spaces: databases::SpaceGuesses,
+}
+
+impl Server {
+    /// The node's service, once it has one.
+    async fn service(&self) -> Arc<Service> {
+        let mut changes = self.node.changes();
+        loop {
+            match self.node.service() {
+                Some(service) => return service,
+                None => _ = changes.changed().await,
+            }
+        }
+    }
 }
 
 /// A server that has been started.
@@ -116,13 +140,18 @@ impl Serving {
 
 /// Serves clients of `node` on background threads, for as long as the process runs.
 pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
+    let audience: &audience::NodeAudience = Box::leak(Box::default());
     let server = Arc::new(Server {
         node,
         lobby: net::handshake::lobby(&options)?,
         budget: client::memory::budget_for(options.memory),
         primary_watch: PrimaryWatch::new(),
         sentinel_name: options.sentinel_name,
-        broker: Box::leak(Box::default()),
+        audience,
+        broker: &audience.broker,
+        blocked: &audience.blocked,
+        tracking: tracking::Tracking::default(),
+        key_feed: Default::default(),
         holdings: commands::wait::Holdings::default(),
         started: Instant::now(),
         port: options.listener.local_addr()?.port(),
@@ -133,6 +162,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         users: options.users,
         clients: Registry::default(),
         scripting: scripting::Scripting::default(),
+        spaces: databases::SpaceGuesses::new(),
     });
     let threads = options.threads.max(1);
     let workers = (0..threads).map(|_| Worker::spawn(server.clone(), threads));
@@ -152,8 +182,21 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         server.primary_watch.run(&server.node, server.broker, &server.sentinel_name)
     })?;
     spawn("publish", &server, pubsub::feed::run)?;
-    spawn("expire", &server, |server| exec::expiry::run(&server.node))?;
+    spawn("expire", &server, exec::expiry::run)?;
+    spawn("key-feed", &server, key_changes::feed::run)?;
+    spawn("databases", &server, databases::run)?;
+    spawn("tidy", &server, |server| tidy(server))?;
     Ok(Serving(server))
+}
+
+/// Keeps the bounds that no request is sure to look at.
+fn tidy(server: &Server) {
+    loop {
+        std::thread::sleep(TIDY_INTERVAL);
+        server.node.service().inspect(|service| server.blocked.release_if_cut_off(service));
+        server.tracking.table.lock().tidy();
+        pubsub::feed::disconnect_if_full(server);
+    }
 }
 
 fn spawn(

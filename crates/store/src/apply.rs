@@ -11,6 +11,7 @@ impl Store {
     /// Hashes the key of a write of the record at `position`, for [`Self::install`].
     #[inline(always)]
     pub fn change<'a>(&self, position: Position, write: Write<'a>) -> Change<'a> {
+        self.shared.replay_catalog(position, &write);
         Change::new(self.hash_secret(), position, write)
     }
 
@@ -81,6 +82,7 @@ impl Store {
     pub fn roll_back(&self) {
         let (memory, position) = (&self.shared.memory, self.readable().position);
         (0..SHARDS).for_each(|index| memory.write(index).roll_back(&memory.secret, position));
+        self.shared.catalogs.roll_back(position);
     }
 }
 

@@ -172,11 +172,15 @@ pub struct Swept {
     pub(crate) first: Place,
 }
 
+/// Is shown each expired key just before it is deleted.
+pub(crate) type Announce = fn(&mut dyn View, HashedKey<'_>) -> Result<(), Interrupted>;
+
 /// Deletes the keys of the first entries from `start` on, as far as they are due.
 pub(crate) fn sweep(
     view: &mut dyn View,
     shard: IndexShard,
     start: Place,
+    announce: Announce,
 ) -> Result<Swept, Interrupted> {
     let (index, now_ms) = (shard.key(), view.now_ms());
     let index = HashedKey::new(view.hash_secret(), &index);
@@ -196,12 +200,13 @@ pub(crate) fn sweep(
     })?;
     for (field, has_members) in &due {
         let key = HashedKey::new(view.hash_secret(), &field[size_of::<Place>()..]);
+        announce(view, key)?;
         if *has_members {
             view.erase_members(key);
         }
         view.erase(key, HEADER);
         view.erase(index, field);
-        view.add_to_totals(Totals { keys: -1, expiring: -1 });
+        view.count_key(key, Totals { keys: -1, expiring: -1 });
     }
     Ok(Swept { keys: due.len(), has_more, first: first.unwrap_or(Place::END) })
 }

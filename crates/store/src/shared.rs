@@ -11,7 +11,9 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 
 use crate::checkpoint::queue::Queue;
-use crate::{Bucket, Error, Event, Options, cache, expiry, governor, integrity, mvcc, report, txn};
+use crate::{
+    Bucket, Error, Event, Options, cache, databases, expiry, governor, integrity, mvcc, report, txn,
+};
 
 /// What the store's users and its background threads share.
 pub(crate) struct Shared {
@@ -85,6 +87,9 @@ pub(crate) struct Shared {
     pub(crate) eviction_hand: CachePadded<AtomicUsize>,
     pub(crate) hot_keys: CachePadded<txn::hot_keys::HotKeys>,
     pub(crate) expiry_bounds: expiry::LowerBounds,
+    pub(crate) awaited: crate::AwaitedKeys,
+    pub(crate) catalogs: databases::catalog::Catalogs,
+    pub(crate) space_totals: CachePadded<databases::counts::LastSum>,
     pub(crate) reservations: CachePadded<txn::reservations::Reservations>,
     pub(crate) key_memos: cache::reader::keys::Memos,
     pub(crate) closed: AtomicBool,

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use abreast_budget::Account;
 use abreast_log::{Mark, Position, Sequencer};
-use abreast_view::{HashSecret, Interrupted};
+use abreast_view::{HashSecret, Interrupted, SpaceTotals};
 use crossbeam_channel::Sender;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use crate::cache::reader::Reader;
 use crate::checkpoint::metadata::Metadata;
 use crate::checkpoint::queue::Queue;
+use crate::databases::catalog::Catalogs;
 use crate::{
     Answers, Backend, Checkpoint, Error, Event, Export, GroupPrefetch, IndexShard, IoMode, LockSet,
     Misses, Options, Reservation, Shared, Snapshot, Stats, Transaction, cache, checkpoint,
@@ -55,7 +56,8 @@ impl Store {
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Arc<Self>, Error> {
         let engine = backend.open(dir, key::hasher(options.hash_secret))?;
-        let Metadata { mark, recent, .. } = Metadata::load(&*engine, &options.hash_secret)?;
+        let Metadata { mark, recent, has_catalog, .. } =
+            Metadata::load(&*engine, &options.hash_secret)?;
         let budget = options.budget(mark.position);
         let compactors = checkpoint::compaction::threads(options.memory);
         let shared = Arc::new(Shared {
@@ -101,6 +103,12 @@ impl Store {
             eviction_hand: CachePadded::default(),
             hot_keys: CachePadded::default(),
             expiry_bounds: expiry::LowerBounds::new(),
+            awaited: Default::default(),
+            catalogs: match has_catalog {
+                true => Catalogs::load(&*engine, &options.hash_secret)?,
+                false => Catalogs::new(None),
+            },
+            space_totals: CachePadded::default(),
             reservations: CachePadded::default(),
             key_memos: cache::reader::keys::Memos::new(),
             closed: false.into(),
@@ -281,6 +289,11 @@ impl Store {
             return Vec::new();
         }
         self.shared.expiry_bounds.due(now_ms).collect()
+    }
+
+    /// The counts of the spaces, as a snapshot last found them.
+    pub fn last_space_totals(&self) -> SpaceTotals {
+        self.shared.space_totals.get(None).unwrap_or_default()
     }
 
     /// While a checkpoint is due, a number that changes whenever the work on it gets further.

@@ -7,7 +7,9 @@
 //! The interface leaves the store free to avoid work: keys arrive [hashed](HashedKey), values are
 //! lent where they lie, and a new value is given in parts that the store joins in its own buffer.
 
+mod author;
 mod by_name;
+mod catalog;
 mod clock;
 mod hash;
 mod map;
@@ -17,7 +19,9 @@ use std::ops::{Bound, ControlFlow};
 
 use abreast_budget::OverBudget;
 pub use abreast_log::Totals;
+pub use author::{Author, author_of, sign};
 pub use by_name::ByName;
+pub use catalog::{Catalog, Database, SPACE_MARKER, Space, SpaceTotals};
 pub use clock::ClockUse;
 pub use hash::{HashSecret, HashedKey};
 pub use map::MapView;
@@ -191,6 +195,33 @@ pub trait View {
     /// The counts that [`add_to_totals`](Self::add_to_totals) keeps.
     fn totals(&self) -> Totals;
 
+    /// Where each database's keys are. It needs no key to have been declared, and no other
+    /// client's write changes it during the life of the view.
+    fn catalog(&mut self) -> Result<&Catalog, Interrupted> {
+        Ok(&Catalog::INITIAL)
+    }
+
+    /// Replaces the catalog, after it has been read. To move a database, the whole keyspace must
+    /// have been declared.
+    fn set_catalog(&mut self, _catalog: Catalog) -> Result<(), Interrupted> {
+        panic!("this view cannot change the catalog")
+    }
+
+    /// The [`totals`](Self::totals), divided among the spaces.
+    fn space_totals(&mut self) -> Result<SpaceTotals, Interrupted> {
+        Ok([(Space::ZERO, self.totals())].into())
+    }
+
+    /// Moves a cursor for [`keys`](Self::keys) past keys that are known to be in none of `spaces`,
+    /// which are in order. None if that is all of the rest.
+    fn skip_to_spaces(
+        &mut self,
+        _spaces: &[Space],
+        cursor: u64,
+    ) -> Result<Option<u64>, Interrupted> {
+        Ok(Some(cursor))
+    }
+
     /// Lets it touch a key that was not declared beforehand.
     fn declare(&mut self, _key: HashedKey<'_>) -> Result<(), Interrupted> {
         Ok(())
@@ -219,11 +250,22 @@ pub trait View {
     /// A view with no log drops it.
     fn log_event(&mut self, _kind: u8, _parts: &[&[u8]]) {}
 
-    /// Deletes everything, and sets the totals to zero. Events stay.
+    /// Deletes everything, and sets the totals to zero. Events stay, and the catalog is [emptied](Catalog::emptied).
     fn clear_all(&mut self);
 
     /// Records that keys, or their deadlines, came or went.
     fn add_to_totals(&mut self, change: Totals);
+
+    /// The same for one key, which may lie outside space 0. If it does,
+    /// [`save_counts`](Self::save_counts) must follow before anything is counted or committed.
+    fn count_key(&mut self, _key: HashedKey<'_>, change: Totals) {
+        self.add_to_totals(change);
+    }
+
+    /// Brings the counts of the spaces up to date.
+    fn save_counts(&mut self) -> Result<(), Interrupted> {
+        Ok(())
+    }
 
     /// Records that a key's expiry has changed. Every change must be recorded, the key's deletion
     /// included, since the store deletes the key once the last recorded deadline has passed.

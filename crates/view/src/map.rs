@@ -6,8 +6,8 @@ use std::ops::Bound::{Excluded, Included};
 use abreast_log::{Record, Write};
 
 use crate::{
-    Borrower, ByName, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted,
-    Totals, View, Visitor,
+    Borrower, ByName, Catalog, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey,
+    Interrupted, Space, SpaceTotals, Totals, View, Visitor,
 };
 
 /// All the data, in one ordered map.
@@ -23,6 +23,8 @@ pub struct MapView {
     pub totals: Totals,
     /// What [`View::record_expiry`] was last told of each key. Nothing acts on it.
     pub expiries: BTreeMap<Vec<u8>, Expiry>,
+    /// What [`View::catalog`] answers.
+    pub catalog: Catalog,
 }
 
 impl MapView {
@@ -128,6 +130,30 @@ impl View for MapView {
         self.totals
     }
 
+    fn catalog(&mut self) -> Result<&Catalog, Interrupted> {
+        Ok(&self.catalog)
+    }
+
+    fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
+        self.catalog = catalog;
+        Ok(())
+    }
+
+    fn space_totals(&mut self) -> Result<SpaceTotals, Interrupted> {
+        let mut sums = SpaceTotals::new();
+        for (key, _) in self.objects.iter().filter(|(_, fields)| fields.contains_key(HEADER)) {
+            let sum = sums.entry(Space::of(self.hash_secret(), key).0).or_default();
+            *sum = *sum + Totals { keys: 1, expiring: self.expiries.contains_key(key).into() };
+        }
+        Ok(sums)
+    }
+
+    fn count_key(&mut self, key: HashedKey<'_>, change: Totals) {
+        self.catalog.has_prefixed_keys |=
+            Space::of(self.hash_secret(), checked(key)).0 != Space::ZERO;
+        self.add_to_totals(change);
+    }
+
     fn is_writable(&self) -> bool {
         true
     }
@@ -147,6 +173,7 @@ impl View for MapView {
     fn clear_all(&mut self) {
         self.objects.clear();
         self.expiries.clear();
+        self.catalog = self.catalog.emptied();
         self.totals = Totals::default();
     }
 

@@ -239,7 +239,7 @@ impl<'a> Blocks<'a> {
 
     /// The selected database, if the cluster has one of that number.
     fn database(&self) -> Option<u8> {
-        u8::try_from(self.state.database).ok().filter(|number| *number < Database::COUNT)
+        u8::try_from(self.state.database).ok().filter(|number| *number < Database::COUNT as u8)
     }
 
     fn push(&mut self, database: u8, words: &[&[u8]]) {

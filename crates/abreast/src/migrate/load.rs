@@ -93,9 +93,9 @@ fn feed_all(file: &File, wanted: &Selection, mut feeds: Vec<Feed>) -> anyhow::Re
 /// Gathers one lane's commands into blocks, and those into parcels for its thread.
 struct Feed {
     /// The block that is being filled for each database.
-    open: [Block; Database::COUNT as usize],
+    open: [Block; Database::COUNT as u8 as usize],
     /// How many keys start in each of those.
-    new_keys: [u64; Database::COUNT as usize],
+    new_keys: [u64; Database::COUNT as u8 as usize],
     /// That of the current key.
     database: u8,
     /// After the last block that was closed.
@@ -143,7 +143,7 @@ impl Feed {
     }
 
     fn finish(mut self) -> anyhow::Result<()> {
-        for database in 0..Database::COUNT {
+        for database in 0..Database::COUNT as u8 {
             self.database = database;
             if self.block().count > 0 {
                 self.close_block()?;

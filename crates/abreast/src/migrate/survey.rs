@@ -54,7 +54,7 @@ impl Selection {
             _ if has_expired || self.only.is_some_and(|it| it.from != key.database) => Ok(None),
             _ if key.name.len() > MAX_KEY_BYTES => Err("its name has more than 64 KiB"),
             Some(only) => Ok(Some(only.to)),
-            None if key.database < Database::COUNT.into() => Ok(Some(key.database as u8)),
+            None if key.database < Database::COUNT as u64 => Ok(Some(key.database as u8)),
             None => Err(NO_SUCH_DATABASE),
         }
     }

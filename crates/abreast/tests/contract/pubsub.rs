@@ -178,9 +178,6 @@ fn what_could_never_be_delivered_is_refused() {
     let mut client = cluster.connect_primary();
     let (long, many) = ("c".repeat(1025), Vec::from_iter((0..1025).map(|it| it.to_string())));
     for request in [
-        "PSUBSCRIBE __keyspace@0__:*",
-        "SUBSCRIBE fine __keyevent@0__:expired",
-        "SUBSCRIBE __redis__:invalidate",
         "PUBLISH +switch-master forged",
         &format!("SUBSCRIBE {long}"),
         &format!("PUBLISH {long} text"),

@@ -76,7 +76,7 @@ fn matching_a_pattern_counts_as_work_wherever_it_is_done() {
     let mut primary = cluster.connect_primary();
     let pattern = format!(" *[{}]", "#".repeat(4000));
     assert_eq!(primary.ask(&format!("CONFIG GET{}", pattern.repeat(8000))), TOO_MUCH);
-    assert_eq!(primary.ask("CONFIG GET DATA*"), "[databases 1]");
+    assert_eq!(primary.ask("CONFIG GET DATA*"), "[databases 16]");
 }
 
 #[test]

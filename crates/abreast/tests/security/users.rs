@@ -50,8 +50,13 @@ fn a_role_holds_however_a_command_is_wrapped() {
         ("MULTI; SET a 3; RESET; EXEC", "OK; QUEUED; RESET; NOAUTH"),
         ("AUTH rae sesame-r; EXEC; SET a 4; AT 0 0 SET a 5", "OK; ERR; NOPERM; NOPERM"),
         ("MULTI; SET a 6; AT 0 0 EXEC", "OK; NOPERM; EXECABORT"),
+        ("BLPOP q 0; MOVE a 1; SELECT 1; GET a; SELECT 0", "NOPERM; NOPERM; OK; nil; OK"),
         ("GETDEL a; MULTI; GET a; EXEC", "NOPERM; OK; QUEUED; [1]"),
         ("AUTH wes sesame-w; CLIENT LIST; client kill USER ann", "OK; NOPERM; NOPERM"),
+        (
+            "SWAPDB 0 1; CLIENT UNBLOCK 1; CONFIG SET notify-keyspace-events KA",
+            "NOPERM; NOPERM; NOPERM",
+        ),
         ("MULTI; CLIENT list; EXEC", "OK; NOPERM; EXECABORT"),
         ("AUTH ann sesame-a; CLIENT KILL USER wes SKIPME no", "OK; 0"),
         ("AUTH ann sesame-a; FLUSHALL; GET a", "OK; OK; nil"),

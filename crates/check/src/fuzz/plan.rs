@@ -317,6 +317,7 @@ impl<'a> Planner<'a> {
         {
             *timeout = word(1);
         }
+        shorten_blocking(&mut draft.words);
         // What `AT` wraps may write, and so may a script.
         let may_write = matches!(&*command.name, "at" | "eval" | "function" | "script");
         Request { words: draft.words, writes: command.writes || may_write }
@@ -408,6 +409,22 @@ impl<'a> Planner<'a> {
             }
             (choices, _) => one_of(rng, choices),
         }
+    }
+}
+
+/// A blocking pop rightly waits for as long as it is told, so a valid timeout becomes a short one.
+fn shorten_blocking(words: &mut [Word]) {
+    let start = if *words[0] == *b"at" { words.len().min(3) } else { 0 };
+    let [name, arguments @ ..] = &mut words[start..] else { return };
+    let timeout = match &**name {
+        b"blmpop" | b"bzmpop" => arguments.first_mut(),
+        [b'b', b'l' | b'r' | b'z', ..] => arguments.last_mut(),
+        _ => None,
+    };
+    let seconds = |word: &Word| str::from_utf8(word).ok()?.parse::<f64>().ok();
+    if let Some(timeout) = timeout.filter(|it| seconds(it).is_some_and(|it| -1.0 < it && it < 1e20))
+    {
+        *timeout = word("0.001");
     }
 }
 

@@ -89,6 +89,11 @@ const SYNTAX: &str = "
     linsert: k BEFORE|AFTER m v
     lmove: k k LEFT|RIGHT LEFT|RIGHT
     lmpop: # ( k ) LEFT|RIGHT [ COUNT i ]
+    blpop brpop bzpopmax bzpopmin: ( k ) 0.001|0.001|-1|nan|1e300
+    blmpop: 0.001|0.001|-1|inf # ( k ) LEFT|RIGHT [ COUNT i ]
+    bzmpop: 0.001|0.001|-1|inf # ( k ) MIN|MAX [ COUNT i ]
+    blmove: k k LEFT|RIGHT LEFT|RIGHT 0.001|0.001|-1
+    brpoplpush: k k 0.001|0.001|-1
     lpos: k m [ RANK i ] [ COUNT i ] [ MAXLEN i ]
     lrem: k i m
     xadd: k [ NOMKSTREAM ] [ MAXLEN|MINID [ ~|= ] i [ LIMIT i ] ] * ( m v )
@@ -113,7 +118,10 @@ const SYNTAX: &str = "
     xinfo: GROUPS|CONSUMERS k [ workers ]
     sort sort_ro: k [ BY g ] [ LIMIT i i ] [ ( GET #|*|*->x|x ) ] [ DESC ] ALPHA|ALPHA|ASC
     sort: k [ BY nosort|* ] [ GET g ] ALPHA STORE k
-    copy: k k [ REPLACE ]
+    copy: k k [ REPLACE ] [ DB 0|1|15|16 ]
+    move: k 0|1|15|16
+    select: 0|0|1|15|16
+    swapdb: 1|2|16 1|15|-1
     expire expireat pexpire pexpireat: k i [ NX|XX|GT|LT ]
     flushall flushdb: [ SYNC|ASYNC ]
     keys: g
@@ -137,6 +145,7 @@ const SYNTAX: &str = "
     abreast: STATUS|VERIFY|SWITCHOVER|BACKUP|ACCEPT-LOSS
     abreast: SWITCHOVER|MEMBER-REMOVE|REBUILD|BACKUP-READ x [ i ]
     client: ID|GETNAME|INFO|LIST|SETNAME|SETINFO|MAX-DELAY|NO-EVICT [ x [ x ] ]
+    client: UNBLOCK i [ TIMEOUT|ERROR ]
     client: LIST ID ( i )
     client: KILL ( ID|MAXAGE i )
     command: [ COUNT|DOCS|INFO|LIST ]

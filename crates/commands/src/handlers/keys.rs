@@ -1,14 +1,11 @@
-//! Keys of any kind, and the keyspace as a whole.
+//! Keys of any kind.
 
-use std::ops::Bound::Unbounded;
-use std::ops::ControlFlow;
-
-use abreast_budget::Charge;
 use abreast_resp::Reply;
-use abreast_view::{ByName, Direction, SYSTEM_TABLES, View};
+use abreast_view::{Database, View};
 
 use super::answer;
-use crate::args::{integer, keyword, value};
+use crate::args::{keyword, value};
+use crate::context::parse_database;
 use crate::failure::{NO_SUCH_KEY, Outcome, SYNTAX, error};
 use crate::layout::{Entry, Head, Key};
 use crate::request::Args;
@@ -60,21 +57,51 @@ fn move_key(view: &mut dyn View, from: Key, to: Key, replace: bool) -> Outcome<b
     Ok(copy_key(view, source, to, replace)?.map(|mut source| source.delete(view)).is_some())
 }
 
+/// `MOVE`.
+pub(crate) fn move_to_database(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let to = destination(view, args, parse_database(args[2]).map_err(error)?, args[1])?;
+    let source = Entry::load(view, args.key(1))?;
+    let copied = if source.exists() { copy_key(view, source, to, false)? } else { None };
+    let is_moved = copied.map(|mut source| source.delete(view)).is_some();
+    view.save_counts()?;
+    answer(reply, is_moved)
+}
+
 pub(crate) fn copy(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-    let (mut replace, mut rest) = (false, &args[3..]);
+    let (database, replace) = copy_options(args)?;
+    let to = destination(view, args, database, args[2])?;
+    let source = Entry::load(view, args.key(1))?;
+    let is_copied = source.exists() && copy_key(view, source, to, replace)?.is_some();
+    view.save_counts()?;
+    answer(reply, is_copied)
+}
+
+/// The database that `COPY` copies to, and whether it may replace a key.
+pub(crate) fn copy_options(args: &Args) -> Outcome<(Database, bool)> {
+    let (mut database, mut replace, mut rest) = (args.context().database, false, &args[3..]);
     while let Some(option) = rest.split_off_first() {
         match &keyword(option)[..] {
             b"replace" => replace = true,
-            b"db" if integer(value(&mut rest)?)? == 0 => {}
-            b"db" => return Err(error("ERR DB index is out of range")),
+            b"db" => database = parse_database(value(&mut rest)?).map_err(error)?,
             _ => return Err(SYNTAX),
         }
     }
-    if args.key(1) == args.key(2) {
+    Ok((database, replace))
+}
+
+/// Declares the key that the request's first key is to go to. A row cannot name one in another database.
+fn destination<'a>(
+    view: &mut dyn View,
+    args: &Args,
+    database: Database,
+    name: &'a [u8],
+) -> Outcome<Key<'a>> {
+    let key = Key::new(name, &args.context().select(view, database)?);
+    if key == args.key(1) {
         return Err(error("ERR source and destination objects are the same"));
     }
-    let source = Entry::load(view, args.key(1))?;
-    answer(reply, source.exists() && copy_key(view, source, args.key(2), replace)?.is_some())
+    view.declare(key.hashed())?;
+    Ok(key)
 }
 
 /// Gives `source` back if it was copied.
@@ -86,33 +113,4 @@ fn copy_key<'k>(
 ) -> Outcome<Option<Entry<'k>>> {
     let target = Head::load(view, to)?;
     (replace || !target.exists()).then(|| source.copy_to(view, target)).transpose()
-}
-
-pub(crate) fn dbsize(view: &mut dyn View, _: &Args, reply: &mut Reply) -> Outcome {
-    reply.integer(view.totals().keys);
-    Ok(())
-}
-
-/// Also `FLUSHDB`.
-pub(crate) fn flushall(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-    match &args[..] {
-        [_] => {}
-        [_, mode] if matches!(&keyword(mode)[..], b"sync" | b"async") => {}
-        _ => return Err(SYNTAX),
-    }
-    let (mut kept, mut charge) = (Vec::new(), Charge::default());
-    for table in SYSTEM_TABLES {
-        view.declare_name(table)?;
-        view.scan(table, (Unbounded, Unbounded), Direction::Forward, &mut |field, value| {
-            if charge.add(field.len() + value.len()).is_err() {
-                return ControlFlow::Break(());
-            }
-            kept.push((table, field.to_vec(), value.to_vec()));
-            ControlFlow::Continue(())
-        })?;
-    }
-    view.clear_all();
-    kept.iter().for_each(|(table, field, value)| view.put(table, field, value));
-    reply.ok();
-    Ok(())
 }

@@ -10,16 +10,16 @@ use abreast_view::{Direction, View};
 use super::answer;
 use crate::args::{self, Rest, at_least, integer, keyword, multi_pop, pop_count, span, value};
 use crate::failure::{NO_SUCH_KEY, Outcome, SYNTAX, arity, error};
-use crate::layout::{Head, Kind, List, Rows};
+use crate::layout::{Head, Key, Kind, List, Rows};
 use crate::request::Args;
 
-const LEFT: Direction = Direction::Forward;
-const RIGHT: Direction = Direction::Backward;
+pub(super) const LEFT: Direction = Direction::Forward;
+pub(super) const RIGHT: Direction = Direction::Backward;
 
 /// How many elements are pushed at a time, of a request that may have too many to list.
 const PART: usize = 1024;
 
-fn end(arg: &[u8]) -> Outcome<Direction> {
+pub(super) fn end(arg: &[u8]) -> Outcome<Direction> {
     match &keyword(arg)[..] {
         b"left" => Ok(LEFT),
         b"right" => Ok(RIGHT),
@@ -44,7 +44,7 @@ fn push(view: &mut dyn View, list: &mut List, end: Direction, elements: Rest) ->
     }
 }
 
-fn pop(view: &mut dyn View, list: &mut List, end: Direction) -> Outcome<Rows> {
+pub(super) fn pop(view: &mut dyn View, list: &mut List, end: Direction) -> Outcome<Rows> {
     let places = nearest(list, end, 1);
     let popped = list.load(view, places.clone(), end)?;
     list.splice(view, places, empty())?;
@@ -129,16 +129,30 @@ fn pop_one_key(view: &mut dyn View, args: &Args, end: Direction, reply: &mut Rep
 pub(crate) fn lmpop(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (keys, end, count) = multi_pop(args, end)?;
     for key in args.keys(keys) {
-        let mut list = List::open(view, key.clone())?;
-        if list.len() > 0 {
-            reply.array(2);
-            reply.bulk(key.name());
-            pop_many(view, &mut list, end, count, reply)?;
-            return list.save(view);
+        if pop_named(view, key, end, count, reply)? {
+            return Ok(());
         }
     }
     reply.null_array();
     Ok(())
+}
+
+/// If the list has elements, replies with its name and pops into an array. Says whether it had any.
+pub(super) fn pop_named(
+    view: &mut dyn View,
+    key: Key,
+    end: Direction,
+    count: usize,
+    reply: &mut Reply,
+) -> Outcome<bool> {
+    let (name, mut list) = (key.name(), List::open(view, key)?);
+    if list.len() == 0 {
+        return Ok(false);
+    }
+    reply.array(2);
+    reply.bulk(name);
+    pop_many(view, &mut list, end, count, reply)?;
+    list.save(view).and(Ok(true))
 }
 
 /// Also `RPOPLPUSH`.

@@ -4,6 +4,9 @@
 pub(crate) mod algebra;
 pub(crate) mod bitfield;
 pub(crate) mod bits;
+pub(crate) mod blocking_pops;
+pub(crate) mod config;
+pub(crate) mod databases;
 pub(crate) mod dump;
 pub(crate) mod expiry;
 pub(crate) mod geo;

@@ -19,6 +19,9 @@ use crate::request::Args;
 /// `KEYS` asks the view for this many at a time.
 const KEYS_STEP: usize = 1024;
 
+/// A step ends once it has passed this many keys of other databases.
+const MOST_PASSED: usize = 4096;
+
 /// `RANDOMKEY` takes one of about this many after a random cursor, which evens out their gaps.
 const RANDOM_WINDOW: usize = 16;
 
@@ -72,18 +75,29 @@ impl<'a> Options<'a> {
 
     /// Takes one step from `cursor`, and returns the keys that it admits and the next cursor.
     fn step(&self, view: &mut dyn View, context: &Context, cursor: u64) -> Outcome<(Rows, u64)> {
-        let (mut found, mut admitted, mut charge) =
-            (Vec::new(), Rows::default(), Charge::default());
-        let next = view.keys(cursor, self.count, &mut found)?;
-        charge.add(found.iter().map(|key| size_of_val(key) + key.len()).sum())?;
-        for key in found {
-            if let Some(key) = key_name(view, context.database, key)?
-                && self.admits_key(view, context, &key)?
-            {
-                admitted.push(&key, &[])?;
+        let (mut admitted, mut own, mut others, mut next) = (Rows::default(), 0, 0, cursor);
+        loop {
+            let Some(cursor) = view.skip_to_spaces(&[context.space], next)? else {
+                return Ok((admitted, 0));
+            };
+            let (mut found, mut charge, others_before) = (Vec::new(), Charge::default(), others);
+            next = view.keys(cursor, self.count.max(others / 4), &mut found)?;
+            charge.add(found.iter().map(|key| size_of_val(key) + key.len()).sum())?;
+            for key in found {
+                let Some(key) = key_name(view, context.space, key)? else {
+                    others += 1;
+                    continue;
+                };
+                own += 1;
+                if self.admits_key(view, context, &key)? {
+                    admitted.push(&key, &[])?;
+                }
+            }
+            // It goes on only to make up for the keys of other databases.
+            if next == 0 || own >= self.count || others == others_before || others >= MOST_PASSED {
+                return Ok((admitted, next));
             }
         }
-        Ok((admitted, next))
     }
 }
 

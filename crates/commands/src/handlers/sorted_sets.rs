@@ -201,33 +201,50 @@ fn pop_one_key(view: &mut dyn View, args: &Args, from: Direction, reply: &mut Re
     Ok(())
 }
 
-pub(crate) fn zmpop(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-    let (keys, from, count) = multi_pop(args, |end| match &keyword(end)[..] {
+pub(super) fn end(arg: &[u8]) -> Outcome<Direction> {
+    match &keyword(arg)[..] {
         b"min" => Ok(Direction::Forward),
         b"max" => Ok(Direction::Backward),
         _ => Err(SYNTAX),
-    })?;
+    }
+}
+
+pub(crate) fn zmpop(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let (keys, from, count) = multi_pop(args, end)?;
     for key in args.keys(keys) {
-        let set = open::<ZSET>(view, key.clone())?;
-        if set.len() == 0 {
-            continue;
+        if pop_named(view, key, from, count, reply)? {
+            return Ok(());
         }
-        let popped = pop(view, set, from, count)?;
-        reply.array(2);
-        reply.bulk(key.name());
-        reply.array(popped.len());
-        for (member, score) in popped.iter() {
-            reply.array(2);
-            reply.bulk(member);
-            reply.double(Score::decode(score).value());
-        }
-        return Ok(());
     }
     reply.null_array();
     Ok(())
 }
 
-fn pop(view: &mut dyn View, set: Map, from: Direction, count: usize) -> Outcome<Rows> {
+/// If the set has members, replies with its name and pops into an array. Says whether it had any.
+pub(super) fn pop_named(
+    view: &mut dyn View,
+    key: Key,
+    from: Direction,
+    count: usize,
+    reply: &mut Reply,
+) -> Outcome<bool> {
+    let (name, set) = (key.name(), open::<ZSET>(view, key)?);
+    if set.len() == 0 {
+        return Ok(false);
+    }
+    let popped = pop(view, set, from, count)?;
+    reply.array(2);
+    reply.bulk(name);
+    reply.array(popped.len());
+    for (member, score) in popped.iter() {
+        reply.array(2);
+        reply.bulk(member);
+        reply.double(Score::decode(score).value());
+    }
+    Ok(true)
+}
+
+pub(super) fn pop(view: &mut dyn View, set: Map, from: Direction, count: usize) -> Outcome<Rows> {
     if count == 0 {
         return Ok(Rows::default());
     }

@@ -342,7 +342,7 @@ impl<'k> Entry<'k> {
         if new != old {
             let keys = i64::from(new.exists) - i64::from(old.exists);
             let expiring = i64::from(new.expiry.is_some()) - i64::from(old.expiry.is_some());
-            view.add_to_totals(Totals { keys, expiring });
+            view.count_key(self.key.hashed(), Totals { keys, expiring });
         }
         if new.expiry != old.expiry {
             view.record_expiry(self.key.hashed(), old.expiry, new.expiry);
@@ -355,6 +355,12 @@ pub fn deadline(view: &mut dyn View, key: Key<'_>) -> Result<Option<u64>, Interr
     let mut entry = Entry::absent(key);
     entry.read(view, |_| Ok(None))?;
     Ok(entry.deadline)
+}
+
+/// Deletes a key that [`View::keys`] has returned, if it still exists.
+pub fn delete_stored(view: &mut dyn View, stored: &[u8]) -> Result<(), Interrupted> {
+    let key = Key::nameless(view.hash_secret(), stored);
+    Head::load(view, key).map(|head| head.delete(view))
 }
 
 /// A guess at the deadline in a header's bytes, for prefetching. It is right unless the key has an alias.

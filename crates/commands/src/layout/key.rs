@@ -1,6 +1,6 @@
 //! Keys: the handle that handlers get, and how a client's name for a key becomes a stored key.
 //!
-//! | the name | its stored key in database 0 | in database n |
+//! | the name | its stored key in space 0 | in space n |
 //! | --- | --- | --- |
 //! | up to 256 bytes | the name | `0xfe`, the tag, n, the name |
 //! | longer, or like a stored key of another form | `0xff`, its BLAKE3 digest | `0xfe`, the tag, n, `0xff`, its digest |
@@ -9,21 +9,22 @@
 //! the key again with each member. With a key of 64 KiB, adding 20,000 small members would cost every
 //! node more than a gigabyte. So a long key is stored under its digest, and only its header has its name.
 //!
-//! **Databases.** Database 0 was there first, and its names are any bytes, so no fixed prefix is free.
+//! **Spaces.** Each database's keys lie in one [`Space`]. Space 0 was there first, and its names are any bytes, so no fixed prefix is free.
 //! The [tag](HashSecret::database_tag) is eight bytes that depend on the cluster's secret.
 
 use std::borrow::Cow;
 
-use abreast_view::{HEADER, HashSecret, HashedKey, Interrupted, View, is_reserved};
-use smallvec::SmallVec;
+use abreast_log::Write;
+use abreast_view::{
+    HEADER, HashSecret, HashedKey, Interrupted, SPACE_MARKER, Space, View, is_reserved,
+};
 
-use crate::context::{Context, Database};
+use crate::context::Context;
 
 /// A longer key gets an alias. So this bounds what a key adds to the cost of each of its members.
 const LONGEST_PLAIN_KEY: usize = 256;
-/// The first byte of an alias, and that of a database's prefix. UTF-8 uses neither.
+/// The first byte of an alias. UTF-8 never uses it.
 const ALIAS_MARKER: u8 = 0xff;
-const DATABASE_MARKER: u8 = 0xfe;
 
 /// A key of a request, ready for use: its name, its stored form and its hash. Handlers get these from
 /// [`Args::key`](crate::Args::key), and pass them on without looking inside.
@@ -38,7 +39,7 @@ pub struct Key<'a> {
 /// A stored key that is not the client's name for it.
 #[derive(Clone, Debug)]
 struct Renamed {
-    stored: SmallVec<[u8; 64]>,
+    stored: Vec<u8>,
     has_alias: bool,
 }
 
@@ -49,12 +50,26 @@ impl<'a> Key<'a> {
         Self::with_hash(name, context, None)
     }
 
-    /// The same. `known_hash` is what an earlier handle for the name had, in the same database.
+    /// The same. `known_hash` is the hash of the name itself, so it is right in whichever space.
     #[inline(always)]
     pub(crate) fn with_hash(name: &'a [u8], context: &Context, known_hash: Option<u64>) -> Self {
         let mut key = Self { name, renamed: renamed(name, context), hash: 0 };
+        let known_hash = known_hash.filter(|_| key.renamed.is_none());
         key.hash = known_hash.unwrap_or_else(|| context.secret.hash_key(key.stored()));
         key
+    }
+
+    /// A handle for a stored key, with which it can be read and deleted, but not saved.
+    pub(super) fn nameless(secret: &HashSecret, stored: &[u8]) -> Self {
+        let has_alias = is_alias(Space::of(secret, stored).1);
+        let renamed = Some(Box::new(Renamed { stored: stored.to_vec(), has_alias }));
+        Self { name: b"", renamed, hash: secret.hash_key(stored) }
+    }
+
+    /// The hash of its name, if it is stored under that.
+    #[inline]
+    pub(crate) fn name_hash(&self) -> Option<u64> {
+        self.renamed.is_none().then_some(self.hash)
     }
 
     #[inline]
@@ -87,16 +102,16 @@ impl PartialEq for Key<'_> {
     }
 }
 
-/// The bytes under which the store knows a key. Two names, or two databases, never share them.
+/// The bytes under which the store knows a key. Two names, or two spaces, never share them.
 #[inline]
 pub fn stored_key<'a>(name: &'a [u8], context: &Context) -> Cow<'a, [u8]> {
-    renamed(name, context).map_or(name.into(), |renamed| renamed.stored.into_vec().into())
+    renamed(name, context).map_or(name.into(), |renamed| renamed.stored.into())
 }
 
 #[inline(always)]
 fn renamed(name: &[u8], context: &Context) -> Option<Box<Renamed>> {
-    let has_marker = matches!(name.first(), Some(&(ALIAS_MARKER | DATABASE_MARKER)));
-    if context.database == Database::ZERO && name.len() <= LONGEST_PLAIN_KEY && !has_marker {
+    let has_marker = matches!(name.first(), Some(&(ALIAS_MARKER | SPACE_MARKER)));
+    if context.space == Space::ZERO && name.len() <= LONGEST_PLAIN_KEY && !has_marker {
         return None;
     }
     renamed_if_need_be(name, context)
@@ -107,15 +122,12 @@ fn renamed_if_need_be(name: &[u8], context: &Context) -> Option<Box<Renamed>> {
     let has_alias = name.len() > LONGEST_PLAIN_KEY
         || is_alias(name)
         || is_reserved(name)
-        || split_database(name, &context.secret).is_some();
-    let mut stored = SmallVec::new();
-    if context.database != Database::ZERO {
-        stored.push(DATABASE_MARKER);
-        stored.extend_from_slice(&context.secret.database_tag());
-        stored.push(context.database.number());
-    } else if !has_alias {
+        || Space::strip_tag(&context.secret, name).is_some();
+    if context.space == Space::ZERO && !has_alias {
         return None;
     }
+    let mut stored = Vec::with_capacity(16 + name.len().min(LONGEST_PLAIN_KEY));
+    context.space.put_prefix(&context.secret, &mut stored);
     if has_alias {
         stored.push(ALIAS_MARKER);
         stored.extend_from_slice(blake3::hash(name).as_bytes());
@@ -129,20 +141,14 @@ fn is_alias(key: &[u8]) -> bool {
     key.len() == 1 + blake3::OUT_LEN && key[0] == ALIAS_MARKER
 }
 
-/// The number in a database's prefix and what follows it, if `key` has such a prefix.
-fn split_database<'a>(key: &'a [u8], secret: &HashSecret) -> Option<(u8, &'a [u8])> {
-    let rest = key.strip_prefix(&[DATABASE_MARKER])?.strip_prefix(&secret.database_tag())?;
-    rest.split_first().map(|(number, local)| (*number, local))
-}
-
-/// What clients call a key that [`View::keys`] has just returned, if it is in `database`.
+/// What clients call a key that [`View::keys`] has just returned, if it is in `space`.
 pub fn key_name(
     view: &mut dyn View,
-    database: Database,
+    space: Space,
     mut stored: Vec<u8>,
 ) -> Result<Option<Vec<u8>>, Interrupted> {
-    let (number, local) = split_database(&stored, view.hash_secret()).unwrap_or((0, &stored));
-    if number != database.number() {
+    let (found, local) = Space::of(view.hash_secret(), &stored);
+    if found != space {
         return Ok(None);
     }
     if !is_alias(local) {
@@ -153,6 +159,15 @@ pub fn key_name(
     view.read(key, HEADER, &mut |header| name = Some(split_name(header).1.to_vec()))?;
     assert!(name.is_some(), "a key that was listed has a header");
     Ok(name)
+}
+
+/// What clients call the key of a write in the log. None if it has an alias, unless the write has its header.
+pub fn name_in_write<'a>(secret: &HashSecret, write: Write<'a>) -> Option<&'a [u8]> {
+    match (Space::of(secret, write.key()?).1, write) {
+        (name, _) if !is_alias(name) => Some(name),
+        (_, Write::Object { field: [], value, .. }) => value.map(|header| split_name(header).1),
+        _ => None,
+    }
 }
 
 /// The header of a key that has an alias ends with its name, and then with this.

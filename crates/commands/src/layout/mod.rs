@@ -65,9 +65,9 @@ pub(crate) mod stream;
 mod string;
 
 pub(crate) use header::{Entry, Head, Kind};
-pub use header::{deadline, likely_deadline};
+pub use header::{deadline, delete_stored, likely_deadline};
 pub(crate) use hints::Hint;
-pub use key::{Key, key_name, stored_key};
+pub use key::{Key, key_name, name_in_write, stored_key};
 pub(crate) use list::List;
 pub(crate) use map::Map;
 pub use rdb::export_key;

@@ -1,10 +1,12 @@
 //! The connection and the cluster.
 
-use super::{ALONE, Group, UNQUEUED, server};
+use super::{ALONE, Group, UNQUEUED, server, write};
 use crate::command::Command;
 use crate::flags::Flags;
+use crate::handlers::config;
+use crate::key_spec::KeySpec;
 use crate::server_command::ServerCommand::*;
-use crate::server_command::{ClientCommand, ClusterCommand};
+use crate::server_command::{ClientCommand, ClusterCommand, TrackingCommand};
 
 pub(super) const GROUP: Group = Group {
     title: "The connection and the cluster",
@@ -22,7 +24,7 @@ const COMMANDS: &[Command] = &[
     server("client", -2, Container, "Names, lists and closes connections.").with_subcommands(CLIENT),
     server("cluster", -2, Container, "On [the cluster port](clients.md#clients-for-redis-cluster), has INFO, KEYSLOT, MYID, NODES, REPLICAS, SHARDS and SLOTS.").with_subcommands(CLUSTER),
     server("command", -1, Describe, "Describes commands. Has COUNT, DOCS, GETKEYS, INFO and LIST.").with_subcommands(COMMAND),
-    server("config", -2, Container, "Reads settings.").with_subcommands(CONFIG),
+    server("config", -2, Container, "Reads settings, and sets one.").with_subcommands(CONFIG),
     server("echo", 2, Echo, "Answers with its argument."),
     server("hello", -1, Hello, "Chooses RESP2 or RESP3, and may sign in.").with(ALONE).with(SIGNS_IN),
     server("info", -1, Info, "Describes the node."),
@@ -32,7 +34,7 @@ const COMMANDS: &[Command] = &[
     server("readwrite", 1, ReadBackups(false), "Undoes READONLY."),
     server("reset", 1, Reset, "Makes the connection as new.").with(UNQUEUED).with(SIGNS_IN),
     server("role", 1, Role, "Says whether the node is the primary.").with(Flags::NO_SCRIPT),
-    server("select", 2, Select, "Chooses database 0, the only one.").with(Flags::CHANGES_CONTEXT),
+    server("select", 2, Select, "Chooses one of the sixteen databases.").with(Flags::CHANGES_CONTEXT),
     server("sentinel", -2, Sentinel, "Finds the primary and the backups, as Redis Sentinel does.").with(Flags::NO_SCRIPT),
     server("time", 1, Time, "Gives the time of day by the cluster clock."),
 ];
@@ -46,7 +48,9 @@ const ABREAST: &[Command] = &[
 /// Those that reach other users' connections need an administrator.
 #[rustfmt::skip]
 const CLIENT: &[Command] = &[
+    server("client|caching", 3, Tracking(TrackingCommand::Caching), "Says whether the keys of the next command are tracked.").with(ALONE),
     client("client|getname", 2, ClientCommand::GetName, "Gives the connection's name."),
+    server("client|getredir", 2, Tracking(TrackingCommand::Redirection), "Says which connection gets the invalidations.").with(ALONE),
     client("client|id", 2, ClientCommand::Id, "Gives the connection's id."),
     client("client|info", 2, ClientCommand::Info, "Describes the connection."),
     server("client|kill", -3, KillClients, "Closes connections.").with(ALONE).with(Flags::ADMIN),
@@ -56,6 +60,9 @@ const CLIENT: &[Command] = &[
     client("client|no-touch", 3, ClientCommand::IgnoredSwitch, "Does nothing."),
     client("client|setinfo", 4, ClientCommand::SetInfo, "Names the client's library or its version."),
     client("client|setname", 3, ClientCommand::SetName, "Names the connection."),
+    server("client|tracking", -3, Tracking(TrackingCommand::Switch), "Has the node say when cached keys change.").with(ALONE),
+    server("client|trackinginfo", 2, Tracking(TrackingCommand::Info), "Describes the connection's tracking.").with(ALONE),
+    server("client|unblock", -3, UnblockClient, "Ends the wait of another connection's blocking command.").with(ALONE).with(Flags::ADMIN),
 ];
 
 #[rustfmt::skip]
@@ -84,6 +91,7 @@ const COMMAND: &[Command] = &[
 #[rustfmt::skip]
 const CONFIG: &[Command] = &[
     server("config|get", -3, ConfigGet, "Reads the settings that match some patterns.").with(Flags::NO_SCRIPT),
+    write("config|set", -4, KeySpec::None, config::set, "Sets notify-keyspace-events, for the whole cluster.").with(Flags::NO_SCRIPT).with(Flags::ADMIN),
 ];
 
 const fn client(

@@ -3,8 +3,8 @@
 use super::{Group, delete, read, write};
 use crate::command::Command;
 use crate::flags::Flags;
-use crate::handlers::lists;
-use crate::key_spec::{COUNTED, ONE, TWO};
+use crate::handlers::{blocking_pops, lists};
+use crate::key_spec::{ALL_BUT_LAST, COUNTED, COUNTED_SECOND, ONE, TWO};
 use crate::layout::Hint::{Back, Front, Indexed};
 
 pub(super) const GROUP: Group =
@@ -15,6 +15,11 @@ const CUTS: &str =
 
 #[rustfmt::skip]
 const COMMANDS: &[Command] = &[
+    write("blmove", 6, TWO, blocking_pops::blmove, "As LMOVE, and waits for an element.").with(Flags::BLOCKING),
+    delete("blmpop", -5, COUNTED_SECOND, blocking_pops::blmpop, "As LMPOP, and waits for an element.").with(Flags::BLOCKING).with(Flags::MAY_REWRITE),
+    delete("blpop", -3, ALL_BUT_LAST, blocking_pops::blpop, "Removes the first element of the first list that has any, and waits for one.").at(Front).with(Flags::BLOCKING),
+    delete("brpop", -3, ALL_BUT_LAST, blocking_pops::brpop, "Removes the last element of the first list that has any, and waits for one.").at(Back).with(Flags::BLOCKING),
+    write("brpoplpush", 4, TWO, blocking_pops::blmove, "As RPOPLPUSH, and waits for an element.").with(Flags::BLOCKING),
     read("lindex", 3, ONE, lists::lindex, "Reads an element.").costs("The same at any index.").at(Indexed),
     write("linsert", 5, ONE, lists::linsert, "Adds an element beside another.").costs(CUTS).with(Flags::MAY_REWRITE),
     read("llen", 2, ONE, lists::llen, "Counts the elements."),

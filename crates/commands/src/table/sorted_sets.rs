@@ -6,8 +6,8 @@ use crate::flags::Flags;
 use crate::handlers::algebra::{self, DIFF, INTER, UNION};
 use crate::handlers::maps::{self, ZSET};
 use crate::handlers::ranges::{self, LEX, RANK, SCORE};
-use crate::handlers::{scans, sorted_sets};
-use crate::key_spec::{COUNTED, ONE, ONE_AND_COUNTED, TWO};
+use crate::handlers::{blocking_pops, scans, sorted_sets};
+use crate::key_spec::{ALL_BUT_LAST, COUNTED, COUNTED_SECOND, ONE, ONE_AND_COUNTED, TWO};
 use crate::layout::Hint::{Highest, Lowest, Member, Members, Ranked, Scored};
 
 pub(super) const GROUP: Group =
@@ -17,6 +17,9 @@ const LEX_ORDER: &str = "Walks the whole set if its scores differ.";
 
 #[rustfmt::skip]
 const COMMANDS: &[Command] = &[
+    delete("bzmpop", -5, COUNTED_SECOND, blocking_pops::bzmpop, "As ZMPOP, and waits for a member.").with(Flags::BLOCKING),
+    delete("bzpopmax", -3, ALL_BUT_LAST, blocking_pops::bzpopmax, "Removes the highest member of the first set that has any, and waits for one.").with(Flags::BLOCKING),
+    delete("bzpopmin", -3, ALL_BUT_LAST, blocking_pops::bzpopmin, "Removes the lowest member of the first set that has any, and waits for one.").with(Flags::BLOCKING),
     write("zadd", -4, ONE, sorted_sets::zadd, "Adds members or sets their scores. Takes NX, XX, GT, LT, CH and INCR.").at(Scored).with(Flags::STREAMED),
     read("zcard", 2, ONE, maps::len::<ZSET>, "Counts the members."),
     read("zcount", 4, ONE, ranges::count::<SCORE>, "Counts the members between two scores."),

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use crate::common::{Local, Remote, Target, Value};
 use abreast_commands::limits::{Sizes, sizes};
-use abreast_commands::{Access, Command};
+use abreast_commands::{Access, Classes, Command, Notification};
+use abreast_log::Event;
 use abreast_resp::Protocol;
 use rand::prelude::*;
 
@@ -17,7 +18,7 @@ const REQUESTS: usize = 1500;
 pub(crate) struct Redis {
     process: Child,
     pub(crate) client: Remote<UnixStream>,
-    _folder: tempfile::TempDir,
+    folder: tempfile::TempDir,
 }
 
 impl Redis {
@@ -39,7 +40,7 @@ impl Redis {
             UnixStream::connect(folder.path().join("socket"))
         })
         .find(|attempt| attempt.is_ok() || started.elapsed() > Duration::from_secs(60));
-        Self { process, client: Remote::new(stream.unwrap().unwrap()), _folder: folder }
+        Self { process, client: Remote::new(stream.unwrap().unwrap()), folder }
     }
 }
 
@@ -128,6 +129,9 @@ impl Requests {
             "S" => "+inf|-inf|nan|1e400|1e-400|".to_owned(),
             "W" => "1|2|-1|0|inf|x".to_owned(),
             "B" => format!("-inf|+inf|(inf|{member}|({member}|-{member}|(1|1|(|x|1e400"),
+            // A timeout.
+            "Q" if usual => "0|1|0.01|1e2".to_owned(),
+            "Q" => "-1|x|nan|".to_owned(),
             // A HyperLogLog. No other command reads its header, where only Redis stores counts.
             "H" => "p1|p2|p3".to_owned(),
             // A bit's offset; a bit field's type; its value.
@@ -181,7 +185,8 @@ fn family(shape: &str) -> &str {
         _ if is(&["set", "strlen", "substr", "lcs"]) => "k",
         _ if is(&["sort", "rpush nl", "sadd ns", "zadd nz", "mset w", "hset row"]) => "sort",
         _ if is(&["geo"]) => "g",
-        _ if is(&["rp"]) => "l",
+        _ if is(&["rp", "bl", "br"]) => "l",
+        _ if is(&["bz"]) => "z",
         _ if is(&["copy", "rename", "expire", "del", "pexpire"]) => {
             ["h", "z", "l"][shape.len() % 3]
         }
@@ -237,7 +242,7 @@ fn compare(redis: &mut impl Target, us: &mut impl Target, args: &[&str]) -> Resu
         // Redis's SORT trips over the `errno` of an earlier command. Parsing a score clears that.
         redis.line("zadd absent xx 0.5 m");
     }
-    let (ours, theirs) = (us.call(args), redis.call(args));
+    let (ours, theirs) = (us.call_without_waiting(args), redis.call_without_waiting(args));
     if name == "spop" && redis.line("exists backup") == "1" {
         // Have Redis lose the members that we lost, all of which it must have.
         redis.call(&["rename", "backup", args[1]]);
@@ -335,6 +340,55 @@ fn replies_match_after_long_histories() {
         sizes.use_on_this_thread();
         run_long_histories(&mut Local::at_present(), Local::audit);
     }
+}
+
+#[test]
+fn keyspace_notifications_match() {
+    let mut redis = Redis::start();
+    let mut listener =
+        Remote::new(UnixStream::connect(redis.folder.path().join("socket")).unwrap());
+    redis.client.line("config set notify-keyspace-events KEAn");
+    listener.line("psubscribe __key*");
+    let (mut ours, mut failures, mut count) = (Local::at_present(), Vec::new(), 0);
+    ours.map.catalog.notifications = Classes::all().bits();
+    for seed in 0..SEEDS {
+        let members = [6, 20, 300][seed as usize % 3];
+        let mut requests =
+            Requests { rng: StdRng::seed_from_u64(seed), shapes: shapes(), members, clock: 0 };
+        assert_eq!(redis.client.line("flushall"), ours.line("flushall"));
+        for _ in 0..REQUESTS {
+            let args = requests.next();
+            let args: Vec<_> = args.iter().map(String::as_str).collect();
+            compare(&mut redis.client, &mut ours, &args).unwrap();
+            let (mut heard, mut logged) = (Vec::new(), Vec::new());
+            let mut message = listener.call(&["ping"]).texts();
+            while message[0] != "pong" {
+                heard.push(message[2..].join(" "));
+                message = listener.receive().texts();
+            }
+            for (kind, payload) in &ours.events {
+                let Some(notification) = Notification::decode(Event { kind: *kind, payload })
+                else {
+                    continue;
+                };
+                notification.messages(|it| {
+                    logged.push(String::from_utf8([it.channel, it.text].join(&b' ')).unwrap())
+                });
+            }
+            count += logged.len();
+            // A `BITFIELD` whose writes all fail may still lengthen its string. Only we tell of that.
+            if args.contains(&"fail") && !heard.iter().any(|it| it.contains("setbit")) {
+                logged.retain(|it| !it.contains("setbit"));
+            }
+            // Comparing `SPOP` takes other commands before it and after it.
+            let is_within =
+                logged.is_empty() || heard.windows(logged.len()).any(|part| part == logged);
+            if heard != logged && !(args[0].eq_ignore_ascii_case("spop") && is_within) {
+                failures.push(format!("{args:?}\n ours: {logged:?}\nRedis: {heard:?}"));
+            }
+        }
+    }
+    assert!(failures.is_empty() && count > 10_000, "{}", failures.join("\n"));
 }
 
 // Off by default, since it empties a cluster. It checks the server and the real store too, so run

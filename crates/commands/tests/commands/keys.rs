@@ -8,7 +8,8 @@ use abreast_view::{HashSecret, is_reserved};
 use crate::common::{Local, Target};
 
 fn database(number: i64) -> Context {
-    Context { database: Database::new(number).unwrap(), ..Context::PUBLIC }
+    let database = Database::new(number).unwrap();
+    Context { database, space: database.home(), ..Context::PUBLIC }
 }
 
 fn alias(name: &[u8]) -> Vec<u8> {
@@ -76,7 +77,7 @@ fn a_handler_gets_the_hashes_that_were_kept_and_works_out_the_others() {
     let words = Vec::from_iter(
         ["mset"].into_iter().chain(names.iter().map(String::as_str)).map(str::as_bytes),
     );
-    let (command, context) = (Command::find(b"mset").unwrap(), database(3));
+    let (command, context) = (Command::find(b"mset").unwrap(), database(0));
     let mut hashes = vec![7; 5];
     command.hash_keys(&Args::new(&words, &context), &mut hashes, |_| {});
     let own = &mut hashes[5..];
@@ -88,4 +89,8 @@ fn a_handler_gets_the_hashes_that_were_kept_and_works_out_the_others() {
         let fresh = Key::new(words[place], &context).hashed().hash();
         assert_eq!(args.key(place).hashed().hash(), fresh ^ u64::from(place == 3), "{place}");
     }
+    // A kept hash is that of the name, which is not the stored key in another database.
+    let context = database(3);
+    let key = Args::new(&words, &context).with_hashes(own).key(3);
+    assert_eq!(key.hashed().hash(), Key::new(words[3], &context).hashed().hash());
 }

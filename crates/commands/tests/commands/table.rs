@@ -62,7 +62,8 @@ fn command_describes_the_table() {
         ("command info auth", "auth -2 noscript no_auth no_multi 0 0 0 @connection"),
         (
             "command info config",
-            "config -2 0 0 0 @connection config|get -3 noscript 0 0 0 @connection",
+            "config -2 0 0 0 @connection config|get -3 noscript 0 0 0 @connection \
+             config|set -4 write admin noscript 0 0 0 @write @connection",
         ),
         ("command info CLIENT|list client|x", "client|list -2 admin noscript 0 0 0 @connection"),
         ("command info zunionstore", "zunionstore -4 write movablekeys 1 1 1 @write @sortedset"),

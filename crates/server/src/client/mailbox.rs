@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
-use abreast_resp::Reply;
+use abreast_log::Position;
+use abreast_resp::{Protocol, Reply};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -24,9 +25,21 @@ impl Backlog {
     }
 }
 
-/// A RESP push of bulk strings.
+/// What a push says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PushKind {
+    /// A subscriber's message. Its words are sent as they are.
+    Message,
+    /// Its words are keys that have changed, and none means all. It waits until `position` is readable.
+    Invalidation { position: Position, is_redirected: bool },
+    /// The connection with this id was to get an invalidation, and has closed.
+    BrokenRedirect(u64),
+}
+
+/// A RESP push.
 #[derive(Debug)]
 pub(crate) struct Push {
+    pub(crate) kind: PushKind,
     pub(crate) words: Vec<Bytes>,
     made: Instant,
     /// What it adds to the backlog for as long as it exists.
@@ -35,20 +48,50 @@ pub(crate) struct Push {
 
 impl Push {
     pub(crate) fn new(words: Vec<Bytes>, receivers: usize, backlog: &Backlog) -> Arc<Self> {
+        Self::of_kind(PushKind::Message, words, receivers, backlog)
+    }
+
+    pub(crate) fn of_kind(
+        kind: PushKind,
+        words: Vec<Bytes>,
+        receivers: usize,
+        backlog: &Backlog,
+    ) -> Arc<Self> {
         let texts: usize = words.iter().map(|word| size_of::<Bytes>() + word.len()).sum();
         // A queue may have twice the room that it uses.
         let bytes = size_of::<Self>() + texts + 2 * receivers * size_of::<Arc<Self>>();
         backlog.0.fetch_add(bytes, Relaxed);
-        Arc::new(Self { words, made: Instant::now(), counted: (backlog.clone(), bytes) })
+        Arc::new(Self { kind, words, made: Instant::now(), counted: (backlog.clone(), bytes) })
     }
 
     /// At least its size in a connection's output.
     pub(crate) fn encoded_bytes(&self) -> usize {
-        self.words.iter().map(|word| word.len() + 20).sum()
+        self.words.iter().map(|word| word.len() + 20).sum::<usize>() + 64
     }
 
-    pub(crate) fn encode(&self, reply: &mut Reply<'_>) {
-        reply.push(self.words.len());
+    /// In RESP2, only a connection that `is_subscribed` can take an invalidation, and only another's.
+    pub(crate) fn encode(&self, reply: &mut Reply<'_>, is_subscribed: bool) {
+        match (self.kind, reply.protocol()) {
+            (PushKind::Message, _) => reply.push(self.words.len()),
+            (PushKind::Invalidation { is_redirected, .. }, protocol) => {
+                let head: &[&str] = match protocol {
+                    Protocol::Resp3 => &["invalidate"],
+                    Protocol::Resp2 if is_redirected && is_subscribed => {
+                        &["message", "__redis__:invalidate"]
+                    }
+                    Protocol::Resp2 => return,
+                };
+                reply.push(head.len() + 1);
+                head.iter().for_each(|word| reply.bulk(word));
+                if self.words.is_empty() { reply.null() } else { reply.array(self.words.len()) }
+            }
+            (PushKind::BrokenRedirect(id), Protocol::Resp3) => {
+                reply.push(2);
+                reply.bulk("tracking-redir-broken");
+                reply.integer(id as i64);
+            }
+            (PushKind::BrokenRedirect(_), Protocol::Resp2) => {}
+        }
         self.words.iter().for_each(|word| reply.bulk(word));
     }
 }

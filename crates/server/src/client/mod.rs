@@ -14,7 +14,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_commands::{Context, Database};
+use abreast_commands::{Attempt, Context, Database};
 use abreast_lobby::Pass;
 use abreast_log::Position;
 use abreast_resp::Protocol;
@@ -24,6 +24,7 @@ use crate::Server;
 use crate::client::registry::Entry;
 use crate::commands::sentinel::Port;
 use crate::pubsub::subscriptions::Subscriptions;
+use crate::tracking::commands::Tracker;
 
 /// The longest name that a connection can make the node remember.
 pub(crate) const MAX_NAME_BYTES: usize = 1024;
@@ -40,6 +41,16 @@ pub(crate) struct Settings {
     pub(crate) max_delay: Option<Duration>,
     /// It has said `READONLY`, which matters only on the cluster port.
     pub(crate) reads_backups: bool,
+    pub(crate) database: Database,
+    /// If tracking is on, the id of the connection that gets the invalidations, or 0 for its own.
+    pub(crate) tracking: Option<u64>,
+}
+
+impl Settings {
+    /// [`Self::tracking`] as Redis shows it.
+    pub(crate) fn redirection(&self) -> i64 {
+        self.tracking.map_or(-1, |id| id as i64)
+    }
 }
 
 /// A client's settings as the commands so far have left them. They are copied on the first change.
@@ -71,6 +82,7 @@ pub(crate) struct Client {
     /// Its id, address and names, as `CLIENT LIST` shows them.
     pub(crate) entry: Arc<Entry>,
     pub(crate) subscriptions: Subscriptions,
+    pub(crate) tracker: Option<Box<Tracker>>,
     /// It has matched its own `CLIENT KILL`, whose reply is its last.
     pub(crate) killed_itself: bool,
     /// Its place, if it came in by the lobby.
@@ -100,6 +112,7 @@ impl Client {
             failures,
             entry,
             subscriptions,
+            tracker: None,
             killed_itself,
             pass: None,
         }
@@ -108,10 +121,18 @@ impl Client {
     pub(crate) fn reset(&mut self) {
         self.protocol = Protocol::default();
         self.unsubscribe_all();
+        self.tracker = None;
         self.role = self.server.users.anonymous();
         self.entry.details.lock().user = DEFAULT_USER.to_owned();
         let (name, max_delay) = (String::new(), self.server.max_delay);
-        self.adopt(Settings { name, max_delay, reads_backups: false, ..self.settings.clone() });
+        self.adopt(Settings {
+            name,
+            max_delay,
+            database: Database::ZERO,
+            tracking: None,
+            reads_backups: false,
+            ..self.settings.clone()
+        });
     }
 
     /// What its next request runs in.
@@ -120,9 +141,12 @@ impl Client {
         let secret = *self.server.node.hash_secret();
         Context {
             secret,
-            database: Database::ZERO,
+            database: self.settings.database,
+            space: self.server.spaces.get(self.settings.database),
+            attempt: Attempt::Only,
             permission: self.permission(),
-            audience: Some(self.server.broker),
+            tracked: self.tracker.as_ref().map(|tracker| tracker.next_request()),
+            audience: Some(self.server.audience),
         }
     }
 

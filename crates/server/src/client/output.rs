@@ -114,6 +114,15 @@ impl Output {
         });
     }
 
+    /// Takes back the reply at `offset`, the last one, whether or not it is held.
+    pub(crate) fn retract(&mut self, offset: usize) {
+        if let Some(hold) = self.holds.back().filter(|hold| hold.reply.start == offset) {
+            self.write_bytes -= hold.write_bytes;
+            self.holds.pop_back();
+        }
+        self.bytes.truncate(offset - self.base);
+    }
+
     /// Counts `bytes` for the write whose reply was held last, until that commits. The log and the
     /// store have copies of it meanwhile, and a pipeline of huge writes must not run ahead of them.
     pub(crate) fn count_write(&mut self, bytes: usize) {

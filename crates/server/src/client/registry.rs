@@ -77,7 +77,8 @@ impl Entry {
     pub(crate) fn describe(&self, draft: Option<&Settings>) -> String {
         let Self { id, address, local_address, fd, opened, details, .. } = self;
         let Details { user, settings, activity } = &*details.lock();
-        let Settings { name, library, library_version, .. } = draft.unwrap_or(settings);
+        let Settings { name, library, library_version, database, .. } = draft.unwrap_or(settings);
+        let (db, redirection) = (database.number(), settings.redirection());
         let Activity { channels, patterns, input_bytes, queued_bytes, output_bytes, .. } = activity;
         let shard_channels = activity.shard_channels;
         let age = opened.elapsed().as_secs();
@@ -86,6 +87,7 @@ impl Entry {
             ('P', activity.is_subscribed()),
             ('x', activity.queued.is_some()),
             ('b', activity.blocked),
+            ('t', settings.tracking.is_some()),
         ];
         let flags: String = flags.iter().filter(|(_, is_set)| *is_set).map(|(c, _)| c).collect();
         let flags = if flags.is_empty() { "N" } else { &flags };
@@ -96,10 +98,10 @@ impl Entry {
         let resp = if activity.protocol == Protocol::Resp3 { 3 } else { 2 };
         format!(
             "id={id} addr={address} laddr={local_address} fd={fd} name={name} age={age} \
-             idle={idle} flags={flags} db=0 sub={channels} psub={patterns} ssub={shard_channels} multi={multi} \
+             idle={idle} flags={flags} db={db} sub={channels} psub={patterns} ssub={shard_channels} multi={multi} \
              qbuf={input_bytes} qbuf-free=0 argv-mem=0 multi-mem={queued_bytes} rbs=0 rbp=0 obl=0 \
              oll=0 omem={output_bytes} tot-mem={total} events={events} cmd={command} user={user} \
-             redir=-1 resp={resp} lib-name={library} lib-ver={library_version}\n"
+             redir={redirection} resp={resp} lib-name={library} lib-ver={library_version}\n"
         )
     }
 }

@@ -7,12 +7,13 @@ use std::time::Duration;
 use abreast_commands::{ClientCommand, keyword};
 use abreast_resp::{Reply, parse_integer};
 
+use crate::blocking::Ending;
 use crate::client::registry::Entry;
 use crate::client::{Client, Draft, MAX_NAME_BYTES, Settings};
 use crate::errors;
 
 impl Client {
-    /// Any subcommand but `KILL`.
+    /// Any subcommand but `KILL` and `UNBLOCK`.
     pub(crate) fn client_command(
         &self,
         draft: &mut Draft<'_>,
@@ -62,6 +63,18 @@ impl Client {
                 Err(error) => reply.error(error),
             },
         }
+    }
+
+    /// `CLIENT UNBLOCK`, given the words after those two.
+    pub(crate) fn client_unblock(&self, words: &[&[u8]], reply: &mut Reply<'_>) {
+        let ending = match words.get(1).map(|reason| keyword(reason)).as_deref() {
+            _ if words.len() > 2 => return reply.error(errors::SYNTAX),
+            None | Some(b"timeout") => Ending::TimedOut,
+            Some(b"error") => Ending::Failed("UNBLOCKED client unblocked via CLIENT UNBLOCK"),
+            Some(_) => return reply.error("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR"),
+        };
+        let Some(id) = parse_integer(words[0]) else { return reply.error(errors::NOT_AN_INTEGER) };
+        reply.integer(self.server.blocked.lock().release(id as u64, ending).into());
     }
 
     /// `CLIENT LIST [TYPE type | ID id…]`.

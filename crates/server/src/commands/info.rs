@@ -1,8 +1,10 @@
 //! `INFO` and `CONFIG GET`: the fields that Redis's clients and tools look for, and our own.
 
 use abreast_cluster::{Cause, Status, bottleneck_label};
-use abreast_commands::Glob;
+use abreast_commands::{Classes, Glob};
 use abreast_resp::Reply;
+use abreast_store::{IoMode, Store};
+use abreast_view::{Database, Totals, View};
 
 use crate::Server;
 use crate::commands::sentinel::{self, Port};
@@ -21,7 +23,6 @@ macro_rules! lines {
 pub(crate) fn text(server: &Server, port: Port, wanted: &[&[u8]]) -> String {
     let (status, service) = (server.node.status(), server.node.service());
     let stats = service.as_ref().map(|service| service.store.stats()).unwrap_or_default();
-    let totals = service.as_ref().map(|service| service.store.readable().totals);
     let own = status.member(&status.name);
     let about = lines!(
         redis_version = REDIS_VERSION,
@@ -32,8 +33,16 @@ pub(crate) fn text(server: &Server, port: Port, wanted: &[&[u8]]) -> String {
         tcp_port = server.port,
         uptime_in_seconds = server.started.elapsed().as_secs(),
     );
-    let clients =
-        lines!(connected_clients = server.clients.count(), maxclients = server.max_clients,);
+    let blocked_clients = server.blocked.lock().clients();
+    let blocking_keys = server.blocked.lock().keys();
+    let (tracking_clients, tracked_items) = server.tracking.table.lock().counts();
+    let clients = lines!(
+        connected_clients = server.clients.count(),
+        maxclients = server.max_clients,
+        blocked_clients = blocked_clients,
+        total_blocking_keys = blocking_keys,
+        tracking_clients = tracking_clients,
+    );
     let memory = lines!(
         used_memory = stats.memory_bytes,
         index_bytes = stats.index_bytes,
@@ -56,12 +65,11 @@ pub(crate) fn text(server: &Server, port: Port, wanted: &[&[u8]]) -> String {
     );
     let counts = lines!(
         total_connections_received = server.clients.total(),
+        tracking_total_items = tracked_items,
         cache_fills = stats.fills,
         cache_evictions = stats.evictions,
     );
-    let keyspace = totals.filter(|totals| totals.keys > 0).map_or_else(String::new, |totals| {
-        format!("db0:keys={},expires={},avg_ttl=0\r\n", totals.keys, totals.expiring)
-    });
+    let keyspace = service.as_ref().map_or_else(String::new, |service| keyspace(&service.store));
     let mut sections = vec![
         ("Server", about),
         ("Clients", clients),
@@ -79,6 +87,19 @@ pub(crate) fn text(server: &Server, port: Port, wanted: &[&[u8]]) -> String {
     let all = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(asked);
     let sections = sections.iter().filter(|(name, _)| all || asked(name));
     sections.map(|(name, lines)| format!("# {name}\r\n{lines}")).collect::<Vec<_>>().join("\r\n")
+}
+
+/// A line for each database that has keys. Counting several takes a thread, so their figures may be
+/// those that [the background thread](crate::databases) found up to a second ago.
+fn keyspace(store: &Store) -> String {
+    let mut snapshot = store.snapshot(IoMode::NonBlocking);
+    let totals = snapshot.space_totals().unwrap_or_else(|_| store.last_space_totals());
+    let Ok(catalog) = snapshot.catalog() else { return String::new() };
+    let line = |database: Database| {
+        let Totals { keys, expiring } = totals.get(&catalog.space(database))?;
+        Some(format!("db{}:keys={keys},expires={expiring},avg_ttl=0\r\n", database.number()))
+    };
+    Database::all().filter_map(line).collect()
 }
 
 fn replication(status: &Status) -> String {
@@ -112,15 +133,18 @@ fn replication(status: &Status) -> String {
     )
 }
 
-/// `CONFIG GET pattern…`. Settings come from the command line, so none can be set.
+/// `CONFIG GET pattern…`. All but `notify-keyspace-events` come from the command line, and cannot be set.
 pub(crate) fn config(server: &Server, args: &[&[u8]], reply: &mut Reply<'_>) {
+    let notifications =
+        server.node.service().map_or(0, |it| it.store.newest_catalog().notifications);
     let settings = [
         ("appendfsync", "always".to_owned()),
         ("appendonly", "yes".to_owned()),
-        ("databases", "1".to_owned()),
+        ("databases", Database::COUNT.to_string()),
         ("maxclients", server.max_clients.to_string()),
         ("maxmemory", server.memory.to_string()),
         ("maxmemory-policy", "noeviction".to_owned()),
+        ("notify-keyspace-events", Classes::from_bits_retain(notifications).to_string()),
         ("port", server.port.to_string()),
         ("save", String::new()),
         ("timeout", "0".to_owned()),

@@ -14,11 +14,12 @@ pub(crate) mod wait;
 use std::time::Duration;
 
 use abreast_commands::{
-    Command, ServerCommand, Subscription, describe, help, keyword, wrong_arity,
+    Command, ServerCommand, Subscription, describe, help, keyword, parse_database, wrong_arity,
 };
 use abreast_resp::{Protocol, Reply, parse_integer};
 
 use crate::client::{Client, Draft, changed};
+use crate::commands::sentinel::Port;
 use crate::commands::wait::Question;
 use crate::errors;
 
@@ -30,6 +31,8 @@ impl Client {
             Some(ServerCommand::Auth) => self.auth(rest, reply),
             Some(ServerCommand::Hello) => self.hello(rest, reply),
             Some(ServerCommand::KillClients) => self.client_kill(&args[2..], reply),
+            Some(ServerCommand::UnblockClient) => self.client_unblock(&args[2..], reply),
+            Some(ServerCommand::Tracking(id)) => self.tracking_command(id, &args[2..], reply),
             _ => {
                 let mut draft = self.draft();
                 self.answer_on(&mut draft, command, args, reply);
@@ -71,10 +74,15 @@ impl Client {
             (ServerCommand::Cluster(id), _) => {
                 cluster::answer(&self.server.node.status(), self.port, (id, args), reply)
             }
-            (ServerCommand::Select, [index]) => match parse_integer(index) {
-                Some(0) => reply.ok(),
-                Some(_) => reply.error("ERR DB index is out of range"),
-                None => reply.error(errors::NOT_AN_INTEGER),
+            (ServerCommand::Select, [index]) => match parse_database(index) {
+                Ok(database) if self.port == Port::Cluster && database.number() != 0 => {
+                    reply.error("ERR SELECT is not allowed in cluster mode")
+                }
+                Ok(database) => {
+                    draft.to_mut().database = database;
+                    reply.ok();
+                }
+                Err(error) => reply.error(error),
             },
             (ServerCommand::Time, _) => time(self.server.node.clock().time_of_day(), reply),
             (ServerCommand::Wait, numbers) => self.wait(numbers, reply),

@@ -4,11 +4,15 @@
 //! The store's expiry index says which shards have keys that are due. In each *lap*, the primary
 //! runs one short transaction on each of those shards, and backups replay the deletions.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_cluster::{Node, Service, Unavailable};
-use abreast_store::{IndexShard, IoMode};
+use abreast_cluster::{Service, Unavailable};
+use abreast_commands::notify_expired;
+use abreast_store::{IndexShard, IoMode, Transaction};
 use abreast_view::Interrupted;
+
+use crate::{Server, key_changes};
 
 /// The pause between laps, unless keys are waiting.
 const PAUSE: Duration = Duration::from_millis(25);
@@ -18,16 +22,20 @@ const PAUSE_A_SHARD: Duration = Duration::from_micros(100);
 /// How many threads sweep the shards whose part of the index has to be read from the disk.
 const BLOCKING_THREADS: usize = 16;
 
-pub(crate) fn run(node: &Node) {
+pub(crate) fn run(server: &Arc<Server>) {
     loop {
-        let service = node.service().filter(|service| wait_for_admission(service));
-        std::thread::sleep(service.map_or(PAUSE, |service| lap(&service)));
+        let service = server.node.service().filter(|service| wait_for_admission(service));
+        std::thread::sleep(service.map_or(PAUSE, |service| {
+            let pause = lap(&service);
+            key_changes::pass_on(server, &service);
+            pause
+        }));
     }
 }
 
 /// Waits out backpressure as a client's write does, and says whether this node may delete. Under load
 /// the gate closes many times in a lap, so a lap that gave up then would never reach its last shards.
-fn wait_for_admission(service: &Service) -> bool {
+pub(crate) fn wait_for_admission(service: &Service) -> bool {
     loop {
         match service.may_delete() {
             Err(Unavailable::Overloaded) => std::thread::sleep(Duration::from_millis(1)),
@@ -80,18 +88,22 @@ fn sweep(service: &Service, shard: IndexShard, io_mode: IoMode) -> Result<bool, 
     }
     if io_mode == IoMode::Blocking {
         // A dry run, so that it does not wait for the disk with the shard locked.
-        store.dry_run(sequencer, clock.now_ms(), io_mode)?.delete_expired(shard)?;
+        store
+            .dry_run(sequencer, clock.now_ms(), io_mode)?
+            .announce_and_delete_expired(shard, notify_expired)?;
     }
     let mut lock_set = store.lock_set();
     lock_set.add(&shard.key());
     let mut transaction = store.begin(sequencer, lock_set, clock.now_ms(), io_mode)?;
-    let swept = transaction.delete_expired(shard)?;
-    if transaction.check_reservations().is_err() {
-        return Ok(false);
-    }
+    let swept = transaction.announce_and_delete_expired(shard, notify_expired)?;
+    Ok(swept.keys > 0 && commit_deletions(service, transaction) && swept.has_more)
+}
+
+/// Commits a background transaction, unless its keys are reserved or the disk has no room for it.
+pub(crate) fn commit_deletions(service: &Service, transaction: Transaction<'_>) -> bool {
     let has_room = || {
         service.may_write() != Err(Unavailable::Full)
             || service.take_room(transaction.record_bytes())
     };
-    Ok(swept.keys > 0 && has_room() && transaction.commit().is_ok() && swept.has_more)
+    transaction.check_reservations().is_ok() && has_room() && transaction.commit().is_ok()
 }

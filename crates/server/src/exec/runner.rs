@@ -49,6 +49,8 @@ pub(crate) enum Pause {
     NextService,
     /// The next request waits for more backups to have some writes, and counts again at this time.
     Backups(Instant),
+    /// The next request is a blocking command, and waits until its mailbox is woken or this time comes.
+    Blocked(Option<Instant>),
     /// The next request asks who is primary, which is being decided.
     Election,
     /// The last request's reply is the result of this.
@@ -62,7 +64,11 @@ impl Pause {
     pub(crate) fn may_be_long(&self) -> bool {
         matches!(
             self,
-            Self::Position(_, Some(_)) | Self::Backups(_) | Self::Election | Self::AdminTask(_)
+            Self::Position(_, Some(_))
+                | Self::Backups(_)
+                | Self::Blocked(_)
+                | Self::Election
+                | Self::AdminTask(_)
         )
     }
 
@@ -80,6 +86,7 @@ impl Pause {
                 | Self::Position(..)
                 | Self::NextService
                 | Self::Backups(_)
+                | Self::Blocked(_)
                 | Self::Election
         )
     }

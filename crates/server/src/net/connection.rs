@@ -135,7 +135,7 @@ pub(crate) async fn serve(
             }
         }
         let State { input, session } = &mut *state;
-        let blocked = matches!(pause, Pause::Position(..) | Pause::Backups(_));
+        let blocked = matches!(pause, Pause::Position(..) | Pause::Backups(_) | Pause::Blocked(_));
         session.publish_activity(input.backlog(), blocked);
         session.output.waits.begin(&pause);
         session.output.set_aside();
@@ -169,6 +169,7 @@ pub(crate) async fn serve(
             Pause::Overload => deadline = Some(Instant::now() + OVERLOAD_POLL),
             Pause::Check(arrival) => deadline = Some(next_look(arrival)),
             Pause::Lock(until) | Pause::Backups(until) => deadline = Some(until),
+            Pause::Blocked(until) => deadline = until,
             Pause::NextService | Pause::AdminTask(_) | Pause::Election => {}
             Pause::Position(position, until) => (wanted, deadline) = (Some(position), until),
             Pause::Thread => unreachable!("it has just had one"),
@@ -269,7 +270,7 @@ impl ConnectionState {
             () = session.client.server.primary_watch.settled(), if is_electing => {}
             () = check_clock(session.service.as_deref(), arrival) => {}
             () = sleep_until(deadline) => {}
-            () = session.client.entry.mailbox.woken(), if session.client.is_subscribed() => {}
+            () = session.client.entry.mailbox.woken() => {}
         }
         if let Pause::AdminTask(task) = pause {
             self.task = Some(task);

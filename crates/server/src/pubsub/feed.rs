@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_cluster::{LogCursor, LogGap};
-use abreast_commands::Message;
+use abreast_commands::{Message, Notification};
 use abreast_log::Position;
 
 use crate::Server;
@@ -43,13 +43,7 @@ pub(crate) fn run(server: &Arc<Server>) {
 /// A cursor at the first position that anybody is owed. Those who came while the node was loading
 /// are owed what follows once it serves, and not the old log that it has replayed.
 async fn open_cursor(server: &Server) -> LogCursor {
-    let mut changes = server.node.changes();
-    let service = loop {
-        match server.node.service() {
-            Some(service) => break service,
-            None => _ = changes.changed().await,
-        }
-    };
+    let service = server.service().await;
     let readable = service.store.readable().position;
     let start = |after| if after == Position::ZERO { service.began_at } else { after };
     let owed =
@@ -64,27 +58,36 @@ async fn follow(server: &Server, mut cursor: LogCursor) -> LogGap {
             Err(gap) => return gap,
         };
         for (position, event) in batches.iter().flat_map(|batch| batch.events()) {
-            if let Some(message) = Message::decode(event) {
-                server.broker.deliver(message, Some(position));
-                make_room(server).await;
-            }
+            let deliver = |message: Message<'_>| server.broker.deliver(message, Some(position));
+            Message::decode(event).into_iter().for_each(deliver);
+            Notification::decode(event).into_iter().for_each(|it| it.messages(deliver));
+            make_room(server).await;
         }
     }
 }
 
-async fn make_room(server: &Server) {
-    let is_full = || server.broker.backlog.bytes() > MAX_BACKLOG_BYTES;
-    while is_full() {
-        let lag = |entry: Arc<Entry>| Some((entry.mailbox.waiting_since()?.elapsed(), entry));
-        let mut behind = Vec::from_iter(server.clients.entries().into_iter().filter_map(lag));
-        behind.retain(|(lag, _)| *lag > MAX_SUBSCRIBER_LAG);
-        behind.sort_by_key(|(lag, _)| *lag);
-        while is_full()
-            && let Some((lag, entry)) = behind.pop()
-        {
-            tracing::warn!(address = %entry.address, ?lag, "disconnecting a slow subscriber");
-            server.clients.kill(entry.id);
-        }
+/// Waits until the mailboxes have room for more.
+pub(crate) async fn make_room(server: &Server) {
+    while disconnect_if_full(server) {
         tokio::time::sleep(BACKLOG_POLL).await;
     }
+}
+
+/// Says whether the mailboxes were full. If so, it disconnects the clients that are too far behind.
+pub(crate) fn disconnect_if_full(server: &Server) -> bool {
+    let is_full = || server.broker.backlog.bytes() > MAX_BACKLOG_BYTES;
+    if !is_full() {
+        return false;
+    }
+    let lag = |entry: Arc<Entry>| Some((entry.mailbox.waiting_since()?.elapsed(), entry));
+    let mut behind = Vec::from_iter(server.clients.entries().into_iter().filter_map(lag));
+    behind.retain(|(lag, _)| *lag > MAX_SUBSCRIBER_LAG);
+    behind.sort_by_key(|(lag, _)| *lag);
+    while is_full()
+        && let Some((lag, entry)) = behind.pop()
+    {
+        tracing::warn!(address = %entry.address, ?lag, "disconnecting a slow subscriber");
+        server.clients.kill(entry.id);
+    }
+    true
 }

@@ -13,7 +13,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use abreast_budget::OverBudget;
-use abreast_commands::{Audience, Glob, KeptGlob, Message, Subscription};
+use abreast_commands::{Glob, KeptGlob, Message, Subscription};
 use abreast_log::Position;
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -82,7 +82,7 @@ pub(crate) struct Broker {
     topics: RwLock<Topics>,
     /// How many listeners are owed the log's messages. It changes under the lock of `topics`.
     log_listeners: watch::Sender<usize>,
-    backlog: Backlog,
+    pub(crate) backlog: Backlog,
 }
 
 impl Broker {
@@ -183,18 +183,11 @@ impl Broker {
         let topics = topics.by_name.iter().flat_map(HashMap::values);
         topics.flat_map(|topic| topic.listeners.values()).filter_map(map).collect()
     }
-}
 
-impl Audience for Broker {
-    fn receivers(&self, message: Message<'_>) -> Result<usize, OverBudget> {
+    /// How many subscriptions `message` is for.
+    pub(crate) fn receivers(&self, message: Message<'_>) -> Result<usize, OverBudget> {
         let mut count = 0;
         self.matching(message, |_, _, topic| count += topic.listeners.len())?;
         Ok(count)
-    }
-}
-
-impl std::fmt::Debug for Broker {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Broker").finish_non_exhaustive()
     }
 }

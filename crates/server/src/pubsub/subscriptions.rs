@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::{Listener, push_word};
 use crate::client::Client;
-use crate::client::mailbox::Push;
+use crate::client::mailbox::{Push, PushKind};
 use crate::commands::sentinel::Port;
 
 const KINDS: [Subscription; 3] =
@@ -17,8 +17,6 @@ const KINDS: [Subscription; 3] =
 /// Of each kind, for one connection. Every message is tried on every pattern, so those are fewer.
 const MAX_CHANNELS: usize = 1 << 16;
 const MAX_PATTERNS: usize = 1 << 10;
-/// Redis itself publishes on these. Abreast does not, and a subscription must not wait in vain.
-const UNSERVED_PREFIXES: [&[u8]; 3] = [b"__keyspace@", b"__keyevent@", b"__redis__:"];
 
 /// The names that one connection listens to. The broker has a listener for each.
 #[derive(Debug, Default)]
@@ -49,7 +47,8 @@ impl Subscriptions {
 
     /// Whether `push` is still wanted. None may follow the confirmation that its subscription has ended.
     pub(crate) fn wants(&self, push: &Push) -> bool {
-        let kind = KINDS.into_iter().find(|kind| push_word(*kind) == push.words[0]);
+        let is_of = |kind: &_| push.kind == PushKind::Message && push_word(*kind) == push.words[0];
+        let kind = KINDS.into_iter().find(is_of);
         kind.is_none_or(|kind| self.names[kind as usize].contains(&push.words[1]))
     }
 
@@ -57,13 +56,10 @@ impl Subscriptions {
     pub(crate) fn refusal(&self, kind: Subscription, names: &[&[u8]]) -> Option<String> {
         let most = if kind == Subscription::Patterns { MAX_PATTERNS } else { MAX_CHANNELS };
         let is_new = |name: &&&[u8]| !self.names[kind as usize].contains(**name);
-        let is_unserved = |name: &&[u8]| UNSERVED_PREFIXES.iter().any(|it| name.starts_with(it));
         if names.len() > most || self.count(kind) + names.iter().filter(is_new).count() > most {
             Some(format!("ERR a connection can have at most {most} subscriptions of this kind"))
         } else if names.iter().any(|name| name.len() > MAX_CHANNEL_BYTES) {
             Some(format!("ERR a channel or pattern can have at most {MAX_CHANNEL_BYTES} bytes"))
-        } else if names.iter().any(is_unserved) {
-            Some("ERR keyspace notifications and client tracking are not supported".to_owned())
         } else {
             None
         }

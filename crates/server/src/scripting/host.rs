@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use abreast_commands::{Access, Args, Command, Flags, ScriptKind};
+use abreast_commands::{Access, Args, Command, Context, Flags, ScriptKind, ServerCommand};
 use abreast_resp::Reply;
 use abreast_script::{Host, Script};
 use abreast_store::Versioned;
@@ -10,6 +10,7 @@ use abreast_view::{Abort, Interrupted};
 
 use super::running::Entry;
 use super::{Outcome, ScriptRequest};
+use crate::client::changed;
 
 /// One run of a script, on one view.
 pub(super) struct Calls<'a> {
@@ -18,6 +19,8 @@ pub(super) struct Calls<'a> {
     script: &'a Script,
     kind: ScriptKind,
     is_read_only: bool,
+    /// Its own, since a script's `SELECT` ends with the script.
+    context: Context,
     /// Those of the current command's keys.
     hashes: Vec<u64>,
     /// Its place among the running scripts, once it has run for a while.
@@ -31,7 +34,8 @@ impl<'a> Calls<'a> {
         script: &'a Script,
         kind: ScriptKind,
     ) -> Self {
-        Self { request, view, script, kind, is_read_only: true, hashes: Vec::new(), entry: None }
+        let (context, hashes) = (*request.args.context(), Vec::new());
+        Self { request, view, script, kind, is_read_only: true, context, hashes, entry: None }
     }
 
     /// Lets the script write, unless its `flags` say otherwise or it was sent as `read_only`.
@@ -86,9 +90,13 @@ impl Host for Calls<'_> {
             return Ok(());
         }
         if command.access == Access::Server {
-            // Those that a script may call leave the client's settings alone.
-            let client = self.request.client;
-            client.answer_on(&mut client.draft(), command, args, reply);
+            let mut draft = self.request.client.draft();
+            self.request.client.answer_on(&mut draft, command, args, reply);
+            if let (Some(ServerCommand::Select), Some(settings)) =
+                (command.server(), changed(draft))
+            {
+                self.context.database = settings.database;
+            }
             return Ok(());
         }
         if command.access == Access::Write {
@@ -98,7 +106,8 @@ impl Host for Calls<'_> {
         if command.needs_whole_keyspace() {
             self.view.declare_everything()?;
         }
-        let (args, mut declared) = (Args::new(args, self.request.args.context()), Ok(()));
+        self.context.space = self.view.catalog()?.space(self.context.database);
+        let (args, mut declared) = (Args::new(args, &self.context), Ok(()));
         self.hashes.clear();
         command.hash_keys(&args, &mut self.hashes, |key| {
             declared = declared.and_then(|()| self.view.declare(key.hashed()));

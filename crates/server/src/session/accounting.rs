@@ -112,6 +112,7 @@ impl Session {
     /// Makes `error` the last reply, and frees the block and the turn at the reserve.
     pub(crate) fn abandon(&mut self, error: &str) {
         self.end_block();
+        self.parked = None;
         self.reply().error(error);
         self.set_input(0);
         self.account.leave_queue();
@@ -124,9 +125,10 @@ impl Session {
         self.queue.trim(keep_bytes);
     }
 
-    /// The memory that is kept at the client's wish: for the next `EXEC`, and for subscriptions.
+    /// The memory that is kept at the client's wish: for the next `EXEC`, subscriptions and a blocked command.
     pub(super) fn block_size(&self) -> usize {
-        self.queue.size() + self.watched.size() + self.client.subscriptions.size()
+        let parked = self.parked.as_ref().map_or(0, |parked| parked.bytes);
+        self.queue.size() + self.watched.size() + self.client.subscriptions.size() + parked
     }
 
     /// Asks to keep `bytes` more of that kind. A small block never waits, as a small request

@@ -14,13 +14,13 @@ use crate::client::Client;
 use crate::client::memory;
 use crate::client::request::Request;
 use crate::commands::{admin, auth, sentinel};
-use crate::errors;
 use crate::exec::Job;
 use crate::exec::jobs::Single;
 use crate::exec::runner::{
     Load, Pause, QUICK_CPU, RequestFlags, Runner, limit_work, wait_or_refuse,
 };
 use crate::scripting::ScriptRequest;
+use crate::{errors, key_changes};
 
 impl Session {
     #[inline]
@@ -54,6 +54,9 @@ impl Session {
             return self.enqueue(command, request);
         }
         match command.server() {
+            None if command.has(Flags::BLOCKING) => {
+                self.run_blocking(command, request, args, flags)
+            }
             None => self.run_single(command, request, args, flags),
             Some(id) => {
                 // These may show the time, or take some, and what follows must not run at an earlier one.
@@ -229,6 +232,9 @@ impl Session {
         self.client.written = position.filter(|_| writes).unwrap_or(self.client.written);
         self.client.position = position.or(self.client.position);
         self.used_primary |= self.met_primary && (self.is_on_primary() || position.is_none());
+        if let Some(service) = &self.service {
+            key_changes::pass_on(&self.client.server, service);
+        }
     }
 
     pub(super) fn runner(&mut self) -> Runner<'_> {

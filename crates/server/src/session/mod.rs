@@ -2,11 +2,13 @@
 //! for something, the session says what, and is asked again afterwards.
 //!
 //! This file has the session's state and its loop over the input. `dispatch` sends each request to
-//! the code that answers it, `multi` has blocks, `position` has `AT` and `WAIT`, `read_ahead` fetches
+//! the code that answers it, `multi` has blocks, `blocking` has commands that wait for keys,
+//! `position` has `AT` and `WAIT`, `read_ahead` fetches
 //! for the coming requests, `subscribing` has subscriptions and pushes, and `accounting`
 //! keeps the connection within the memory budget.
 
 mod accounting;
+mod blocking;
 mod dispatch;
 mod multi;
 mod position;
@@ -67,6 +69,9 @@ pub(crate) struct Session {
     multi: Multi,
     queue: Queue,
     watched: Watched,
+    parked: Option<Box<blocking::Parked>>,
+    /// While a push waits for its position, since the feed is what wakes the connection then.
+    feed: Option<crate::key_changes::feed::Interest>,
     backup: HeldBackup,
     sync: sync::SyncState,
     /// When the current request, an `AT` or a `WAIT`, gives up.
@@ -113,6 +118,8 @@ impl Session {
             multi,
             queue,
             watched,
+            parked: None,
+            feed: None,
             backup: HeldBackup::default(),
             sync: sync::SyncState::Unused,
             deadline: None,
@@ -235,6 +242,7 @@ impl Session {
                 self.account.end_wait();
             }
             match handled {
+                Ok(()) if self.client.tracker.is_some() => self.end_tracked_request(flags.patience),
                 Ok(()) => {}
                 Err(Pause::Disk(misses)) => return self.park(input, misses),
                 Err(pause) => return pause,

@@ -188,9 +188,9 @@ impl Session {
         let context = &self.client.context();
         let ran = self.runner().run(&Watch { keys, context }, load_of(request), flags)?;
         self.note_data_command(None, false);
-        let Some((position, lives)) = ran else { return Ok(false) };
+        let Some((position, (location, lives))) = ran else { return Ok(false) };
         for (key, life) in keys.iter().zip(lives) {
-            self.watched.add(key, Seen { position, life });
+            self.watched.add(context.database, key, Seen { position, life, location });
         }
         Ok(true)
     }

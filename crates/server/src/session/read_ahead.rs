@@ -67,7 +67,12 @@ impl Session {
         }
         // With more, `EXEC` gets a thread and is never parked.
         if self.watched.size() <= QUICK_BLOCK_BYTES {
-            dry_runs.add_keys(self.watched.keys(), context);
+            for (key, context) in self.watched.keys(context) {
+                if dry_runs.misses.is_full() {
+                    break;
+                }
+                dry_runs.add_keys([key].into_iter(), &context);
+            }
         }
         dry_runs.misses
     }

@@ -2,11 +2,15 @@
 
 use abreast_budget::FREE_BYTES;
 use abreast_commands::{Command, Subscription};
+use abreast_log::Position;
 use abreast_store::IoMode;
 
-use super::{Handled, QUICK_ARGS, Session};
+use super::{Handled, Multi, QUICK_ARGS, Session};
+use crate::client::mailbox::PushKind;
 use crate::client::memory;
 use crate::exec::runner::{Pause, wait_or_refuse};
+use crate::key_changes::feed::Interest;
+use crate::key_changes::newest_position;
 use crate::pubsub::subscriptions::subscription_bytes;
 
 impl Session {
@@ -57,6 +61,11 @@ impl Session {
 
     fn take_pushes(&mut self, io_mode: IoMode) -> Handled {
         while let Some(push) = self.client.entry.mailbox.peek() {
+            if let PushKind::Invalidation { position, .. } = push.kind
+                && self.must_wait_for(position)
+            {
+                return Ok(());
+            }
             if self.client.subscriptions.wants(&push) {
                 // Waiting in the mailbox costs less, since all subscribers share that copy.
                 if self.output.backlog() > memory::KEEP_BYTES {
@@ -68,11 +77,38 @@ impl Session {
                     self.reserve(bytes + memory::KEEP_BYTES).map_err(|_| Pause::Memory)?;
                     self.account.end_wait();
                 }
-                push.encode(&mut self.reply());
+                let is_subscribed = self.client.is_subscribed();
+                push.encode(&mut self.reply(), is_subscribed);
             }
             self.client.entry.mailbox.pop();
         }
+        self.feed = None;
         Ok(())
+    }
+
+    /// Whether a push that was added to the output now could be sent before `position` is readable.
+    /// If so, the connection is woken when that may have changed.
+    fn must_wait_for(&mut self, position: Position) -> bool {
+        let (Some(service), server) = (&self.service, &self.client.server) else { return false };
+        // A position beyond the newest is one that an earlier primary has lost.
+        let is_ahead =
+            || position > service.store.readable().position && position <= newest_position(service);
+        if self.output.last_held() >= Some(position) || service.has_ended() || !is_ahead() {
+            return false;
+        }
+        self.feed.get_or_insert_with(|| Interest::new(server));
+        server.tracking.wake_at_next_batch(&self.client.entry);
+        is_ahead()
+    }
+
+    /// Tracks the keys of the request that has just been answered, and sends the invalidations that it has caused.
+    #[cold]
+    pub(super) fn end_tracked_request(&mut self, io_mode: IoMode) {
+        let command = self.last_command.filter(|_| self.multi == Multi::No);
+        self.client.end_tracked_request(self.service.as_deref(), command);
+        if self.take_mail(io_mode).is_err() {
+            self.client.entry.mailbox.wake();
+        }
     }
 }
 

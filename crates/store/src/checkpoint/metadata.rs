@@ -22,6 +22,9 @@ pub(crate) struct Metadata {
     /// The log marks no checkpoint at `mark`, so other nodes have none there.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_unmarked: bool,
+    /// The checkpoint may hold the catalog, which a start must then read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_catalog: bool,
 }
 
 impl Metadata {
@@ -31,6 +34,7 @@ impl Metadata {
             hash_fingerprint: secret.fingerprint(),
             recent: Vec::new(),
             is_unmarked: false,
+            has_catalog: false,
         }
     }
 

@@ -4,11 +4,13 @@ use std::cell::OnceCell;
 
 use abreast_log::{Mark, Position, Totals};
 use abreast_view::{
-    Borrower, ClockUse, Direction, Expiry, FieldRange, HashSecret, HashedKey, Interrupted, View,
-    Visitor,
+    Borrower, Catalog, ClockUse, Direction, Expiry, FieldRange, HashSecret, HashedKey, Interrupted,
+    Space, SpaceTotals, View, Visitor,
 };
 
 use crate::cache::reader::Reader;
+use crate::databases::catalog::KnownCatalog;
+use crate::databases::counts;
 use crate::key::Cursor;
 use crate::mvcc::pages::Window;
 use crate::{Misses, Versioned};
@@ -20,11 +22,18 @@ pub struct Snapshot<'a> {
     /// What the clock said when it was first asked. Most reads never ask.
     clock_ms: OnceCell<u64>,
     required_clock: ClockUse,
+    catalog: KnownCatalog,
 }
 
 impl<'a> Snapshot<'a> {
     pub(crate) fn new(reader: Reader<'a>) -> Self {
-        Self { reader, clock: &|| 0, clock_ms: OnceCell::new(), required_clock: ClockUse::NONE }
+        Self {
+            reader,
+            clock: &|| 0,
+            clock_ms: OnceCell::new(),
+            required_clock: ClockUse::NONE,
+            catalog: KnownCatalog::Unread,
+        }
     }
 
     /// Has times to live count from `clock`, since the log's time stands still in an idle cluster.
@@ -126,6 +135,27 @@ impl View for Snapshot<'_> {
 
     fn totals(&self) -> Totals {
         self.end().totals
+    }
+
+    #[inline]
+    fn catalog(&mut self) -> Result<&Catalog, Interrupted> {
+        self.catalog.get(self.reader.store, self.reader.position)
+    }
+
+    fn space_totals(&mut self) -> Result<SpaceTotals, Interrupted> {
+        let Reader { store, position, io_mode, .. } = self.reader;
+        match store.space_totals.get(Some(position)) {
+            Some(sums) => Ok(sums),
+            None => counts::sum(self, io_mode).inspect(|it| store.space_totals.offer(position, it)),
+        }
+    }
+
+    fn skip_to_spaces(
+        &mut self,
+        spaces: &[Space],
+        cursor: u64,
+    ) -> Result<Option<u64>, Interrupted> {
+        counts::skip_to(self, spaces, cursor)
     }
 
     fn is_writable(&self) -> bool {

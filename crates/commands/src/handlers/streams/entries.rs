@@ -12,6 +12,7 @@ use crate::handlers::answer;
 use crate::layout::stream::{Id, Stream, Threshold, Trim};
 use crate::layout::{Head, Kind};
 use crate::limits::sizes;
+use crate::notifications::{Classes, notify};
 use crate::request::Args;
 
 /// How many chunks an approximate trim removes at most, unless it is told.
@@ -142,8 +143,10 @@ pub(crate) fn xadd(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outco
     }
     let id = new_id.after(stream.last_id, view)?;
     stream.append(view, id, rest.iter().copied())?;
-    if let Some(trim) = trim {
-        stream.trim(view, trim)?;
+    if let Some(trim) = trim
+        && stream.trim(view, trim)? > 0
+    {
+        notify(view, Classes::STREAM, "xtrim", &args.key(1))?;
     }
     stream.save(view);
     reply_id(reply, id);

@@ -8,11 +8,11 @@ use std::ops::ControlFlow::Continue;
 use abreast_rdb::payload::Payload;
 use abreast_rdb::{FileWriter, KeyInfo, Output, Part, Type};
 use abreast_view::Direction::Forward;
-use abreast_view::{Interrupted, View};
+use abreast_view::{Interrupted, Space, View};
 
 use super::collection::Collection;
 use super::{Entry, Head, Key, Kind, List, Map, Score, key_name};
-use crate::context::{Context, Database};
+use crate::context::Context;
 use crate::failure::{Failure, MEMBER_TOO_LONG, Outcome, error, formatted};
 use crate::limits::sizes;
 
@@ -33,14 +33,19 @@ pub fn export_key(
     stored: &[u8],
     file: &mut FileWriter<impl Write>,
 ) -> Result<(), Interrupted> {
-    let Some(name) = key_name(view, Database::ZERO, stored.to_vec())? else { return Ok(()) };
-    let context = Context { secret: *view.hash_secret(), ..Context::PUBLIC };
+    let (space, _) = Space::of(view.hash_secret(), stored);
+    let Some(database) = view.catalog()?.database_of(space) else { return Ok(()) };
+    let Some(name) = key_name(view, space, stored.to_vec())? else { return Ok(()) };
+    let context = Context { secret: *view.hash_secret(), database, space, ..Context::PUBLIC };
     let entry = Entry::load(view, Key::new(&name, &context))?;
     if !entry.exists() {
         return Ok(());
     }
     let deadline_ms = entry.deadline.map(|ms| ms.saturating_sub(view.clock_offset_ms()));
-    file.begin_key(KeyInfo { database: 0, name: &name, deadline_ms }, entry.rdb_type());
+    file.begin_key(
+        KeyInfo { database: database.number().into(), name: &name, deadline_ms },
+        entry.rdb_type(),
+    );
     entry.dump(view, file).map_err(|failure| match failure {
         Failure::Interrupted(why) => why,
         other => unreachable!("a value of any kind can be read: {other:?}"),

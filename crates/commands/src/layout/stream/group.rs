@@ -13,6 +13,7 @@ use super::{Id, Part, Stream, WELL_FORMED, number_bytes, take_number};
 use crate::failure::{Outcome, error};
 use crate::layout::Key;
 use crate::limits::MAX_STREAM_NAME_BYTES;
+use crate::notifications::{Classes, notify};
 
 /// A claim works on two consumers at once.
 const MOST_OPEN_CONSUMERS: usize = 2;
@@ -308,6 +309,7 @@ impl<'k> Group<'k> {
         let id = ConsumerId(known.unwrap_or(self.last_consumer + 1));
         if known.is_none() {
             Self::check_name(name)?;
+            notify(view, Classes::STREAM, "xgroup-createconsumer", &self.key)?;
             names.put(view, name, &number_bytes(id.0))?;
             names.save(view);
             (self.last_consumer, self.changed) = (id.0, true);

@@ -10,10 +10,11 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::time::UNIX_EPOCH;
 
 use abreast_commands::{
-    Access, Args, Command, Context, Database, Key, deadline, key_name, unknown_command,
+    Access, Args, Command, Context, Database, Flags, Key, deadline, key_name, parse_database,
+    unknown_command,
 };
 use abreast_resp::{Protocol, Reply};
-use abreast_view::{Expiry, HEADER, MapView, Totals};
+use abreast_view::{Expiry, HEADER, MapView, Space, Totals};
 use strict::StrictView;
 pub(crate) use strict::{Cost, Wear};
 
@@ -64,6 +65,11 @@ impl Value {
 pub(crate) trait Target {
     fn call(&mut self, args: &[&str]) -> Value;
 
+    /// Runs a blocking command as a block does, and any other as usual.
+    fn call_without_waiting(&mut self, args: &[&str]) -> Value {
+        self.call(args)
+    }
+
     /// Only a server takes arguments that are not UTF-8.
     fn call_bytes(&mut self, args: &[&[u8]]) -> Value {
         self.call(&Vec::from_iter(args.iter().map(|arg| str::from_utf8(arg).unwrap())))
@@ -82,11 +88,26 @@ impl<S: Read> Remote<S> {
     pub(crate) fn new(stream: S) -> Self {
         Self(BufReader::new(stream))
     }
+
+    pub(crate) fn receive(&mut self) -> Value {
+        Value::read(&mut self.0)
+    }
 }
 
 impl<S: Read + Write> Target for Remote<S> {
     fn call(&mut self, args: &[&str]) -> Value {
         self.call_bytes(&Vec::from_iter(args.iter().map(|arg| arg.as_bytes())))
+    }
+
+    fn call_without_waiting(&mut self, args: &[&str]) -> Value {
+        let command = Command::find(args[0].as_bytes());
+        if !command.is_some_and(|it| it.has(Flags::BLOCKING) && it.accepts(args.len())) {
+            return self.call(args);
+        }
+        match [&["multi"], args, &["exec"]].map(|args| self.call(args)) {
+            [_, _, Value::Many(_, mut replies)] => replies.remove(0),
+            replies => panic!("the block failed: {replies:?}"),
+        }
     }
 
     fn call_bytes(&mut self, args: &[&[u8]]) -> Value {
@@ -111,6 +132,8 @@ pub(crate) struct Local {
     /// What the last command did.
     pub(crate) cost: Cost,
     pub(crate) wear: Wear,
+    /// The kind and the payload of each event that it logged.
+    pub(crate) events: Vec<(u8, Vec<u8>)>,
 }
 
 impl Local {
@@ -123,7 +146,7 @@ impl Local {
     /// Runs a command on a view that is interrupted after `reads` reads.
     pub(crate) fn try_call(&mut self, args: &[&str], reads: usize) -> Option<Value> {
         let args: Vec<_> = args.iter().map(|arg| arg.as_bytes()).collect();
-        self.cost = Cost::default();
+        (self.cost, self.events) = Default::default();
         let mut out = Vec::new();
         let mut reply = Reply::new(&mut out, self.protocol);
         match Command::of(args.iter().copied()) {
@@ -137,6 +160,12 @@ impl Local {
             Some(command) if command.access == Access::Server && !command.accepts(args.len()) => {
                 abreast_commands::wrong_arity(command.name, &mut reply);
             }
+            Some(command) if command.name == "select" => {
+                match parse_database(args[1]).map(|it| self.database = it) {
+                    Ok(()) => reply.ok(),
+                    Err(error) => reply.error(error),
+                }
+            }
             Some(command) => {
                 let writable = command.access == Access::Write || self.reads_may_write;
                 // As a server does, it hashes the keys beforehand. The view checks the hashes.
@@ -147,7 +176,7 @@ impl Local {
                 let store = (&mut self.map, &mut self.wear);
                 let mut view = StrictView::new(store, command, &args, writable, reads);
                 let outcome = command.run(&mut view, &args, &mut reply);
-                self.cost = view.cost;
+                (self.cost, self.events) = (view.cost, view.events);
                 if outcome.is_err() {
                     assert_eq!(out, b"", "an interrupted command leaves no reply");
                     return None;
@@ -167,7 +196,14 @@ impl Local {
         let mut timeless =
             Self { map: MapView { now_ms: 0, ..self.map.clone() }, ..Self::default() };
         for (stored, fields) in &self.map.objects {
-            let key = key_name(&mut timeless.map, Database::ZERO, stored.clone()).unwrap().unwrap();
+            // Flushed keys are checked too, so database 0 is given each key's space in turn.
+            let (space, _) = Space::of(&Context::PUBLIC.secret, stored);
+            match timeless.map.catalog.database_of(space) {
+                Some(database) => timeless.map.catalog.swap([Database::ZERO, database]),
+                None => timeless.map.catalog.assign(Database::ZERO, space),
+            }
+            let context = Context { space, ..Context::PUBLIC };
+            let key = key_name(&mut timeless.map, space, stored.clone()).unwrap().unwrap();
             let key = str::from_utf8(&key).unwrap();
             assert!(fields.contains_key(HEADER), "{key} has members and no header");
             let (counter, objects_each) = match &timeless.call(&["type", key]).texts()[0][..] {
@@ -205,9 +241,8 @@ impl Local {
                 );
             }
             totals.keys += 1;
-            let expiry = (deadline(&mut timeless.map, Key::new(key.as_bytes(), &Context::PUBLIC))
-                .unwrap())
-            .map(|deadline_ms| Expiry { deadline_ms, has_members: fields.len() > 1 });
+            let expiry = (deadline(&mut timeless.map, Key::new(key.as_bytes(), &context)).unwrap())
+                .map(|deadline_ms| Expiry { deadline_ms, has_members: fields.len() > 1 });
             assert_eq!(self.map.expiries.get(stored), expiry.as_ref(), "{key}");
             totals.expiring += i64::from(expiry.is_some());
         }
@@ -226,7 +261,9 @@ impl Local {
             self.call(&["xgroup", "destroy", key, &group.texts()[1]]);
         }
         self.call(&["xtrim", key, "maxlen", "0"]);
-        assert_eq!(self.map.objects[key.as_bytes()].len(), 1, "{key} has strays");
+        let context = Context::PUBLIC.select(&mut self.map, self.database).unwrap();
+        let stored = abreast_commands::stored_key(key.as_bytes(), &context);
+        assert_eq!(self.map.objects[&*stored].len(), 1, "{key} has strays");
     }
 }
 

@@ -5,8 +5,8 @@ use std::ops::Bound::Included;
 
 use abreast_commands::{Args, Command};
 use abreast_view::{
-    Borrower, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted, MapView,
-    Totals, View, Visitor,
+    Borrower, Catalog, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted,
+    MapView, SpaceTotals, Totals, View, Visitor,
 };
 
 /// What a command asked of its view.
@@ -41,6 +41,7 @@ pub(super) struct StrictView<'a> {
     writable: bool,
     max_reads: usize,
     pub(super) cost: Cost,
+    pub(super) events: Vec<(u8, Vec<u8>)>,
 }
 
 impl<'a> StrictView<'a> {
@@ -55,7 +56,7 @@ impl<'a> StrictView<'a> {
         command.stored_keys(args, |key| keys.push(key.to_vec()));
         let declared = (!command.needs_whole_keyspace()).then_some(keys);
         (wear.tombstones_passed, wear.bytes_read, wear.bytes_written) = (0, 0, 0);
-        Self { map, wear, declared, writable, max_reads, cost: Cost::default() }
+        Self { map, wear, declared, writable, max_reads, cost: Cost::default(), events: Vec::new() }
     }
 
     /// Checks that a key, or with `None` the whole keyspace, was declared.
@@ -149,9 +150,30 @@ impl View for StrictView<'_> {
         self.map.totals
     }
 
+    fn catalog(&mut self) -> Result<&Catalog, Interrupted> {
+        self.map.catalog()
+    }
+
+    fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
+        self.map_to_write(None).set_catalog(catalog)
+    }
+
+    fn space_totals(&mut self) -> Result<SpaceTotals, Interrupted> {
+        self.touch(None);
+        self.map.space_totals()
+    }
+
     fn declare(&mut self, key: HashedKey<'_>) -> Result<(), Interrupted> {
-        self.declared.iter_mut().for_each(|declared| declared.push(key.bytes().to_vec()));
+        self.declared.iter_mut().for_each(|keys| keys.push(key.bytes().to_vec()));
         Ok(())
+    }
+
+    fn log_event(&mut self, kind: u8, parts: &[&[u8]]) {
+        self.events.push((kind, parts.concat()));
+    }
+
+    fn count_key(&mut self, key: HashedKey<'_>, change: Totals) {
+        self.map_to_write(Some(key.bytes())).count_key(key, change);
     }
 
     fn is_writable(&self) -> bool {

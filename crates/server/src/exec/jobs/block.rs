@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::convert::Infallible;
 use std::ops::Range;
 
-use abreast_commands::{Access, Command, Context, Flags, Key, ServerCommand, stored_key};
+use abreast_commands::{Access, Command, Context, Flags, ServerCommand};
 use abreast_resp::Reply;
 use abreast_store::{LockSet, Store, Transaction, Versioned};
-use abreast_view::Interrupted;
+use abreast_view::{Interrupted, Space};
 
 use super::{Queue, Watched, wipes};
 use crate::client::memory::KEEP_BYTES;
@@ -55,7 +55,7 @@ impl Job for Block<'_> {
 
     fn lock_set(&self, store: &Store) -> LockSet {
         let mut lock_set = store.lock_set();
-        self.watched.keys.keys().for_each(|key| lock_set.add(&stored_key(key, self.context)));
+        self.watched.stored_keys(self.context, |key| lock_set.add(key));
         self.each(|command, request| {
             if command.needs_whole_keyspace() {
                 lock_set.add_everything();
@@ -66,7 +66,7 @@ impl Job for Block<'_> {
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
-        self.watched.keys.keys().for_each(|key| visit(&stored_key(key, self.context)));
+        self.watched.stored_keys(self.context, &mut *visit);
         self.each(|command, request| {
             request.in_context(self.context, |args| command.stored_keys(args, &mut *visit))
         });
@@ -113,6 +113,12 @@ impl Job for Block<'_> {
         }
         ran
     }
+}
+
+/// Whether no key lies outside the context's database.
+fn has_every_key(view: &mut dyn Versioned, context: &Context) -> Result<bool, Interrupted> {
+    let catalog = view.catalog()?;
+    Ok(!catalog.has_prefixed_keys && catalog.space(context.database) == Space::ZERO)
 }
 
 /// The replies of the commands of a block that have been run ahead of their turn.
@@ -196,11 +202,9 @@ impl Block<'_> {
         early_replies: &[u8],
         reply: &mut Reply<'_>,
     ) -> Result<Option<Settings>, Interrupted> {
-        for (key, seen) in &self.watched.keys {
-            if seen.has_changed(view, &Key::new(key, self.context))? {
-                reply.null_array();
-                return Ok(None);
-            }
+        if self.watched.has_changed(view, self.context)? {
+            reply.null_array();
+            return Ok(None);
         }
         reply.array(self.plan.steps.len() + self.queue.packed_count());
         let (mut draft, mut places) = (self.client.draft(), early_places.iter());
@@ -209,7 +213,9 @@ impl Block<'_> {
                 reply.encoded(&early_replies[place.clone()]);
                 return Ok(());
             }
-            request.in_context(self.context, |args| match command.access {
+            // The space stays the one that the keys were declared in, whatever `SELECT` has chosen.
+            let context = &Context { database: draft.database, ..*self.context };
+            request.in_context(context, |args| match command.access {
                 Access::Server if command.script().is_some() => {
                     let script = ScriptRequest::new(command, *args, self.client, self.node_state);
                     script.in_block(self.writes()).run(view, reply)
@@ -224,7 +230,9 @@ impl Block<'_> {
                     Ok(abreast_budget::step()?)
                 }
                 Access::Read
-                    if command.has(Flags::COUNTS_KEYS) && view.defer_count(reply.mark()) =>
+                    if command.has(Flags::COUNTS_KEYS)
+                        && has_every_key(view, context)?
+                        && view.defer_count(reply.mark()) =>
                 {
                     reply.blank();
                     Ok(abreast_budget::step()?)

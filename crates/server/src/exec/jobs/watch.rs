@@ -7,7 +7,7 @@ use abreast_commands::{Context, Key, stored_key};
 use abreast_log::Position;
 use abreast_resp::Reply;
 use abreast_store::{LockSet, Store, Versioned};
-use abreast_view::{HEADER, Interrupted};
+use abreast_view::{Database, HEADER, Interrupted, Space};
 
 use crate::exec::Job;
 
@@ -17,6 +17,25 @@ pub(crate) struct Seen {
     pub(crate) position: Position,
     /// Expiry and `FLUSHALL` end a key without writing to it, so this is compared as well.
     pub(crate) life: Life,
+    pub(crate) location: Location,
+}
+
+/// Where a database's keys are, and how often it has been swapped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Location {
+    space: Space,
+    swaps: u32,
+}
+
+impl Location {
+    fn of(view: &mut dyn Versioned, database: Database) -> Result<Self, Interrupted> {
+        let catalog = view.catalog()?;
+        Ok(Self { space: catalog.space(database), swaps: catalog.swaps(database) })
+    }
+
+    fn key<'a>(self, name: &'a [u8], context: &Context) -> Key<'a> {
+        Key::new(name, &Context { space: self.space, ..*context })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,11 +47,29 @@ pub(crate) enum Life {
 }
 
 impl Seen {
-    pub(super) fn has_changed(
+    fn has_changed(
         self,
         view: &mut dyn Versioned,
-        key: &Key<'_>,
+        (database, name): &WatchedKey,
+        context: &Context,
     ) -> Result<bool, Interrupted> {
+        // As in Redis, a flush or a swap changes a key that exists before it or after it.
+        let location = Location::of(view, *database)?;
+        if location != self.location {
+            let key = &location.key(name, context);
+            view.declare(key.hashed())?;
+            let has_changed = match (self.life, life(view, key)?) {
+                // What it was between two swaps is not known.
+                _ if location.swaps.wrapping_sub(self.location.swaps) > 1 => true,
+                (Life::Alive, _) | (_, Life::Alive) => true,
+                (_, Life::Absent) => view.came_and_went(key.hashed().bytes(), self.position)?,
+                (_, Life::Expired) => view.changed_since(key.hashed().bytes(), self.position)?,
+            };
+            if has_changed {
+                return Ok(true);
+            }
+        }
+        let key = &self.location.key(name, context);
         let stored = key.hashed().bytes();
         Ok(match (self.life, life(view, key)?) {
             // Sweeping away what was watched is a write, but no change.
@@ -45,10 +82,12 @@ impl Seen {
 /// How many different refusals of `WATCH` a connection remembers. The budget does not count them.
 const MAX_REFUSED_WATCHES: usize = 64;
 
+type WatchedKey = (Database, Vec<u8>);
+
 /// The keys that a connection watches.
 #[derive(Debug, Default)]
 pub(crate) struct Watched {
-    pub(super) keys: HashMap<Vec<u8>, Seen>,
+    pub(super) keys: HashMap<WatchedKey, Seen>,
     size: usize,
     /// For each `WATCH` that was refused and has not succeeded since, the hash of its keys.
     /// There may have been no room for the keys themselves.
@@ -60,12 +99,12 @@ pub(crate) struct Watched {
 impl Watched {
     /// The memory that watching `key` takes, in a table that may be half empty.
     pub(crate) fn size_of(key: &[u8]) -> usize {
-        2 * size_of::<(Vec<u8>, Seen)>() + key.len()
+        2 * size_of::<(WatchedKey, Seen)>() + key.len()
     }
 
     /// Watches a key, unless it is watched already.
-    pub(crate) fn add(&mut self, key: &[u8], seen: Seen) {
-        self.keys.entry(key.to_vec()).or_insert_with(|| {
+    pub(crate) fn add(&mut self, database: Database, key: &[u8], seen: Seen) {
+        self.keys.entry((database, key.to_vec())).or_insert_with(|| {
             self.size += Self::size_of(key);
             seen
         });
@@ -90,8 +129,31 @@ impl Watched {
         !self.refused.is_empty() || self.has_untold_refusal
     }
 
-    pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
-        self.keys.keys().map(Vec::as_slice)
+    /// Each key's name, and `context` with the space in which that key was watched.
+    pub(crate) fn keys(&self, context: &Context) -> impl Iterator<Item = (&[u8], Context)> {
+        let keys = self.keys.iter();
+        keys.map(|((_, name), seen)| {
+            (&name[..], Context { space: seen.location.space, ..*context })
+        })
+    }
+
+    pub(super) fn stored_keys(&self, context: &Context, mut visit: impl FnMut(&[u8])) {
+        self.keys(context).for_each(|(name, context)| visit(&stored_key(name, &context)));
+    }
+
+    /// Whether `EXEC` must fail. Its [stored keys](Self::stored_keys) must have been declared.
+    #[inline]
+    pub(super) fn has_changed(
+        &self,
+        view: &mut dyn Versioned,
+        context: &Context,
+    ) -> Result<bool, Interrupted> {
+        for (key, seen) in &self.keys {
+            if seen.has_changed(view, key, context)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The memory that it takes.
@@ -121,8 +183,8 @@ pub(crate) struct Watch<'a> {
 }
 
 impl Job for Watch<'_> {
-    /// What it found of each key.
-    type Effect = Vec<Life>;
+    /// Where it looked, and what it found of each key.
+    type Effect = (Location, Vec<Life>);
 
     fn writes(&self) -> bool {
         false
@@ -145,12 +207,16 @@ impl Job for Watch<'_> {
     ) -> Result<Self::Effect, Interrupted> {
         // Of a key that it lacks, the table cannot always tell that it has not changed.
         view.read_ahead();
-        let lives = self
-            .keys
-            .iter()
-            .map(|key| life(view, &Key::new(key, self.context)))
-            .collect::<Result<_, _>>()?;
+        let location = Location::of(view, self.context.database)?;
+        let look_at = |name: &&[u8]| {
+            let key = location.key(name, self.context);
+            if location.space != self.context.space {
+                view.declare(key.hashed())?;
+            }
+            life(view, &key)
+        };
+        let lives = self.keys.iter().map(look_at).collect::<Result<_, _>>()?;
         reply.ok();
-        Ok(lives)
+        Ok((location, lives))
     }
 }

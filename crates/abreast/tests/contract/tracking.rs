@@ -1,0 +1,171 @@
+//! Client tracking: a cache that heeds its invalidations never keeps an old value.
+
+use std::collections::HashMap;
+
+use crate::common::{Cluster, Connection, Value, wait_until};
+use crate::write;
+
+fn tracker(cluster: &Cluster, node: usize, options: &str) -> Connection {
+    let mut connection = cluster.connect(node);
+    connection.ask("HELLO 3");
+    assert_eq!(connection.ask(format!("CLIENT TRACKING ON {options}").trim()), "OK");
+    connection
+}
+
+/// The invalidations that come before the reply to a `PING`.
+fn pushes(connection: &mut Connection) -> Value {
+    connection.queue("PING");
+    let replies = std::iter::repeat_with(|| connection.receive()).take_while(|it| *it != "PONG");
+    Value::List(replies.map(|push| push.list()[1].clone()).collect())
+}
+
+#[test]
+fn on_the_primary_an_invalidation_comes_before_any_reply_that_follows_the_write() {
+    let cluster = Cluster::start(2);
+    let mut writer = cluster.connect_primary();
+    for (options, reads, writes, expected) in [
+        ("", "MGET a b", "INCR a; INCR a; INCR c", "[[a]]"),
+        ("", "EVAL return(redis.call('get','a')) 0", "INCR a", "[[a]]"),
+        ("", "MULTI; GET a; SELECT 1; GET b; EXEC", "INCR b; INCR a", "[[a]]"),
+        ("", "GET a", "SWAPDB 0 1; FLUSHALL", "[nil nil]"),
+        (
+            "OPTIN",
+            "GET a; CLIENT CACHING YES; MULTI; GET b; EXEC; GET c",
+            "MSET a 1 b 1 c 1",
+            "[[b]]",
+        ),
+        (
+            "OPTOUT",
+            "CLIENT CACHING NO; GET a; CLIENT CACHING NO; PING; GET b",
+            "INCR a; INCR b",
+            "[[b]]",
+        ),
+        ("NOLOOP", "MGET a b; INCR a; INCR b", "INCR b", "[[b]]"),
+        ("", "GET a; RESET; HELLO 3", "INCR a", "[]"),
+    ] {
+        let mut reader = tracker(&cluster, cluster.primary(), options);
+        reader.pipeline(&Vec::from_iter(reads.split("; ")));
+        writes.split("; ").for_each(|request| _ = writer.ask(request));
+        assert_eq!(pushes(&mut reader), expected, "{options}: {reads}");
+    }
+    let mut own = tracker(&cluster, cluster.primary(), "");
+    assert_eq!(
+        [own.ask("GET own"), own.ask("SET own v"), pushes(&mut own)],
+        ["nil", "OK", "[[own]]"]
+    );
+    own.pipeline(&["MULTI", "GET own", "DEL own", "EXEC"]);
+    assert_eq!(pushes(&mut own), "[[own]]");
+}
+
+#[test]
+fn prefixes_redirection_and_expiry_work_on_every_node() {
+    let cluster = Cluster::start(2);
+    let mut writer = tracker(&cluster, cluster.primary(), "BCAST NOLOOP PREFIX user:");
+    for node in 0..2 {
+        let mut listener = cluster.connect(node);
+        let id = listener.ask("CLIENT ID");
+        listener.ask("SUBSCRIBE __redis__:invalidate");
+        let mut source =
+            tracker(&cluster, node, &format!("BCAST PREFIX user: PREFIX t REDIRECT {id}"));
+        writer.ask("MSET user:1 a other b user:2 c");
+        assert_eq!(listener.receive(), "[message __redis__:invalidate [user:1 user:2]]");
+        writer.ask("SET token v PX 200");
+        assert_eq!(
+            [listener.receive(), listener.receive()],
+            ["[message __redis__:invalidate [token]]"; 2]
+        );
+        drop(listener);
+        wait_until("it has closed", || {
+            source.ask("CLIENT TRACKINGINFO").to_string().contains("broken")
+        });
+        writer.ask("DEL user:1 user:2");
+        assert_eq!(source.receive(), format!("[tracking-redir-broken {id}]"));
+    }
+    cluster.connect_primary().ask("SET user:3 v");
+    assert_eq!(writer.receive(), "[invalidate [user:3]]");
+}
+
+/// A connection with a cache in front of it.
+struct Cache {
+    connection: Connection,
+    values: HashMap<String, Value>,
+}
+
+impl Cache {
+    fn ask(&mut self, request: &str) -> Value {
+        self.connection.queue(request);
+        loop {
+            match self.connection.receive() {
+                Value::List(push) if push[1] == "nil" => self.values.clear(),
+                Value::List(push) => {
+                    push[1].list().iter().for_each(|key| _ = self.values.remove(&key.to_string()))
+                }
+                reply => return reply,
+            }
+        }
+    }
+
+    fn get(&mut self, key: &str) -> Value {
+        let value =
+            self.values.get(key).cloned().unwrap_or_else(|| self.ask(&format!("GET {key}")));
+        self.values.extend(value.code().is_empty().then(|| (key.to_owned(), value.clone())));
+        value
+    }
+
+    /// Waits until it has `value` for `key`. That is for ever if an invalidation was lost.
+    fn wait_for(&mut self, key: &str, value: &str) {
+        let mut has_it = || (0..20).any(|_| self.ask("PING") == "PONG" && self.get(key) == value);
+        wait_until("the cache has the new value", &mut has_it);
+    }
+}
+
+#[test]
+fn reads_that_race_with_writes_miss_no_invalidation_through_changes_of_role_and_a_rebuild() {
+    let cluster = Cluster::start(3);
+    let cache = |node, options| Cache {
+        connection: tracker(&cluster, node, options),
+        values: HashMap::new(),
+    };
+    let (mut lasting, mut count) = ([cache(2, ""), cache(2, "BCAST")], 0);
+    for (command, words) in
+        [("switchover", &["--to", "n1"][..]), ("rebuild", &["n2"]), ("switchover", &["--to", "n2"])]
+    {
+        cluster.admin(command, words).success();
+        cluster.wait_ready();
+        let (mut writer, mut on_primary) =
+            (cluster.connect_primary(), cache(cluster.primary(), ""));
+        for _ in 0..150 {
+            count += 1;
+            let (fresh, value) = (format!("fresh{count}"), count.to_string());
+            let request = ["MSET", "hot", &value, &fresh, &value];
+            std::thread::scope(|threads| {
+                threads.spawn(|| write(&mut writer, &request));
+                for cache in lasting.iter_mut().chain([&mut on_primary]) {
+                    threads.spawn(|| [&fresh, "hot"].map(|key| cache.wait_for(key, &value)));
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn a_full_table_invalidates_keys_early() {
+    const KEYS: usize = 100_000;
+    let cluster = Cluster::start_with(2, &["--memory", "128MiB"]);
+    let (mut reader, mut invalidated) = (tracker(&cluster, 1, ""), 0);
+    for first in (0..KEYS).step_by(100) {
+        reader.queue(
+            &(first..first + 100)
+                .fold("EXISTS".to_owned(), |request, key| format!("{request} {key}")),
+        );
+        invalidated +=
+            std::iter::repeat_with(|| reader.receive()).take_while(|it| *it != "0").count();
+    }
+    invalidated += pushes(&mut reader).list().len();
+    let tracked: usize = reader.ask("INFO stats").field("tracking_total_items").parse().unwrap();
+    assert!(tracked < KEYS / 2 && tracked + invalidated == KEYS, "{tracked} and {invalidated}");
+    drop(reader);
+    wait_until("the table is empty", || {
+        cluster.connect(1).ask("INFO stats").field("tracking_total_items") == "0"
+    });
+}

@@ -1,0 +1,80 @@
+//! The handler's side of a blocking command.
+//!
+//! A handler never waits. If it has nothing to give, it returns a [`Wait`], and the server runs it
+//! again after each write to one of its keys. In a block or a script, and when its time is up, the
+//! reply is a null array instead.
+
+use std::time::Duration;
+
+use crate::failure::Failure;
+use crate::request::Args;
+
+/// Which run of a blocking command this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attempt {
+    /// It may not wait, so there will be no other.
+    Only,
+    /// It has just arrived.
+    First,
+    /// It has waited, and the key at this place among its words has been written.
+    Ready(u32),
+}
+
+/// What a blocking command asks for when it has nothing to give yet. The writes of its first
+/// attempt are kept. A later one must have made none, or two waiters could wake each other for ever.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wait {
+    /// None is for ever.
+    pub timeout: Option<Duration>,
+    /// Waiters on one key that have the same label compete for the same items, and are served one at a
+    /// time in order of arrival. With None it takes nothing, so every write wakes it.
+    pub label: Option<Vec<u8>>,
+    /// The place of a key that it does not wait for, since it would only write there.
+    pub destination: Option<usize>,
+    /// Places among its words, and what later attempts are to find there.
+    pub new_words: Vec<(usize, Vec<u8>)>,
+}
+
+impl Wait {
+    /// A wait that takes nothing away from others.
+    pub fn new(timeout: Option<Duration>) -> Self {
+        Self { timeout, label: None, destination: None, new_words: Vec::new() }
+    }
+
+    /// Sets its [`label`](Self::label).
+    #[must_use]
+    pub fn taking(self, label: &[u8]) -> Self {
+        Self { label: Some(label.to_vec()), ..self }
+    }
+
+    /// Replaces a word that is no key, for all later attempts.
+    #[must_use]
+    pub fn with_word(mut self, place: usize, word: Vec<u8>) -> Self {
+        self.new_words.push((place, word));
+        self
+    }
+}
+
+impl From<Wait> for Failure {
+    fn from(wait: Wait) -> Self {
+        Self::Wait(Box::new(wait))
+    }
+}
+
+impl Args<'_> {
+    /// The place of the key whose write has led to this attempt. The handler must look at no other
+    /// source. None unless it has waited.
+    pub fn ready_key(&self) -> Option<usize> {
+        match self.context().attempt {
+            Attempt::Ready(place) => Some(place as usize),
+            Attempt::Only | Attempt::First => None,
+        }
+    }
+
+    /// Whether this command has just arrived, and earlier ones with this `label` are waiting for the key
+    /// at `place`. It must then take nothing from that key, and wait behind them.
+    pub fn others_wait(&self, place: usize, label: &[u8]) -> bool {
+        let audience = self.context().audience.filter(|_| self.context().attempt == Attempt::First);
+        audience.is_some_and(|audience| audience.waits_for(self.key(place).hashed(), label))
+    }
+}

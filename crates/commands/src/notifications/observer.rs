@@ -1,0 +1,147 @@
+//! A view that passes everything on to another, and notes what becomes of each key.
+
+use std::collections::HashMap;
+
+use abreast_budget::Charge;
+use abreast_view::{
+    Borrower, Catalog, ClockUse, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey,
+    Interrupted, Space, SpaceTotals, Totals, View, Visitor,
+};
+
+use crate::events::NOTIFIED;
+
+/// What a key takes in the table, which may be half empty.
+const ENTRY_BYTES: usize = 48;
+
+/// What one command has done to one key.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Fate {
+    /// It was found expired, and deleted. The other fields tell what happened after that.
+    pub(super) expired: bool,
+    pub(super) found: bool,
+    pub(super) written: bool,
+    pub(super) created: bool,
+    pub(super) deleted: bool,
+}
+
+/// By the keys' hashes.
+#[derive(Default)]
+pub(super) struct Fates {
+    by_hash: HashMap<u64, Fate>,
+    charge: Charge,
+}
+
+impl Fates {
+    pub(super) fn of(&mut self, key: HashedKey<'_>) -> Option<&mut Fate> {
+        self.by_hash.get_mut(&key.hash())
+    }
+
+    fn note(&mut self, key: HashedKey<'_>) -> &mut Fate {
+        self.by_hash.entry(key.hash()).or_insert_with(|| {
+            // If this is refused, the command's next read is interrupted.
+            _ = self.charge.add(ENTRY_BYTES);
+            Fate::default()
+        })
+    }
+}
+
+pub(super) struct Observer<'a> {
+    view: &'a mut dyn View,
+    pub(super) fates: Fates,
+    /// The payloads of the handler's own notifications, which are held back.
+    pub(super) events: Vec<Vec<u8>>,
+}
+
+impl<'a> Observer<'a> {
+    pub(super) fn new(view: &'a mut dyn View) -> Self {
+        Self { view, fates: Fates::default(), events: Vec::new() }
+    }
+}
+
+/// Implements methods by calling those of the inner view.
+macro_rules! pass_on {
+    ($(fn $name:ident(self: $this:ty $(, $arg:ident: $kind:ty)*) $(-> $result:ty)?;)*) => {
+        $(fn $name(self: $this $(, $arg: $kind)*) $(-> $result)? {
+            self.view.$name($($arg),*)
+        })*
+    };
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl View for Observer<'_> {
+    pass_on! {
+        fn hash_secret(self: &Self) -> &HashSecret;
+        fn now_ms(self: &Self) -> u64;
+        fn count_from_ms(self: &Self) -> u64;
+        fn clock_offset_ms(self: &Self) -> u64;
+        fn require_clock(self: &mut Self, used: ClockUse);
+        fn has_passed(self: &mut Self, deadline_ms: u64) -> bool;
+        fn expiry_time_ms(self: &Self) -> u64;
+        fn read_members(self: &mut Self, key: HashedKey<'_>, range: FieldRange<'_>, direction: Direction, visit: &mut Visitor<'_>) -> Result<(), Interrupted>;
+        fn keys(self: &mut Self, cursor: u64, count: usize, keys: &mut Vec<Vec<u8>>) -> Result<u64, Interrupted>;
+        fn hold_deadlines(self: &mut Self);
+        fn is_provisional(self: &Self) -> bool;
+        fn totals(self: &Self) -> Totals;
+        fn catalog(self: &mut Self) -> Result<&Catalog, Interrupted>;
+        fn set_catalog(self: &mut Self, catalog: Catalog) -> Result<(), Interrupted>;
+        fn space_totals(self: &mut Self) -> Result<SpaceTotals, Interrupted>;
+        fn skip_to_spaces(self: &mut Self, spaces: &[Space], cursor: u64) -> Result<Option<u64>, Interrupted>;
+        fn declare(self: &mut Self, key: HashedKey<'_>) -> Result<(), Interrupted>;
+        fn is_writable(self: &Self) -> bool;
+        fn written_bytes(self: &Self) -> usize;
+        fn clear_all(self: &mut Self);
+        fn add_to_totals(self: &mut Self, change: Totals);
+        fn save_counts(self: &mut Self) -> Result<(), Interrupted>;
+    }
+
+    fn read(
+        &mut self,
+        key: HashedKey<'_>,
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<bool, Interrupted> {
+        let exists = self.view.read(key, field, take)?;
+        if exists && field == HEADER {
+            self.fates.note(key).found = true;
+        }
+        Ok(exists)
+    }
+
+    fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]) {
+        self.fates.note(key).written = true;
+        self.view.write(key, field, parts);
+    }
+
+    fn erase(&mut self, key: HashedKey<'_>, field: &[u8]) {
+        self.fates.note(key).written = true;
+        self.view.erase(key, field);
+    }
+
+    fn erase_members(&mut self, key: HashedKey<'_>) {
+        self.fates.note(key).written = true;
+        self.view.erase_members(key);
+    }
+
+    fn log_event(&mut self, kind: u8, parts: &[&[u8]]) {
+        match kind {
+            NOTIFIED => self.events.push(parts.concat()),
+            _ => self.view.log_event(kind, parts),
+        }
+    }
+
+    fn count_key(&mut self, key: HashedKey<'_>, change: Totals) {
+        if change.keys != 0 {
+            let fate = self.fates.note(key);
+            (fate.created, fate.deleted) = (change.keys > 0 && !fate.deleted, change.keys < 0);
+        }
+        self.view.count_key(key, change);
+    }
+
+    fn record_expiry(&mut self, key: HashedKey<'_>, old: Option<Expiry>, new: Option<Expiry>) {
+        // This is the last step in deleting a key that has expired.
+        if old.is_some_and(|old| old.deadline_ms <= self.view.expiry_time_ms()) {
+            *self.fates.note(key) = Fate { expired: true, ..Fate::default() };
+        }
+        self.view.record_expiry(key, old, new);
+    }
+}

@@ -1,0 +1,182 @@
+//! Blocked commands, such as `BLPOP` and `XREAD BLOCK`.
+//!
+//! A command that has nothing to give joins the [queue](queues) of each of its keys, and its connection
+//! parks. Whoever then writes one of those keys runs the first command of the queue on that client's
+//! behalf, as a transaction of its own, and leaves it the reply. So a pop usually commits in the same
+//! batch as its push, and serving a long queue takes no wake-up for each step.
+//!
+//! Only quick attempts are made that way. If one needs the disk, memory or a thread, its own connection
+//! is woken and [runs it](crate::session) like any other request, while the rest of the queue waits.
+
+mod queues;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use abreast_budget::Account;
+use abreast_cluster::{Moment, Service, Unavailable};
+use abreast_commands::{Args, Attempt, Command, Context, Wait};
+use abreast_log::Position;
+use abreast_resp::{Protocol, Reply};
+use abreast_store::{IoMode, LockSet, Store, Versioned, Written};
+use abreast_view::Interrupted;
+use parking_lot::{Mutex, MutexGuard};
+
+pub(crate) use self::queues::{Next, Queues, Turn};
+use crate::client::memory::QUICK_LIMIT;
+use crate::client::registry::Entry;
+use crate::exec::jobs::Single;
+use crate::exec::runner::QUICK_CPU;
+use crate::exec::{Job, Outcome, execute};
+use crate::{Server, errors};
+
+/// How long a node may be cut off before its blocked clients are told, so that they can look for another.
+const CUT_OFF_WAIT: Duration = Duration::from_secs(5);
+
+/// One run of a blocking command. If it asks to wait, its reply is a null array that must not be sent.
+pub(crate) struct BlockingJob<'a>(pub(crate) Single<'a>);
+
+impl Job for BlockingJob<'_> {
+    type Effect = Option<Box<Wait>>;
+
+    fn writes(&self) -> bool {
+        self.0.writes()
+    }
+
+    fn only_deletes(&self) -> bool {
+        self.0.only_deletes()
+    }
+
+    fn lock_set(&self, store: &Store) -> LockSet {
+        self.0.lock_set(store)
+    }
+
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.0.keys(visit);
+    }
+
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Result<Self::Effect, Interrupted> {
+        let wait = self.0.command.run_or_wait(view, &self.0.args, reply)?;
+        Ok(wait.inspect(|_| reply.null_array()))
+    }
+}
+
+/// All that any thread needs in order to run a blocked command.
+pub(crate) struct BlockedRequest {
+    pub(crate) command: &'static Command,
+    pub(crate) words: Vec<Vec<u8>>,
+    pub(crate) wait: Wait,
+    pub(crate) context: Context,
+    pub(crate) protocol: Protocol,
+    pub(crate) arrival: Moment,
+    /// It is too much work for another client's thread.
+    pub(crate) is_large: bool,
+    pub(crate) service: Arc<Service>,
+    pub(crate) entry: Arc<Entry>,
+}
+
+/// The reply of a command that was run on its client's behalf. It may be sent once `position` is committed.
+pub(crate) struct Served {
+    pub(crate) reply: Vec<u8>,
+    pub(crate) position: Position,
+    _memory: Account,
+}
+
+/// How a blocked command ends, if its own connection does not end it.
+pub(crate) enum Ending {
+    Served(Served),
+    TimedOut,
+    Failed(&'static str),
+}
+
+/// What came of a turn.
+enum Attempted {
+    Served(Served),
+    /// There was nothing for it at this position.
+    InVain(Position),
+    NeedsItsConnection,
+}
+
+impl BlockedRequest {
+    /// Shows `take` the job of one attempt.
+    pub(crate) fn with_job<T>(
+        &self,
+        context: Context,
+        take: impl FnOnce(&BlockingJob<'_>) -> T,
+    ) -> T {
+        let words = Vec::from_iter(self.words.iter().map(Vec::as_slice));
+        take(&BlockingJob(Single { command: self.command, args: Args::new(&words, &context) }))
+    }
+
+    fn attempt(&self, server: &Server, place: u32) -> Attempted {
+        let (mut account, mut bytes) = (Account::new(server.budget), Vec::new());
+        let space = server.spaces.get(self.context.database);
+        let context = Context { attempt: Attempt::Ready(place), space, ..self.context };
+        let outcome = account.track(QUICK_LIMIT, || {
+            abreast_budget::limit_cpu(Some(QUICK_CPU));
+            let reply = &mut Reply::new(&mut bytes, self.protocol);
+            // Even a read must see the write, which on the primary is not committed yet.
+            let run = |job: &BlockingJob<'_>| {
+                execute(
+                    job,
+                    &self.service,
+                    (&mut Default::default(), self.arrival),
+                    true,
+                    IoMode::NonBlocking,
+                    reply,
+                )
+            };
+            self.with_job(context, run)
+        });
+        match outcome {
+            Outcome::Read(position, wait) | Outcome::Tentative(position, wait) => match wait {
+                Some(_) => Attempted::InVain(position),
+                None => Attempted::Served(Served { reply: bytes, position, _memory: account }),
+            },
+            _ => Attempted::NeedsItsConnection,
+        }
+    }
+}
+
+/// A node's blocked commands.
+#[derive(Default)]
+pub(crate) struct Blocked {
+    queues: Mutex<Queues>,
+    cut_off_since: Mutex<Option<Instant>>,
+}
+
+impl Blocked {
+    /// Handlers take this lock with their shards locked, so no command may run while it is held.
+    pub(crate) fn lock(&self) -> MutexGuard<'_, Queues> {
+        self.queues.lock()
+    }
+
+    /// Runs the commands that wait for what was `written`, as far as `attempts` last.
+    pub(crate) fn serve(&self, server: &Server, written: &Written, attempts: &mut usize) {
+        let mut queues = self.lock();
+        queues.note(written);
+        while let Some((request, turn)) = queues.claim_next(*attempts > 0) {
+            *attempts -= 1;
+            let id = request.entry.id;
+            match MutexGuard::unlocked(&mut queues, || request.attempt(server, turn.place)) {
+                Attempted::Served(served) => queues.end_turn_served(id, served),
+                Attempted::InVain(position) => queues.end_turn(id, turn, position),
+                Attempted::NeedsItsConnection => queues.hand_over(id),
+            }
+        }
+    }
+
+    /// Fails every blocked command if the node has been cut off for long. Call it a few times a second.
+    pub(crate) fn release_if_cut_off(&self, service: &Service) {
+        let mut since = self.cut_off_since.lock();
+        if service.may_read() != Err(Unavailable::Stale) {
+            *since = None;
+        } else if since.get_or_insert_with(Instant::now).elapsed() >= CUT_OFF_WAIT {
+            self.lock().release_all(errors::STALE);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Background work for numbered databases: deleting flushed keys, and keeping guesses and counts fresh.
+//!
+//! `FLUSHDB` leaves its database's keys in a space that no database has. Nobody can reach them, and
+//! the primary deletes them a few at a time. The counts show which spaces those are, so a new primary
+//! goes on where the last one stopped.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use abreast_cluster::Service;
+use abreast_commands::delete_stored;
+use abreast_store::{IoMode, Versioned};
+use abreast_view::{Database, Interrupted, Space, View};
+
+use crate::Server;
+use crate::exec::expiry::{commit_deletions, wait_for_admission};
+
+const PAUSE: Duration = Duration::from_millis(100);
+/// How often the spaces are counted. That keeps the counts in the cache, where writers need them.
+const COUNT_INTERVAL: Duration = Duration::from_secs(1);
+/// How many keys are listed at a time, and how many of them one record deletes.
+const KEYS_A_STEP: usize = 1024;
+const KEYS_A_RECORD: usize = 64;
+
+/// Each database's space, as it was a moment ago. A wrong guess costs a request only time.
+pub(crate) struct SpaceGuesses([AtomicU32; Database::COUNT]);
+
+impl SpaceGuesses {
+    pub(crate) fn new() -> Self {
+        Self(std::array::from_fn(|number| AtomicU32::new(number as u32)))
+    }
+
+    #[inline]
+    pub(crate) fn get(&self, database: Database) -> Space {
+        Space(self.0[usize::from(database.number())].load(Relaxed))
+    }
+
+    fn refresh(&self, service: &Service) {
+        if let Ok(catalog) = service.store.snapshot(IoMode::Blocking).catalog() {
+            for database in Database::all().filter(|it| self.get(*it) != catalog.space(*it)) {
+                self.0[usize::from(database.number())].store(catalog.space(database).0, Relaxed);
+            }
+        }
+    }
+}
+
+/// Runs on every node, for as long as the process.
+pub(crate) fn run(server: &Arc<Server>) {
+    let (mut next_count, mut flushed, mut cursor) = (Instant::now(), Vec::new(), 0);
+    loop {
+        if let Some(service) = server.node.service() {
+            server.spaces.refresh(&service);
+            if Instant::now() >= next_count {
+                flushed = flushed_spaces(&service).unwrap_or_default();
+                next_count = Instant::now() + COUNT_INTERVAL;
+            }
+            if !flushed.is_empty() && wait_for_admission(&service) {
+                match sweep(&service, &flushed, cursor) {
+                    Ok(next @ 1..) => {
+                        cursor = next;
+                        continue;
+                    }
+                    // What this pass has missed is still counted, and the next finds it.
+                    Ok(0) => (flushed, cursor) = (Vec::new(), 0),
+                    Err(_) => {}
+                }
+            }
+        }
+        std::thread::sleep(PAUSE);
+    }
+}
+
+/// The spaces that have keys and no database.
+fn flushed_spaces(service: &Service) -> Result<Vec<Space>, Interrupted> {
+    let mut snapshot = service.store.snapshot(IoMode::Blocking);
+    snapshot.read_ahead();
+    let (totals, catalog) = (snapshot.space_totals()?, snapshot.catalog()?);
+    Ok(totals.into_keys().filter(|space| catalog.database_of(*space).is_none()).collect())
+}
+
+/// Deletes some keys of the `flushed` spaces, which are in order. Returns the next cursor, or 0 at the end.
+fn sweep(service: &Service, flushed: &[Space], cursor: u64) -> Result<u64, Interrupted> {
+    let (mut snapshot, mut keys) = (service.store.snapshot(IoMode::Blocking), Vec::new());
+    let Some(cursor) = snapshot.skip_to_spaces(flushed, cursor)? else { return Ok(0) };
+    let next = snapshot.keys(cursor, KEYS_A_STEP, &mut keys)?;
+    drop(snapshot);
+    let secret = service.store.hash_secret();
+    keys.retain(|key| flushed.binary_search(&Space::of(secret, key).0).is_ok());
+    for keys in keys.chunks(KEYS_A_RECORD) {
+        if delete(service, keys, IoMode::NonBlocking).is_err() {
+            delete(service, keys, IoMode::Blocking)?;
+        }
+    }
+    Ok(next)
+}
+
+fn delete(service: &Service, keys: &[Vec<u8>], io_mode: IoMode) -> Result<(), Interrupted> {
+    let Service { store, clock, sequencer: Some(sequencer), .. } = service else { return Ok(()) };
+    if !wait_for_admission(service) {
+        return Ok(());
+    }
+    let delete_all = |view: &mut dyn View| {
+        for key in keys {
+            // `FLUSHALL` may have given the space back to a database since the key was listed.
+            let (space, _) = Space::of(store.hash_secret(), key);
+            if view.catalog()?.database_of(space).is_none() {
+                delete_stored(view, key)?;
+            }
+        }
+        view.save_counts()
+    };
+    if io_mode == IoMode::Blocking {
+        // A dry run, so that it does not wait for the disk with shards locked.
+        delete_all(&mut store.dry_run(sequencer, clock.now_ms(), io_mode)?)?;
+    }
+    let mut lock_set = store.lock_set();
+    keys.iter().for_each(|key| lock_set.add(key));
+    let mut transaction = store.begin(sequencer, lock_set, clock.now_ms(), io_mode)?;
+    delete_all(&mut transaction)?;
+    commit_deletions(service, transaction);
+    Ok(())
+}

@@ -1,0 +1,245 @@
+//! A connection's side of a [blocking command](crate::blocking).
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use abreast_budget::FREE_BYTES;
+use abreast_cluster::Unavailable;
+use abreast_commands::{Access, Attempt, Command, Context, Wait};
+use abreast_log::Position;
+use abreast_store::{KeyId, Written};
+
+use super::dispatch::load_of;
+use super::{Handled, MAX_WAIT, Session};
+use crate::blocking::{BlockedRequest, BlockingJob, Ending, Next, Turn};
+use crate::client::request::Request;
+use crate::exec::jobs::Single;
+use crate::exec::runner::{Load, Pause, RequestFlags, wait_or_refuse};
+use crate::key_changes::feed::Interest;
+use crate::{Server, errors, key_changes};
+
+/// Each attempt locks them all, and joining their queues holds a lock that others wait for.
+const MAX_AWAITED_KEYS: usize = 4096;
+const TOO_MANY_KEYS: &str = "ERR a blocking command can wait for at most 4096 keys";
+/// The memory of a key's queue, and that of a word's copy besides its bytes.
+const KEY_BYTES: usize = 1024;
+const WORD_BYTES: usize = 64;
+const DEMOTED: &str =
+    "UNBLOCKED force unblock from blocking operation, instance state changed (master -> replica?)";
+
+/// The connection's blocked command. Dropping this takes the command out of its queues.
+pub(super) struct Parked {
+    server: Arc<Server>,
+    request: Arc<BlockedRequest>,
+    deadline: Option<Instant>,
+    /// Where it first found nothing.
+    position: Position,
+    /// A turn that the connection is taking itself. It lasts through any pauses of the attempt.
+    turn: Option<Turn>,
+    /// The memory that it takes.
+    pub(super) bytes: usize,
+    /// A backup hears of writes only through the feed.
+    _feed: Option<Interest>,
+}
+
+impl Drop for Parked {
+    fn drop(&mut self) {
+        self.server.blocked.lock().remove(self.request.entry.id);
+    }
+}
+
+impl Session {
+    /// Runs a blocking command, or looks again at one that is parked.
+    pub(super) fn run_blocking(
+        &mut self,
+        command: &'static Command,
+        request: &Request<'_>,
+        words: &[&[u8]],
+        flags: RequestFlags,
+    ) -> Handled {
+        let load = load_of(request);
+        if self.parked.is_none() {
+            // A client that takes no replies could not take its turn, and would hold up its queue.
+            if self.output.backlog() > FREE_BYTES {
+                return Err(Pause::Output);
+            }
+            let context = Context { attempt: Attempt::First, ..self.client.context() };
+            let job = BlockingJob(Single { command, args: request.args(words, &context) });
+            self.run_or_park(&job, load, flags)?;
+        }
+        // The time that it has waited is no sign that the node is behind.
+        let flags = RequestFlags { late: false, ..flags };
+        if self.parked.is_some() { self.resume(load, flags) } else { Ok(()) }
+    }
+
+    /// Makes an attempt. Unless that has answered the request, it returns where it found nothing.
+    fn attempt(
+        &mut self,
+        job: &BlockingJob<'_>,
+        load: Load,
+        flags: RequestFlags,
+    ) -> Result<Option<(Position, Box<Wait>)>, Pause> {
+        let offset = self.output.end();
+        match self.runner().run(job, load, flags)? {
+            Some((position, Some(wait))) => {
+                self.output.retract(offset);
+                self.note_data_command(None, false);
+                Ok(Some((position, wait)))
+            }
+            ran => {
+                self.parked = None;
+                let writes = job.0.command.access == Access::Write;
+                self.note_data_command(ran.map(|(position, _)| position), writes);
+                Ok(None)
+            }
+        }
+    }
+
+    /// Makes the first attempt on the session's service, and joins the queues if that finds nothing.
+    fn run_or_park(&mut self, job: &BlockingJob<'_>, load: Load, flags: RequestFlags) -> Handled {
+        let deferrals = self.client.server.blocked.lock().deferrals;
+        let Some((position, mut wait)) = self.attempt(job, load, flags)? else { return Ok(()) };
+        let first_deadline = wait.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        let deadline = self.parked.take().map_or(first_deadline, |parked| parked.deadline);
+        let (Single { command, args }, mut keys) = (&job.0, 0);
+        command.key_names(args, |_, _| keys += 1);
+        if keys > MAX_AWAITED_KEYS {
+            return self.error(TOO_MANY_KEYS);
+        }
+        let bytes = load.bytes + keys * KEY_BYTES + args.len() * WORD_BYTES;
+        if let Err(why) = self.grow_block(bytes) {
+            return self.error(wait_or_refuse(&self.account, why)?);
+        }
+        let mut words = Vec::from_iter(args.iter().map(|word| word.to_vec()));
+        wait.new_words.drain(..).for_each(|(place, word)| words[place] = word);
+        let request = Arc::new(BlockedRequest {
+            command,
+            words,
+            wait: *wait,
+            context: *args.context(),
+            protocol: self.client.protocol,
+            arrival: flags.arrival,
+            is_large: load.large,
+            service: self.service.clone().expect("the request has just run on it"),
+            entry: Arc::clone(&self.client.entry),
+        });
+        let server = Arc::clone(&self.client.server);
+        let _feed = request.service.sequencer.is_none().then(|| Interest::new(&server));
+        join_queues(&server, &request, position, deferrals);
+        self.parked =
+            Some(Parked { server, request, deadline, position, turn: None, bytes, _feed }.into());
+        Ok(())
+    }
+
+    fn resume(&mut self, load: Load, flags: RequestFlags) -> Handled {
+        let parked = self.parked.as_mut().expect("a command is parked");
+        let (request, id) = (Arc::clone(&parked.request), self.client.entry.id);
+        let has_ended = request.service.has_ended();
+        let has_gone = self.max_wait < MAX_WAIT && !has_ended || request.entry.mailbox.is_closed();
+        let next = parked.turn.map(Next::Run).unwrap_or_else(|| {
+            let mut queues = parked.server.blocked.lock();
+            if has_ended || has_gone || parked.deadline.is_some_and(|it| it <= Instant::now()) {
+                queues.release(
+                    id,
+                    if has_ended { Ending::Failed(DEMOTED) } else { Ending::TimedOut },
+                );
+            }
+            queues.next_for(id)
+        });
+        match next {
+            Next::Wait => return Err(Pause::Blocked(parked.deadline)),
+            Next::WaitForOutcome => return Err(Pause::Blocked(None)),
+            Next::Run(_) | Next::End(Ending::TimedOut) if has_gone => {
+                self.parked = None;
+                return Err(Pause::Close);
+            }
+            Next::Run(turn) => {
+                parked.turn = Some(turn);
+                self.take_turn_in_queue(&request, turn, load, flags)?;
+            }
+            // A read on a backup goes on waiting, on the node's next service.
+            Next::End(Ending::Failed(DEMOTED)) if request.service.sequencer.is_none() => {
+                let context = Context { attempt: Attempt::First, ..self.client.context() };
+                request.with_job(context, |job| self.run_or_park(job, load, flags))?;
+            }
+            Next::End(ending) => self.answer_parked(ending, flags),
+        }
+        // It may have another turn already, but other connections come first.
+        if self.parked.is_some() { Err(Pause::Blocked(Some(Instant::now()))) } else { Ok(()) }
+    }
+
+    fn take_turn_in_queue(
+        &mut self,
+        request: &BlockedRequest,
+        turn: Turn,
+        load: Load,
+        flags: RequestFlags,
+    ) -> Handled {
+        let is_unreadable = request.service.store.readable().position < turn.written_at;
+        if request.command.access == Access::Read && is_unreadable && !request.service.has_ended() {
+            return Err(Pause::Position(turn.written_at, None));
+        }
+        let context = Context { attempt: Attempt::Ready(turn.place), ..self.client.context() };
+        if let Some((position, _)) =
+            request.with_job(context, |job| self.attempt(job, load, flags))?
+        {
+            self.parked.as_mut().expect("it has not been answered").turn = None;
+            let mut queues = self.client.server.blocked.lock();
+            queues.end_turn(self.client.entry.id, turn, position);
+            queues.wake_due();
+        }
+        Ok(())
+    }
+
+    fn answer_parked(&mut self, ending: Ending, flags: RequestFlags) {
+        let (parked, offset) =
+            (self.parked.take().expect("a command is parked"), self.output.end());
+        let BlockedRequest { service, command, .. } = &*parked.request;
+        let (position, writes) = match ending {
+            Ending::Served(served) => {
+                self.reply().encoded(&served.reply);
+                (served.position, command.access == Access::Write)
+            }
+            Ending::TimedOut if service.may_read() != Err(Unavailable::Stale) => {
+                self.reply().null_array();
+                (parked.position, false)
+            }
+            Ending::TimedOut => return self.reply().error(errors::STALE),
+            Ending::Failed(error) => return self.reply().error(error),
+        };
+        if flags.wrapped {
+            self.output.wrap(offset, position);
+        }
+        if service.sequencer.is_some() {
+            let otherwise = if writes { errors::UNCERTAIN } else { errors::ROLE_CHANGED };
+            self.output.hold(offset, position, otherwise);
+        }
+        self.note_data_command(Some(position), writes);
+    }
+}
+
+/// Adds a request that found nothing at `position`, and tries the keys that may have something by now.
+/// `deferrals` is that count from before the attempt.
+fn join_queues(server: &Server, request: &Arc<BlockedRequest>, position: Position, deferrals: u64) {
+    let (service, space) = (&request.service, request.newest_space());
+    let mut queues = server.blocked.lock();
+    queues.add(Arc::clone(request), space);
+    // It may have left a key to others, who have gone since without taking anything.
+    let may_have_deferred = queues.deferrals != deferrals;
+    drop(queues);
+    let mut changed = Vec::new();
+    request.awaited_keys(space, |_, key| {
+        if may_have_deferred || service.store.may_have_changed(key.hashed(), position) {
+            changed.push(KeyId::from(key.hashed()));
+        }
+    });
+    if !changed.is_empty() {
+        let has_moved = request.newest_space() != space;
+        let newest = key_changes::newest_position(service);
+        let keys = changed.into_iter().map(|key| (key, newest)).collect();
+        let written =
+            Written { keys, everything: has_moved.then_some(newest), ..Written::default() };
+        server.blocked.serve(server, &written, &mut { key_changes::ATTEMPTS_A_CALL });
+        key_changes::pass_on(server, service);
+    }
+}

@@ -1,0 +1,149 @@
+//! Which clients have read which keys. A client is forgotten for a key once it has been told of a write.
+//!
+//! The table has a share of the node's memory. When that is full, keys are invalidated early, in the order
+//! of their hashes. A client that has gone stays in its keys' entries until then, or until they are written.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Weak};
+
+use abreast_cluster::Service;
+use abreast_log::Position;
+use abreast_store::{KeyId, Store, Written};
+use abreast_view::Author;
+use bytes::Bytes;
+
+use super::Recipient;
+use super::reads::Reads;
+use crate::Server;
+use crate::key_changes::newest_position;
+
+/// The table may take one part in this many of `--memory`.
+const MEMORY_SHARE: u64 = 32;
+/// What an entry takes besides its key's name, in a tree whose nodes may be half empty.
+const ENTRY_BYTES: usize = 128;
+
+struct Cached {
+    name: Bytes,
+    /// Where the client first read it. Only later writes concern the client.
+    read_at: Position,
+}
+
+#[derive(Default)]
+pub(crate) struct Table {
+    /// Every client that has tracking on, in any mode.
+    clients: HashMap<Author, Recipient>,
+    entries: BTreeMap<(KeyId, Author), Cached>,
+    bytes: usize,
+    /// The entry that was last dropped to make room.
+    hand: Option<(KeyId, Author)>,
+    /// The store in which each entry's key is awaited.
+    store: Weak<Store>,
+}
+
+impl Table {
+    /// How many clients have tracking on, and how many entries there are.
+    pub(crate) fn counts(&self) -> (usize, usize) {
+        (self.clients.len(), self.entries.len())
+    }
+
+    pub(super) fn add_client(&mut self, client: Author, recipient: Recipient) {
+        self.clients.insert(client, recipient);
+    }
+
+    pub(super) fn remove_client(&mut self, client: Author) {
+        self.clients.remove(&client);
+    }
+
+    /// Drops some entries, if no client is left. Call it many times a second.
+    pub(crate) fn tidy(&mut self) {
+        for _ in 0..if self.clients.is_empty() { 4096 } else { 0 } {
+            let Some((&first, _)) = self.entries.first_key_value() else { return };
+            self.remove(first);
+        }
+    }
+
+    fn remove(&mut self, entry: (KeyId, Author)) -> Option<Cached> {
+        let cached = self.entries.remove(&entry)?;
+        self.bytes -= ENTRY_BYTES + cached.name.len();
+        self.store.upgrade().inspect(|store| store.awaited().remove(entry.0));
+        Some(cached)
+    }
+
+    fn invalidate(&mut self, server: &Server, entry: (KeyId, Author), position: Position) {
+        if let (Some(cached), Some(recipient)) = (self.remove(entry), self.clients.get(&entry.1)) {
+            recipient.invalidate(server, vec![cached.name], position);
+        }
+    }
+
+    /// Tells every client to drop its whole cache. The entries stay, since there may be millions.
+    fn invalidate_all(&self, server: &Server, position: Position) {
+        self.clients.values().for_each(|it| it.invalidate(server, Vec::new(), position));
+    }
+
+    /// Invalidates what was `written`. A client that has signed a write is not told of it.
+    pub(crate) fn note(&mut self, server: &Server, written: &Written) {
+        if let Some(position) = written.everything {
+            self.invalidate_all(server, position);
+        }
+        let mut outdated = Vec::new();
+        for &(key, position) in &written.keys {
+            let readers = self.entries.range((key, Author::MIN)..=(key, Author::MAX));
+            let is_told = |client| !written.authors.contains(&(position, client));
+            let readers =
+                readers.filter(|(entry, cached)| cached.read_at < position && is_told(entry.1));
+            outdated.extend(readers.map(|(entry, _)| *entry));
+            outdated.drain(..).for_each(|entry| self.invalidate(server, entry, position));
+        }
+    }
+
+    fn add(&mut self, server: &Server, service: &Service, entry: (KeyId, Author), cached: Cached) {
+        if self.store.as_ptr() != Arc::as_ptr(&service.store) {
+            if !self.entries.is_empty() {
+                self.invalidate_all(server, Position::ZERO);
+            }
+            (self.entries, self.bytes, self.store) =
+                (BTreeMap::new(), 0, Arc::downgrade(&service.store));
+        }
+        self.entries.entry(entry).or_insert_with(|| {
+            service.store.awaited().add(entry.0);
+            self.bytes += ENTRY_BYTES + cached.name.len();
+            cached
+        });
+        while self.bytes as u64 > server.memory / MEMORY_SHARE {
+            let ahead = self.hand.and_then(|hand| self.entries.range(hand..).next());
+            let (&victim, _) = ahead.or(self.entries.first_key_value()).expect("it takes memory");
+            self.hand = Some(victim);
+            self.invalidate(server, victim, Position::ZERO);
+        }
+    }
+}
+
+/// Remembers what `client` has just read at `position`, and invalidates what has changed already.
+pub(super) fn remember(
+    server: &Server,
+    service: &Service,
+    client: Author,
+    reads: Reads,
+    position: Position,
+) {
+    let table = &server.tracking.table;
+    if reads.are_too_many() || service.has_ended() {
+        table.lock().clients.get(&client).inspect(|it| it.invalidate(server, Vec::new(), position));
+        return;
+    }
+    // With `then_wrote`, the record at `position` may be its own.
+    let unchanged_since = Position(position.0.saturating_sub(reads.then_wrote.into()));
+    for key in &reads.keys {
+        let entry = (key.hashed().into(), client);
+        table.lock().add(
+            server,
+            service,
+            entry,
+            Cached { name: key.name.clone(), read_at: position },
+        );
+        if service.store.may_have_changed(key.hashed(), unchanged_since) {
+            let newest = newest_position(service);
+            table.lock().invalidate(server, entry, newest);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! How many keys each space has.
+//!
+//! The log's totals are those of all spaces together. The counts of each space but 0 are members of
+//! the shards' [reserved keys](crate::expiry), at the far end of the expiry index. A transaction that
+//! has locked a key has therefore locked its count, and writes both in one record. Space 0 has what
+//! is left of the totals, so its keys cost nothing more.
+//!
+//! | key | field | value |
+//! | --- | --- | --- |
+//! | `0xff`, the shard's number | eight bytes of `0xff`, `0xfe`, the tag, 0, the space's number in four bytes | two varints: keys, and keys with deadlines |
+//!
+//! A space that has no keys in a shard has no member there.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::Included;
+use std::ops::ControlFlow;
+
+use abreast_log::{Position, varint};
+use abreast_view::{
+    Direction, HashSecret, HashedKey, Interrupted, SPACE_MARKER, Space, SpaceTotals, Totals, View,
+};
+use parking_lot::Mutex;
+
+use crate::IoMode;
+use crate::expiry::IndexShard;
+use crate::key::{Cursor, SHARDS, first_hash, shard_of};
+
+/// It reads as an entry of the expiry index that is never due, for a key with the prefix of space 0.
+/// No key has that prefix, so it is never a real entry.
+fn field(secret: &HashSecret, space: Space) -> [u8; 22] {
+    let mut field = [0xff; 22];
+    (field[8], field[17]) = (SPACE_MARKER, 0);
+    field[9..17].copy_from_slice(&secret.database_tag());
+    field[18..].copy_from_slice(&space.0.to_be_bytes());
+    field
+}
+
+fn decode(mut value: &[u8]) -> Totals {
+    let mut next = || varint::take(&mut value).expect("a count is two varints") as i64;
+    Totals { keys: next(), expiring: next() }
+}
+
+/// What a transaction has yet to add to the counts, by shard and space.
+#[derive(Default)]
+pub(crate) struct Uncounted(BTreeMap<(usize, Space), Totals>);
+
+impl Uncounted {
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn add(&mut self, shard: usize, space: Space, change: Totals) {
+        let sum = self.0.entry((shard, space)).or_default();
+        *sum = *sum + change;
+    }
+
+    /// Writes the new counts.
+    pub(crate) fn save(self, view: &mut dyn View) -> Result<(), Interrupted> {
+        if !view.catalog()?.has_prefixed_keys {
+            let mut catalog = view.catalog()?.clone();
+            catalog.has_prefixed_keys = true;
+            view.set_catalog(catalog)?;
+        }
+        let mut value = Vec::new();
+        for ((shard, space), mut sum) in self.0 {
+            let (key, field) = (IndexShard(shard).key(), field(view.hash_secret(), space));
+            let key = HashedKey::new(view.hash_secret(), &key);
+            // A slow transaction has no locks, and must notice if another changes the count.
+            view.declare(key)?;
+            view.read(key, &field, &mut |old| sum = sum + decode(old))?;
+            value.clear();
+            [sum.keys, sum.expiring].into_iter().for_each(|it| varint::put(&mut value, it as u64));
+            if sum.keys == 0 { view.erase(key, &field) } else { view.write(key, &field, &[&value]) }
+        }
+        Ok(())
+    }
+}
+
+/// As [`View::space_totals`]. If any key has a prefix it reads every shard, which takes a thread.
+pub(crate) fn sum(view: &mut dyn View, io_mode: IoMode) -> Result<SpaceTotals, Interrupted> {
+    let (mut sums, mut rest) = (SpaceTotals::new(), view.totals());
+    let shards = match view.catalog()?.has_prefixed_keys && rest.keys > 0 {
+        true if io_mode == IoMode::NonBlocking => return Err(Interrupted::TooMuchWork),
+        true => SHARDS,
+        false => 0,
+    };
+    for shard in 0..shards {
+        read_shard(view, shard, |space, count| {
+            let sum = sums.entry(space).or_default();
+            *sum = *sum + count;
+            rest = rest + Totals { keys: -count.keys, expiring: -count.expiring };
+        })?;
+    }
+    sums.extend((rest.keys > 0).then_some((Space::ZERO, rest)));
+    Ok(sums)
+}
+
+/// As [`View::skip_to_spaces`].
+pub(crate) fn skip_to(
+    view: &mut dyn View,
+    spaces: &[Space],
+    cursor: u64,
+) -> Result<Option<u64>, Interrupted> {
+    if spaces.first() == Some(&Space::ZERO) {
+        return Ok(Some(cursor));
+    }
+    // Asking for the totals also makes a transaction depend on every key, as this answer does.
+    if view.totals().keys == 0 || !view.catalog()?.has_prefixed_keys {
+        return Ok(None);
+    }
+    for shard in shard_of(Cursor::of(cursor).hashes().start)..SHARDS {
+        let mut has_any = false;
+        read_shard(view, shard, |space, _| has_any |= spaces.binary_search(&space).is_ok())?;
+        if has_any {
+            return Ok(Some(cursor.max(Cursor::of(first_hash(shard)).hashes().start)));
+        }
+    }
+    Ok(None)
+}
+
+/// Shows `visit` each count of one shard.
+fn read_shard(
+    view: &mut dyn View,
+    shard: usize,
+    mut visit: impl FnMut(Space, Totals),
+) -> Result<(), Interrupted> {
+    let key = IndexShard(shard).key();
+    let key = HashedKey::new(view.hash_secret(), &key);
+    let [first, last] = [0, u32::MAX].map(|number| field(view.hash_secret(), Space(number)));
+    let range = (Included(&first[..]), Included(&last[..]));
+    view.read_members(key, range, Direction::Forward, &mut |field, value| {
+        let number = field.last_chunk().expect("a count's field ends with its space");
+        visit(Space(u32::from_be_bytes(*number)), decode(value));
+        ControlFlow::Continue(())
+    })
+}
+
+/// The newest [`sum`] that a snapshot has made, with its position.
+#[derive(Default)]
+pub(crate) struct LastSum(Mutex<(Position, SpaceTotals)>);
+
+impl LastSum {
+    /// The sum, if it is from `position`. With None, wherever it is from.
+    pub(crate) fn get(&self, position: Option<Position>) -> Option<SpaceTotals> {
+        let last = self.0.lock();
+        position.is_none_or(|position| position == last.0).then(|| last.1.clone())
+    }
+
+    pub(crate) fn offer(&self, position: Position, sums: &SpaceTotals) {
+        let mut last = self.0.lock();
+        if last.0 < position {
+            *last = (position, sums.clone());
+        }
+    }
+}

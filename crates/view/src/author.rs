@@ -1,0 +1,24 @@
+//! Signing a record, so that the client that wrote it need not be told of its own writes.
+
+use std::num::NonZeroU64;
+
+use abreast_log::Record;
+
+use crate::View;
+
+/// The kind of the [event](abreast_log::Event). Its payload is the author in eight bytes.
+const SIGNED: u8 = 4;
+
+/// A random number that stands for one client.
+pub type Author = NonZeroU64;
+
+/// Adds `author` to the view's record.
+pub fn sign(view: &mut dyn View, author: Author) {
+    view.log_event(SIGNED, &[&author.get().to_le_bytes()]);
+}
+
+/// Who has signed `record`, if anybody has.
+pub fn author_of(record: Record<'_>) -> Option<Author> {
+    let event = record.events().find(|event| event.kind == SIGNED)?;
+    Author::new(u64::from_le_bytes(event.payload.try_into().ok()?))
+}

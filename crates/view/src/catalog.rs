@@ -1,0 +1,181 @@
+//! The catalog: where each database's keys are, and the settings that every request needs.
+//!
+//! A database's keys lie in a *space*, which is a prefix of stored keys. Space 0 has no prefix.
+//! `SWAPDB` exchanges two databases' spaces, and `FLUSHDB` gives its database an empty one, so both
+//! write one small object however many keys there are.
+
+use std::collections::BTreeMap;
+
+use abreast_log::{Totals, varint};
+
+use crate::{HashSecret, RESERVED_PREFIX};
+
+/// The first byte of a space's prefix. UTF-8 never uses it.
+pub const SPACE_MARKER: u8 = 0xfe;
+
+/// One of the numbered keyspaces that `SELECT` chooses from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Database(u8);
+
+impl Database {
+    /// How many there are.
+    pub const COUNT: usize = 16;
+    /// The one that a connection starts in.
+    pub const ZERO: Self = Self(0);
+
+    /// The database with this number, if there is one.
+    pub fn new(number: i64) -> Option<Self> {
+        Self::all().find(|database| i64::from(database.0) == number)
+    }
+
+    /// Every database, in order.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..Self::COUNT as u8).map(Self)
+    }
+
+    /// Its number.
+    #[inline]
+    pub fn number(self) -> u8 {
+        self.0
+    }
+
+    /// The space that it has in a new cluster, and after `FLUSHALL`.
+    pub fn home(self) -> Space {
+        Space(self.0.into())
+    }
+}
+
+/// A set of stored keys that share a prefix: [`SPACE_MARKER`], the cluster's
+/// [tag](HashSecret::database_tag), and the space's number as a varint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Space(pub u32);
+
+impl Space {
+    /// The keys that have no prefix.
+    pub const ZERO: Self = Self(0);
+
+    /// The space of a stored key, and what follows the key's prefix.
+    #[inline]
+    pub fn of<'k>(secret: &HashSecret, key: &'k [u8]) -> (Self, &'k [u8]) {
+        let split = || {
+            let mut rest = Self::strip_tag(secret, key)?;
+            Some((Self(varint::take(&mut rest)?.try_into().ok()?), rest))
+        };
+        split().unwrap_or((Self::ZERO, key))
+    }
+
+    /// What follows the part that all prefixes share, if `key` starts with that.
+    #[inline]
+    pub fn strip_tag<'k>(secret: &HashSecret, key: &'k [u8]) -> Option<&'k [u8]> {
+        key.strip_prefix(&[SPACE_MARKER])?.strip_prefix(&secret.database_tag())
+    }
+
+    /// Appends its prefix.
+    pub fn put_prefix(self, secret: &HashSecret, key: &mut Vec<u8>) {
+        if self != Self::ZERO {
+            key.push(SPACE_MARKER);
+            key.extend(secret.database_tag());
+            varint::put(key, self.0.into());
+        }
+    }
+}
+
+/// The counts of each space that has keys.
+pub type SpaceTotals = BTreeMap<Space, Totals>;
+
+/// One replicated object, which the store always has in memory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Catalog {
+    /// Each database's space. They all differ.
+    spaces: [Space; Database::COUNT],
+    /// How often each database has been swapped, so that `WATCH` notices two swaps that cancel.
+    swaps: [u32; Database::COUNT],
+    /// Whether any key may lie outside space 0. If not, the log's totals are those of space 0.
+    pub has_prefixed_keys: bool,
+    /// The bits of `notify-keyspace-events`.
+    pub notifications: u32,
+}
+
+impl Default for Catalog {
+    fn default() -> Self {
+        Self::INITIAL
+    }
+}
+
+impl Catalog {
+    /// The reserved key that it is a member of.
+    pub const KEY: &[u8] = &[RESERVED_PREFIX, 0x10, 2];
+    /// That member's field.
+    pub const FIELD: &[u8] = b"c";
+
+    /// That of a store in which it has never been written.
+    pub const INITIAL: Self = {
+        let (mut spaces, mut number) = ([Space::ZERO; Database::COUNT], 0);
+        while number < Database::COUNT {
+            spaces[number] = Space(number as u32);
+            number += 1;
+        }
+        Self { spaces, swaps: [0; Database::COUNT], has_prefixed_keys: false, notifications: 0 }
+    };
+
+    /// Where the keys of `database` are.
+    #[inline]
+    pub fn space(&self, database: Database) -> Space {
+        self.spaces[usize::from(database.0)]
+    }
+
+    /// Whose keys are in `space`. None if they have been flushed.
+    pub fn database_of(&self, space: Space) -> Option<Database> {
+        Database::all().find(|database| self.space(*database) == space)
+    }
+
+    /// A number that changes whenever `database` is swapped.
+    pub fn swaps(&self, database: Database) -> u32 {
+        self.swaps[usize::from(database.0)]
+    }
+
+    /// Whether every database has the space that it has in `other`, and has been swapped as often.
+    pub fn has_spaces_of(&self, other: &Self) -> bool {
+        self.spaces == other.spaces && self.swaps == other.swaps
+    }
+
+    /// Gives `database` a space that no other has.
+    pub fn assign(&mut self, database: Database, space: Space) {
+        assert_eq!(self.database_of(space), None, "two databases never share a space");
+        self.spaces[usize::from(database.0)] = space;
+    }
+
+    /// Exchanges two databases' spaces.
+    pub fn swap(&mut self, databases: [Database; 2]) {
+        let [a, b] = databases.map(|database| usize::from(database.0));
+        self.spaces.swap(a, b);
+        [a, b].into_iter().for_each(|at| self.swaps[at] = self.swaps[at].wrapping_add(1));
+    }
+
+    /// What it becomes when every key is deleted.
+    #[must_use]
+    pub fn emptied(&self) -> Self {
+        Self { swaps: self.swaps, notifications: self.notifications, ..Self::INITIAL }
+    }
+
+    /// Its stored form: varints for the flag, the notifications, the spaces and the swaps.
+    pub fn encode(&self) -> Vec<u8> {
+        let (mut bytes, settings) =
+            (Vec::new(), [self.has_prefixed_keys.into(), self.notifications]);
+        let numbers =
+            settings.into_iter().chain(self.spaces.map(|space| space.0)).chain(self.swaps);
+        numbers.for_each(|number| varint::put(&mut bytes, number.into()));
+        bytes
+    }
+
+    /// The opposite of [`Self::encode`].
+    ///
+    /// # Panics
+    /// If `bytes` did not come from there.
+    pub fn decode(mut bytes: &[u8]) -> Self {
+        let mut next = || varint::take(&mut bytes).expect("a stored catalog is whole") as u32;
+        let (has_prefixed_keys, notifications) = (next() != 0, next());
+        let spaces = std::array::from_fn(|_| Space(next()));
+        Self { spaces, swaps: std::array::from_fn(|_| next()), has_prefixed_keys, notifications }
+    }
+}
