@@ -7,7 +7,7 @@
 //!
 //! ```text
 //! primary                                              backup
-//! client ─► sealer ─► sync
+//! client ─► sealer ─► log-writer: sync
 //!              ╚════════════════ batches ════════════► receiver: sync, and confirm
 //! client ◄─────── shipper: commit ◄── confirmation ───────┘
 //!                    ╚══════════ commit ═════════════► receiver ─► replayer ─► readable
@@ -17,8 +17,9 @@
 //!
 //! | thread | module | does |
 //! | --- | --- | --- |
-//! | sealer | `wal::flush`, `primary::leadership` | closes batches on the primary, packs them with the help of the packers, and writes them |
-//! | deputy-sealer | `primary::group_commit` | the seals that cannot wait for a sealer that is held by the disk |
+//! | sealer | `primary::group_commit`, `primary::pacing`, `primary::leadership` | closes batches on the primary |
+//! | compressor | `primary::group_commit` | packs large ones with the help of the packers, and adds them to the log |
+//! | log-writer | `wal::flush` | writes and syncs them |
 //! | one for each call made | `peers`, `primary::log_sender`, `transfer::send`, `peers::reverse_dial` | sends messages, the log, checkpoints; fetches those from a node that cannot call |
 //! | one for each call taken | `node::listener`, then `peers`, `backup::log_receiver`, `backup::relay`, `transfer::receive` or `admin::requests` | takes those, and an operator's requests |
 //! | replayer | `backup::replayer` | feeds committed batches to replay |
@@ -31,7 +32,7 @@
 //! Every thread reaches the driver through `runtime::shared`, and only `driver::lock` takes its lock. The
 //! driver imports none of the threads: `node` gives it the functions that start those which make calls.
 //!
-//! Locks are taken in this order: `Shared::swapping`, the log's writer or the turn to seal, the driver, any other.
+//! Locks are taken in this order: `Shared::swapping`, the log's writer, the packer or the turn to seal, the driver, any other.
 //! The server sees none of this. It asks the [`Node`] for the present [`Service`].
 
 mod admin;

@@ -5,7 +5,6 @@ mod lock;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use abreast_log::{Batch, Draft, Epoch, EpochId, Mark, Position};
 use abreast_replication::{
@@ -32,8 +31,6 @@ use crate::{Service, clock};
 
 /// Ticks between two looks at the whole cluster.
 const TICKS_PER_REVIEW: u64 = 5;
-/// If the sealer is held by the disk for this long, its deputy seals, so that overload is noticed.
-const MAX_UNSEALED: Duration = Duration::from_millis(50);
 /// A store that stands still may never reach full pressure, since ever fewer writes are admitted.
 const BLOCKING_PRESSURE: f64 = 0.5;
 
@@ -174,7 +171,6 @@ impl Driver {
             Output::Lease(until) => self.renew_lease(shared, until),
             Output::Close => {
                 self.leadership.as_mut().expect("only a leader closes").close();
-                shared.sealing.call_deputy();
             }
             Output::StopLeading => self.stop_leading(shared),
             Output::Commit(position) => {
@@ -248,7 +244,8 @@ impl Driver {
         let leadership = Leadership::begin(end, epoch, store_bytes, shared.options.tuning, clock);
         let first = self.leadership.insert(leadership).seal(clock::now());
         self.log(shared, first);
-        shared.disk.wake_sealer();
+        shared.disk.wake_writer.notify_one();
+        shared.sealing.wake_sealer.notify_one();
     }
 
     fn renew_lease(&mut self, shared: &Shared, until: Time) {
@@ -399,11 +396,6 @@ impl Driver {
             self.end.position,
             observe,
         );
-        let is_late =
-            |l: &Leadership| clock::now() > l.sealed_at + MAX_UNSEALED && l.has_unsealed();
-        if self.leadership.as_ref().is_some_and(is_late) {
-            shared.sealing.call_deputy();
-        }
         self.leadership.iter_mut().for_each(Leadership::update_admission);
     }
 

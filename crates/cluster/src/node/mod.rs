@@ -357,8 +357,9 @@ fn start_threads(
     vec![
         shared.spawn("peer-port", async |shared| listener::listen(shared, listener).await),
         shared.spawn("ticker", async |shared| tick_and_coordinate(shared, calls).await),
-        shared.spawn("sealer", async |shared| flush::run_sealer(shared)),
-        shared.spawn("deputy-sealer", group_commit::run_deputy),
+        shared.spawn("sealer", group_commit::run_sealer),
+        shared.spawn("compressor", group_commit::run_compressor),
+        shared.spawn("log-writer", flush::run_writer),
         shared.spawn("scribe", watermark::keep_remembering),
         shared.spawn("chores", maintenance::run),
         shared.spawn("restorer", log_repair::keep_searching),

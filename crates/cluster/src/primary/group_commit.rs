@@ -1,17 +1,28 @@
-//! Who seals, and when. A seal waits for clients' threads and copies their records, which may be
-//! huge, so it must hold up no heartbeat: it runs neither under the driver's lock nor on the ticker.
+//! Group commit on the primary: a pipeline of three threads, so that each works on a different seal.
 //!
-//! The sealer does nearly all of it. But it also writes the log, so it has a deputy for the seals that
-//! cannot wait for a disk.
+//! The *sealer* gathers records into batches, at the times that the [`Pacer`] chooses. The
+//! *compressor* packs them and adds them to the log, which ships them. The
+//! [*log writer*](crate::wal::flush) syncs them. The sealer never waits long for the other two, so
+//! admission control sees the queue grow when the disk is slow.
+//!
+//! A seal waits for clients' threads and copies their records, which may be huge. It must hold up no
+//! heartbeat, so it runs neither under the driver's lock nor on the ticker.
 
 use std::sync::Arc;
+use std::thread::sleep;
 
-use abreast_log::Batch;
+use abreast_log::{Batch, Packer, Sequencer};
+use abreast_replication::Time;
 use parking_lot::MutexGuard;
 
 use crate::clock;
-use crate::primary::leadership::Leadership;
+use crate::primary::leadership::{IDLE_TICK, Leadership};
+use crate::primary::pacing::{MAX_PACE, Pacer, Schedule};
 use crate::runtime::shared::Shared;
+
+/// The sealer packs up to this much itself, since that delays the next seal by little and saves waking
+/// a thread.
+const SMALL_SEAL_BYTES: usize = 64 << 10;
 
 /// The right to seal, which keeps batches in order and each point on the batch that it was meant for.
 /// It is taken before the driver's lock.
@@ -43,18 +54,79 @@ impl<'a> Turn<'a> {
             driver.log(self.shared, batches);
             driver.update_clock(self.shared);
         });
-        self.shared.disk.wake_sealer();
+        self.shared.disk.wake_writer.notify_one();
     }
 }
 
-/// The deputy's thread.
-pub(crate) async fn run_deputy(shared: &Arc<Shared>) {
-    loop {
-        shared.sealing.wake_deputy.notified().await;
-        let turn = Turn::take(shared);
-        let batches = turn.seal();
-        if shared.inspect(|it| it.leadership.as_ref().is_some_and(Leadership::is_closing)) {
-            turn.log(batches);
+/// The sealer's thread.
+pub(crate) async fn run_sealer(shared: &Arc<Shared>) {
+    while shared.is_running() {
+        shared.sealing.wake_sealer.notified().await;
+        let sequencer = shared.inspect(|it| Some(Arc::clone(&it.leadership.as_ref()?.sequencer)));
+        sequencer.iter().for_each(|sequencer| seal_epoch(shared, sequencer));
+    }
+}
+
+/// Seals until `sequencer` is closed, or the node stops leading with it.
+fn seal_epoch(shared: &Arc<Shared>, sequencer: &Arc<Sequencer>) {
+    let is_current = |leadership: &Leadership| Arc::ptr_eq(&leadership.sequencer, sequencer);
+    let mut pacer = Pacer::new(clock::now(), sequencer.assigned());
+    while shared.is_running() && shared.inspect(|it| it.leadership.as_ref().is_some_and(is_current))
+    {
+        let has_records = sequencer.wait_for_records(IDLE_TICK);
+        if sequencer.is_closed() {
+            let turn = Turn::take(shared);
+            return turn.log(turn.seal());
+        }
+        if has_records {
+            wait_until_due(shared, sequencer, &mut pacer);
+            pacer.note_seal(clock::now(), sequencer.assigned());
+        }
+        let bytes: usize = Turn::take(shared).seal().iter().map(|it| it.bytes().len()).sum();
+        match shared.sealing.packer.try_lock() {
+            _ if bytes == 0 => {}
+            Some(mut packer) if bytes <= SMALL_SEAL_BYTES => pack_and_log(shared, &mut packer),
+            _ => shared.sealing.wake_compressor.notify_one(),
         }
     }
+}
+
+/// Keeps the pace, and then waits a little for the last seal's sync. More batches would only share
+/// the next sync, and cost more than one.
+fn wait_until_due(shared: &Shared, sequencer: &Sequencer, pacer: &mut Pacer) {
+    let (Schedule { look_at, seal_at }, latest) = (pacer.schedule(), clock::now() + MAX_PACE);
+    let at_look = look_at.is_some_and(sleep_until).then(|| sequencer.assigned());
+    if look_at.is_none() {
+        let mut seen = sequencer.assigned();
+        while sleep_until(latest.min(clock::now() + std::time::Duration::from_micros(20)))
+            && std::mem::replace(&mut seen, sequencer.assigned()) != seen
+        {}
+    }
+    if sleep_until(seal_at)
+        && let Some(at_look) = at_look
+    {
+        pacer.observe(clock::now(), at_look, sequencer.assigned());
+    }
+    shared.disk.wait_for_sync(pacer.sealed(), latest.saturating_sub(clock::now()));
+}
+
+/// Says whether `time` was still to come.
+fn sleep_until(time: Time) -> bool {
+    time.checked_sub(clock::now()).map(sleep).is_some()
+}
+
+/// The compressor's thread.
+pub(crate) async fn run_compressor(shared: &Arc<Shared>) {
+    while shared.is_running() {
+        shared.sealing.wake_compressor.notified().await;
+        pack_and_log(shared, &mut shared.sealing.packer.lock());
+    }
+}
+
+fn pack_and_log(shared: &Arc<Shared>, packer: &mut Packer) {
+    let unlogged = shared.inspect(|it| it.leadership.as_ref().map(Leadership::unlogged));
+    let batches = packer.pack(unlogged.unwrap_or_default());
+    shared.drive(|driver| driver.log(shared, batches));
+    // Only now that the batches are on their way, since a backup has further to go than this disk.
+    shared.disk.wake_writer.notify_one();
 }

@@ -1,4 +1,4 @@
-//! What a node holds while it leads: when to seal, what to mark, and when to refuse writes.
+//! What a node holds while it leads: what to mark, and when to refuse writes.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,11 +13,6 @@ use crate::{ClusterClock, Service, Tuning, clock};
 
 /// How often an idle primary moves the log's time on, while some key is about to expire.
 pub(crate) const IDLE_TICK: Duration = Duration::from_millis(10);
-/// Under load, sealing waits up to this long after the last, so that per-batch costs stay small.
-const MAX_PACE: Duration = Duration::from_millis(4);
-/// The rate, in records a second, that earns the whole [`MAX_PACE`]. Lower rates wait in proportion,
-/// so a light load waits less than a sync takes anyway.
-const FULL_PACE_RATE: f64 = 500_000.0;
 /// The longest between checkpoints while a disk is nearly full. Deletions free no room before one.
 const FULL_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 /// The least between checkpoints that are taken early, to free memory.
@@ -42,7 +37,7 @@ pub(crate) struct Leadership {
     filled_at_seal: u64,
     /// Sealed, and not yet in the log. The sealer packs copies of these, without the driver's lock.
     unlogged: VecDeque<Batch>,
-    pub(crate) sealed_at: Time,
+    sealed_at: Time,
     /// What the next seal must end in, at least.
     due: Point,
     tuning: Tuning,
@@ -50,9 +45,6 @@ pub(crate) struct Leadership {
     /// When the first batch after the last checkpoint was sealed, and the size of all since.
     unchecked_since: Time,
     unchecked_bytes: u64,
-    pace: Duration,
-    /// When the last review was, and the committed position then.
-    reviewed: Option<(Time, Position)>,
     admission: Admission,
     /// The end of the last batch with writes. Time records pass no gate, so a trickle of them must
     /// not count as a distant backup's queue: it would keep the gate shut for ever.
@@ -120,16 +112,9 @@ impl Leadership {
             scrubbed_at: clock::now(),
             unchecked_since: clock::now(),
             unchecked_bytes: 0,
-            pace: Duration::ZERO,
-            reviewed: None,
             admission: Admission::default(),
             written: end.position,
         }
-    }
-
-    /// Where records will appear, and the earliest time to seal them, unless no more will.
-    pub(crate) fn head(&self) -> Option<(Arc<Sequencer>, Time)> {
-        (!self.closed).then(|| (Arc::clone(&self.sequencer), self.sealed_at + self.pace))
     }
 
     /// Whether records are waiting for the next seal.
@@ -284,13 +269,8 @@ impl Leadership {
         true
     }
 
-    /// Sets the pace of sealing, and tells admission control how the backups are doing.
+    /// Tells admission control how the backups are doing.
     pub(crate) fn review(&mut self, now: Time, committed: Position, backups: &[Backup]) {
-        let last = self.reviewed.replace((now, committed));
-        if let Some((then, before)) = last.filter(|(then, _)| *then < now) {
-            let rate = (committed.0 - before.0) as f64 / (now - then).as_secs_f64();
-            self.pace = MAX_PACE.mul_f64((rate / FULL_PACE_RATE).min(1.0));
-        }
         self.admission.review(now, committed.min(self.written), backups);
     }
 

@@ -1,15 +1,12 @@
-//! Who writes the log: the thread that queued batches, along with all others that wait. That is
-//! group commit, with no hand-off. The sealer does what is left.
+//! Writes and syncs all the batches that are queued. On a backup the thread that received them does
+//! so, with no hand-off. The log writer's thread does the rest: the primary's batches, and cuts.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use abreast_log::{Batch, DiskError, Packer};
+use abreast_log::{Batch, DiskError};
 use abreast_replication::{Envelope, Input, Name};
 
 use crate::clock;
-use crate::primary::group_commit::Turn;
-use crate::primary::leadership::IDLE_TICK;
 use crate::runtime::shared::Shared;
 use crate::wal::GROUP_BYTES;
 use crate::wal::queue::Job;
@@ -38,6 +35,7 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
                     writer.append(group)?;
                     let stands_out = shared.disk.syncs.lock().end(clock::now());
                     let end = writer.end().position;
+                    shared.disk.set_synced(end);
                     replies.extend(shared.handle_and_divert(Input::Synced(end), reply_to));
                     shared.tail.synced(end);
                     if stands_out {
@@ -61,26 +59,10 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
     replies
 }
 
-/// The sealer's thread.
-pub(crate) fn run_sealer(shared: &Arc<Shared>) {
-    let mut packer = Packer::start();
+/// The log writer's thread.
+pub(crate) async fn run_writer(shared: &Arc<Shared>) {
     while shared.is_running() {
-        let head = shared.drive(|driver| driver.leadership.as_ref().and_then(|l| l.head()));
-        if let Some((sequencer, not_before)) = head {
-            if !shared.disk.has_jobs() && sequencer.wait_for_records(IDLE_TICK) {
-                let wait = not_before.saturating_sub(clock::now());
-                if wait > Duration::ZERO {
-                    std::thread::sleep(wait);
-                }
-            }
-            let batches = Turn::take(shared).seal();
-            let batches = packer.pack(batches);
-            shared.drive(|driver| driver.log(shared, batches));
-        } else {
-            shared.disk.wait_for_jobs(IDLE_TICK);
-        }
-        if shared.disk.has_jobs() {
-            flush(shared, None);
-        }
+        flush(shared, None);
+        shared.disk.wake_writer.notified().await;
     }
 }

@@ -1,10 +1,11 @@
 //! Changes to the log, in the order in which the state machine saw them. They are queued under the
-//! driver's lock, and done in `writing`.
+//! driver's lock, and done in `flush`.
 
 use std::time::Duration;
 
 use abreast_log::{Batch, Position, Writer};
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::Notify;
 
 use crate::wal::sync_times::SyncTimes;
 
@@ -20,14 +21,17 @@ pub(crate) struct Disk {
     pub(crate) writer: Mutex<Writer>,
     /// Bounded on the primary by overload, and on a backup by not reading while it writes.
     jobs: Mutex<Vec<Job>>,
-    wake_sealer: Condvar,
+    pub(crate) wake_writer: Notify,
+    /// Where the last sync ended. It only times the primary's seals.
+    synced: Mutex<Position>,
+    has_synced: Condvar,
     pub(crate) syncs: Mutex<SyncTimes>,
 }
 
 impl Disk {
     pub(crate) fn new(writer: Writer) -> Self {
-        let (jobs, wake_sealer, syncs) = Default::default();
-        Self { writer: writer.into(), jobs, wake_sealer, syncs }
+        let (jobs, wake_writer, synced, has_synced, syncs) = Default::default();
+        Self { writer: writer.into(), jobs, wake_writer, synced, has_synced, syncs }
     }
 
     pub(crate) fn queue_batch(&self, batch: Batch) {
@@ -40,7 +44,7 @@ impl Disk {
 
     pub(crate) fn queue_cut(&self, position: Position) {
         self.jobs.lock().push(Job::Cut(position));
-        self.wake_sealer();
+        self.wake_writer.notify_one();
     }
 
     /// The caller holds `writer`.
@@ -48,20 +52,14 @@ impl Disk {
         std::mem::take(&mut self.jobs.lock())
     }
 
-    pub(crate) fn has_jobs(&self) -> bool {
-        !self.jobs.lock().is_empty()
+    pub(crate) fn set_synced(&self, position: Position) {
+        *self.synced.lock() = position;
+        self.has_synced.notify_one();
     }
 
-    /// Rests the sealer, unless there are jobs.
-    pub(crate) fn wait_for_jobs(&self, timeout: Duration) {
-        let mut jobs = self.jobs.lock();
-        if jobs.is_empty() {
-            self.wake_sealer.wait_for(&mut jobs, timeout);
-        }
-    }
-
-    /// A wake-up that it misses costs one timeout.
-    pub(crate) fn wake_sealer(&self) {
-        self.wake_sealer.notify_one();
+    /// Waits up to `timeout` until the log is synced through `position`.
+    pub(crate) fn wait_for_sync(&self, position: Position, timeout: Duration) {
+        let is_behind = |synced: &mut Position| *synced < position;
+        self.has_synced.wait_while_for(&mut self.synced.lock(), is_behind, timeout);
     }
 }

@@ -221,7 +221,7 @@ fn the_head_of_a_long_queue_is_acknowledged_before_the_rest_is_written() {
     let log = &disks[primary].log;
     let closed = log.gate.write();
     let write = |key: u64| {
-        // The sealer is held by the disk, and the ticker makes a batch now and then.
+        // The log's writer is held by the disk, and the sealer goes on making batches.
         thread::sleep(Duration::from_millis(10));
         put(&service, &key.to_be_bytes(), &noise(key, 64 << 10)).unwrap()
     };
