@@ -96,12 +96,6 @@ fn seal_epoch(shared: &Arc<Shared>, sequencer: &Arc<Sequencer>) {
 fn wait_until_due(shared: &Shared, sequencer: &Sequencer, pacer: &mut Pacer) {
     let (Schedule { look_at, seal_at }, latest) = (pacer.schedule(), clock::now() + MAX_PACE);
     let at_look = look_at.is_some_and(sleep_until).then(|| sequencer.assigned());
-    if look_at.is_none() {
-        let mut seen = sequencer.assigned();
-        while sleep_until(latest.min(clock::now() + std::time::Duration::from_micros(20)))
-            && std::mem::replace(&mut seen, sequencer.assigned()) != seen
-        {}
-    }
     if sleep_until(seal_at)
         && let Some(at_look) = at_look
     {
