@@ -47,14 +47,16 @@ pub(super) fn write(write: &Write, replies: &mut Scanner<'_>) -> Result<(), Wron
     use Expect::{AtLeast, Between, Done, Exactly};
     const ONE: Expect = Exactly(1);
     const UPLOAD: &[Expect] = &[Exactly(4), ONE, AtLeast(1), ONE, AtLeast(1)];
+    const DELETE: &[Expect] = &[ONE, ONE, AtLeast(0), ONE, AtLeast(0)];
     let (expected, times): (&[Expect], _) = match write {
         Write::Like(_) => (&[ONE, AtLeast(1), ONE], 1),
         Write::Unlike(_) => (&[ONE, AtLeast(0), ONE], 1),
         Write::Comment { .. } => (&[Done, ONE, AtLeast(1)], 1),
         Write::Upload(_) => (UPLOAD, 1),
         Write::Edit(..) => (&[Exactly(0), AtLeast(0), AtLeast(1)], 1),
-        Write::Delete(_) => (&[ONE, ONE, AtLeast(0), ONE, AtLeast(0)], 1),
+        Write::Delete(_) => (DELETE, 1),
         Write::Import(_) => (UPLOAD, IMPORT as usize),
+        Write::DeleteImport(_) => (DELETE, IMPORT as usize),
         Write::DeleteAlbum { sizes, .. } => (&album_deletion(*sizes), 1),
         Write::Purge(purge) => (&purge_replies(purge), 1),
         Write::Session(_) => (&[Done], 1),

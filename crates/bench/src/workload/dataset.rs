@@ -44,6 +44,7 @@ pub struct Shape {
     /// How often other albums become the hot ones.
     pub heat_moves_ms: Option<NonZeroU64>,
     /// The share of requests that are huge: an import of pictures, or an export of comments.
+    /// Half as many writes again delete an import.
     pub huge_share: f64,
     /// If the size is fixed: after how many writes the oldest album is replaced by a new one.
     pub churn: Option<u32>,

@@ -50,6 +50,11 @@ impl Picture {
     pub(super) fn edited(self) -> Self {
         Self { version: self.version + 1, ..self }
     }
+
+    /// The pictures of the import that begins with this one.
+    fn import(self) -> impl Iterator<Item = Self> {
+        (0..IMPORT).map(move |nth| Self { id: self.id + nth * Dataset::ID_STEP, ..self })
+    }
 }
 
 /// Something of an album's that also lies outside the album's own keys. Only churn has these.
@@ -184,6 +189,8 @@ pub enum Write {
     Delete(Picture),
     /// The huge write: [`IMPORT`] uploads in one transaction. Holds the first.
     Import(Picture),
+    /// The huge deletion: all the pictures of an import, in one transaction.
+    DeleteImport(Picture),
     /// With churn: measures an album's collections, and deletes its 4 keys.
     DeleteAlbum {
         /// What is deleted.
@@ -212,7 +219,8 @@ impl Write {
             Self::Like(like) | Self::Unlike(like) | Self::UnlikeOld(like) => like.album,
             Self::DeleteOld { album, .. } => album,
             Self::Comment { album, .. } | Self::DeleteAlbum { album, .. } => album,
-            Self::Upload(it) | Self::Edit(it, _) | Self::Delete(it) | Self::Import(it) => it.album,
+            Self::Upload(it) | Self::Edit(it, _) | Self::Delete(it) => it.album,
+            Self::Import(it) | Self::DeleteImport(it) => it.album,
             Self::Purge(purge) => purge.album,
             Self::Session(_) => unreachable!("a session belongs to no album"),
         }
@@ -225,7 +233,7 @@ impl Write {
             Self::Comment { id, .. } => Some(Item::Comment(Dataset::split_id(id).1)),
             Self::Upload(it) | Self::Edit(it, _) | Self::Delete(it) => Some(Item::of_picture(it)),
             Self::Import(_) | Self::DeleteAlbum { .. } | Self::Purge(_) | Self::Session(_) => None,
-            Self::UnlikeOld(_) | Self::DeleteOld { .. } => None,
+            Self::DeleteImport(_) | Self::UnlikeOld(_) | Self::DeleteOld { .. } => None,
         }
     }
 
@@ -265,16 +273,9 @@ impl Write {
                 out.push(&[b"HSET", &key("album:", album.into(), ""), b"edited", &now]);
                 out.push(&[b"HINCRBY", &key("user:", data.owner(id), ""), b"edits", b"1"]);
             }
-            Self::Delete(Picture { id, album, .. }) => {
-                out.push(&[b"DEL", &key("picture:", id, "")]);
-                for (kind, holder) in [("album:", album.into()), ("user:", data.owner(id))] {
-                    out.push(&[b"ZREM", &key(kind, holder, ":pictures"), &Word::number(id)]);
-                    out.push(&[b"HINCRBY", &key(kind, holder, ""), b"pictures", b"-1"]);
-                }
-            }
-            Self::Import(first) => (0..IMPORT)
-                .map(|nth| Picture { id: first.id + nth * Dataset::ID_STEP, ..first })
-                .for_each(|picture| upload(data, picture, &now, out)),
+            Self::Delete(picture) => delete(data, picture, out),
+            Self::Import(first) => first.import().for_each(|it| upload(data, it, &now, out)),
+            Self::DeleteImport(first) => first.import().for_each(|it| delete(data, it, out)),
             Self::DeleteAlbum { album, .. } => {
                 measure_album(data, album, out);
                 Deleted::Album(album).command(b"DEL", data, out);
@@ -303,6 +304,7 @@ impl Write {
             Self::Delete(_) => 5,
             Self::Upload(_) => 8,
             Self::Import(_) => 7 * IMPORT + 1,
+            Self::DeleteImport(_) => 4 * IMPORT + 1,
             Self::Purge(purge) => purge.objects(),
             Self::Session(_) => 1,
             Self::UnlikeOld(_) | Self::DeleteOld { .. } => 2,
@@ -328,6 +330,14 @@ fn upload(data: &Dataset, picture: Picture, now: &[u8], out: &mut impl Commands)
     for (kind, holder) in [("album:", album), ("user:", owner)] {
         out.push(&[b"ZADD", &Word::key(data, kind, holder, ":pictures"), now, &Word::number(id)]);
         out.push(&[b"HINCRBY", &Word::key(data, kind, holder, ""), b"pictures", b"1"]);
+    }
+}
+
+fn delete(data: &Dataset, Picture { id, album, .. }: Picture, out: &mut impl Commands) {
+    out.push(&[b"DEL", &Word::key(data, "picture:", id, "")]);
+    for (kind, holder) in [("album:", album.into()), ("user:", data.owner(id))] {
+        out.push(&[b"ZREM", &Word::key(data, kind, holder, ":pictures"), &Word::number(id)]);
+        out.push(&[b"HINCRBY", &Word::key(data, kind, holder, ""), b"pictures", b"-1"]);
     }
 }
 

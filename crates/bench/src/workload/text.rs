@@ -10,6 +10,7 @@ const LONGEST: usize = 400;
 const VOCABULARY: usize = 20_000;
 /// A word is drawn by this many random bits, which is enough to reach the rarest.
 const DRAW_BITS: u32 = 18;
+const HALF_DRAWS: usize = 1 << (DRAW_BITS / 2);
 /// Room for the longest word, the space after it, and its length in the last byte.
 const SLOT: usize = 10;
 
@@ -29,8 +30,9 @@ impl std::ops::Deref for Text {
 
 pub(super) struct Vocabulary {
     words: Vec<[u8; SLOT]>,
-    /// The inverse of the words' distribution, which is Zipf's with exponent 1.
-    draws: Vec<u16>,
+    /// The inverse of the words' distribution, which is Zipf's with exponent 1, is an exponential. These
+    /// are its factors for the high and the low half of a draw. One whole table would not stay in the cache.
+    factors: [[f32; HALF_DRAWS]; 2],
 }
 
 impl Vocabulary {
@@ -42,11 +44,19 @@ impl Vocabulary {
             slot[SLOT - 1] = letters as u8 + 1;
             slot
         };
-        let draw = |n| (VOCABULARY as f64).powf(f64::from(n) / f64::from(1 << DRAW_BITS)) as u16;
+        let power =
+            |n: usize| (VOCABULARY as f64).powf(n as f64 / f64::from(1 << DRAW_BITS)) as f32;
         Self {
             words: (0..VOCABULARY).map(spell).collect(),
-            draws: (0..1 << DRAW_BITS).map(draw).collect(),
+            factors: [HALF_DRAWS, 1].map(|step| std::array::from_fn(|n| power(n * step))),
         }
+    }
+
+    /// The number of the word that the low bits of `random` draw.
+    #[inline]
+    fn draw(&self, random: usize) -> usize {
+        let [high, low] = &self.factors;
+        usize::from((high[random / HALF_DRAWS % HALF_DRAWS] * low[random % HALF_DRAWS]) as u16)
     }
 
     /// The text of `seed`, which must be a hash.
@@ -58,8 +68,7 @@ impl Vocabulary {
             step = step.wrapping_add(1);
             let random = mix(step);
             for shift in [0, DRAW_BITS, 2 * DRAW_BITS] {
-                let draw = (random >> shift) as usize % (1 << DRAW_BITS);
-                let word = &self.words[usize::from(self.draws[draw])];
+                let word = &self.words[self.draw((random >> shift) as usize)];
                 text.bytes[end..end + SLOT].copy_from_slice(word);
                 end += usize::from(word[SLOT - 1]);
             }
@@ -82,7 +91,8 @@ mod tests {
         assert!(
             texts.iter().flat_map(|text| &**text).all(|&c| c == b' ' || c.is_ascii_lowercase())
         );
-        assert_eq!(HashSet::<_>::from_iter(&vocabulary.draws).len(), VOCABULARY - 1);
+        let draws = (0..1 << DRAW_BITS).map(|random| vocabulary.draw(random));
+        assert_eq!(HashSet::<_>::from_iter(draws).len(), VOCABULARY - 1);
 
         let mut passages = HashSet::new();
         assert!(texts.iter().flat_map(|text| text.windows(60)).all(|it| passages.insert(it)));

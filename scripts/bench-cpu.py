@@ -1,0 +1,91 @@
+#!/usr/bin/env python3
+"""Runs `scripts/bench-local.sh ARGS…`, and prints what each kind of thread spent on a write, with its reads.
+
+With `--redis` first, it runs `scripts/bench-redis.sh` instead. It takes those scripts' variables, and:
+
+  WINDOW  the seconds of the run to count, such as 480-540; default: all
+"""
+
+import os
+import re
+import subprocess
+import sys
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+
+# A line of the load's `--timeline` begins with its second and that second's writes.
+TIMELINE_ROW = re.compile(r" *(-?\d+) +(\d+) +\d+ +\d+ ")
+# Threads that spend less than this many microseconds a write are only added up.
+LEAST_SHOWN = 0.05
+
+Usage = dict[tuple[int, str, str], int]
+"""Nanoseconds of CPU time, by process id, thread id and thread name."""
+
+
+def leaves(pid: int) -> list[int]:
+    """The processes under `pid` that have no children."""
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    children = [int(child) for path in lists for child in read(path).split()]
+    return [leaf for child in children for leaf in leaves(child)] or [pid]
+
+
+def read(path: Path) -> str:
+    """Empty if the thread or process has ended."""
+    with suppress(OSError):
+        return path.read_text()
+    return ""
+
+
+def name_processes(root: int) -> dict[int, str]:
+    """The servers, in the order of their start, and the load."""
+    commands = {pid: read(Path(f"/proc/{pid}/cmdline")).split("\0") for pid in leaves(root)}
+    servers = [pid for pid, words in commands.items() if words[1:2] == ["node"] or "-server" in words[0]]
+    loads = {pid: "load" for pid, words in commands.items() if words[1:3] == ["bench", "load"]}
+    return {pid: f"node {number}" for number, pid in enumerate(servers)} | loads
+
+
+def sample(pids: list[int]) -> Usage:
+    tasks = [(pid, task) for pid in pids for task in Path(f"/proc/{pid}/task").glob("*")]
+    return {
+        (pid, task.name, read(task / "comm").strip()): int(read(task / "schedstat").partition(" ")[0] or 0)
+        for pid, task in tasks
+    }
+
+
+def print_costs(names: dict[int, str], spent: Counter[tuple[int, str]], writes: int) -> None:
+    print("µs of CPU a write, with its reads:")
+    for pid, name in names.items():
+        costs = [(thread, time / 1000 / writes) for (owner, thread), time in spent.most_common() if owner == pid]
+        parts = ", ".join(f"{thread} {cost:.2f}" for thread, cost in costs if cost >= LEAST_SHOWN)
+        print(f"  {name}: {sum(cost for _, cost in costs):.2f} = {parts}")
+
+
+def main() -> int:
+    is_redis = sys.argv[1:2] == ["--redis"]
+    script = Path(__file__).with_name("bench-redis.sh" if is_redis else "bench-local.sh")
+    arguments = [word for word in sys.argv[1 + is_redis :] if word != "--timeline"]
+    first, end = map(int, os.environ.get("WINDOW", f"0-{sys.maxsize}").split("-"))
+    names: dict[int, str] = {}
+    before: Usage = {}
+    spent: Counter[tuple[int, str]] = Counter()
+    writes = 0
+    with subprocess.Popen([script, *arguments, "--timeline"], stdout=subprocess.PIPE, text=True) as run:
+        for line in run.stdout or ():
+            if row := TIMELINE_ROW.match(line):
+                names = names or name_processes(run.pid)
+                now = sample(list(names))
+                if before and first <= int(row[1]) < end:
+                    writes += int(row[2])
+                    for (pid, task, thread), time in now.items():
+                        spent[pid, thread.rstrip("-_0123456789")] += max(0, time - before.get((pid, task, thread), 0))
+                before = now
+            elif line.startswith("{") and writes:
+                print_costs(names, spent, writes)
+            if "--timeline" in sys.argv or not (row or line.lstrip().startswith("second ")):
+                print(line, end="", flush=True)
+    return run.returncode
+
+
+if __name__ == "__main__":
+    sys.exit(main())
