@@ -39,6 +39,11 @@ pub struct Admitted {
 pub struct Session(TlsAcceptor, Box<ServerConnection>);
 
 impl Session {
+    /// Its state, for a caller that moves the bytes itself.
+    pub fn connection(&mut self) -> &mut ServerConnection {
+        &mut self.1
+    }
+
     /// Goes on with it over `socket`, which must be the connection that it came with.
     pub async fn resume<S>(self, socket: S) -> io::Result<TlsStream<S>>
     where

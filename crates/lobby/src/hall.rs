@@ -143,6 +143,8 @@ pub(crate) struct Hall {
     leaving: HashSet<u64>,
     /// How many have been admitted, and have not left.
     admitted: usize,
+    /// How many have ever been refused, or told to go, for want of room.
+    turned_away: u64,
     /// Where callers were admitted from: lately, and before that.
     known: [HashSet<IpAddr>; 2],
     last_id: u64,
@@ -150,8 +152,12 @@ pub(crate) struct Hall {
 
 impl Hall {
     pub(crate) fn new(limits: Limits) -> Self {
-        let (seats, classes, leaving, admitted, known, last_id) = Default::default();
-        Self { limits, seats, classes, leaving, admitted, known, last_id }
+        let (seats, classes, leaving, admitted, turned_away, known, last_id) = Default::default();
+        Self { limits, seats, classes, leaving, admitted, turned_away, known, last_id }
+    }
+
+    pub(crate) fn turned_away(&self) -> u64 {
+        self.turned_away
     }
 
     pub(crate) fn leaving(&self) -> usize {
@@ -243,6 +249,8 @@ impl Hall {
 
     /// Tells one guest to go, if there is any. `each` is what one of a class holds of what is short.
     fn evict(&mut self, now: Duration, each: impl Fn(&Class) -> usize) -> Option<()> {
+        // If there is none, the newcomer is refused instead.
+        self.turned_away += 1;
         let classes = self.classes.iter().filter(|(_, class)| class.all.count > 0);
         let (_, heaviest) = classes.max_by_key(|&(&(stage, is_known), class)| {
             let favours = [stage != Stage::Wordy, is_known, stage == Stage::Vouched].map(u32::from);

@@ -111,6 +111,11 @@ impl Lobby {
         let pass = Pass(Arc::new(Ticket { shared: Arc::clone(&self.shared), id }));
         Some(Arrival { lobby: self, socket, pass, evicted })
     }
+
+    /// How many callers it has hung up on for want of room.
+    pub fn turned_away(&self) -> u64 {
+        self.shared.hall.lock().turned_away()
+    }
 }
 
 impl Drop for Lobby {

@@ -1,6 +1,6 @@
 //! Client connections: pipelining, transactions, positions and Sentinel's answers.
 //!
-//! A request is read by a [`net::connection`], given its meaning by a [`session`], run on the store by
+//! A request is read by a `net::connection`, given its meaning by a [`session`], run on the store by
 //! [`exec`], and answered through [`client::output`], which keeps back each reply until the position
 //! that it speaks of is committed. All of that happens on one [`net::worker`] thread, with no lock but
 //! those of the keys' shards. What the node may do at present comes from its `Service`.
@@ -19,9 +19,10 @@ mod scripting;
 mod session;
 mod tracking;
 
-use std::io::{self, Write};
-use std::net::{TcpListener, TcpStream};
+use std::io;
+use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use abreast_budget::Budget;
@@ -30,23 +31,18 @@ use abreast_lobby::Lobby;
 use abreast_log::MAX_RECORD_BYTES;
 use abreast_resp::Limits;
 use abreast_security::{TlsAcceptor, Users};
-use tokio::sync::mpsc;
 
 pub use client::latency::{Histogram, Wait};
 pub use commands::admin::Report;
 
-use crate::client::Client;
-use crate::client::input::Input;
 use crate::client::registry::{Entry, Registry};
 use crate::commands::sentinel::{Port, PrimaryWatch};
-use crate::net::worker::{Arrival, Worker};
 
 /// A request that declares more is a protocol error. There is room for well over the largest record,
 /// so that a request that is only somewhat too large gets a plain error and keeps its connection.
 const REQUEST_LIMITS: Limits =
     Limits { max_request_bytes: 4 * MAX_RECORD_BYTES, max_args: 16 << 20 };
 
-const NO_ROOM: &[u8] = b"-ERR max number of clients reached\r\n";
 const TIDY_INTERVAL: Duration = Duration::from_millis(100);
 const DRAIN_POLL: Duration = Duration::from_millis(10);
 
@@ -98,6 +94,8 @@ struct Server {
     users: Users,
     lobby: Option<Lobby>,
     clients: Registry,
+    /// How many callers were refused at `max_clients`, if there is no lobby to count them.
+    refused_callers: AtomicU64,
     scripting: scripting::Scripting,
     spaces: databases::SpaceGuesses,
 }
@@ -112,6 +110,11 @@ impl Server {
                 None => _ = changes.changed().await,
             }
         }
+    }
+
+    /// How many callers have been turned away for want of room.
+    fn rejected_connections(&self) -> u64 {
+        self.refused_callers.load(Relaxed) + self.lobby.as_ref().map_or(0, Lobby::turned_away)
     }
 }
 
@@ -161,12 +164,11 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         max_cpu: options.max_cpu,
         users: options.users,
         clients: Registry::default(),
+        refused_callers: AtomicU64::new(0),
         scripting: scripting::Scripting::default(),
         spaces: databases::SpaceGuesses::new(),
     });
-    let threads = options.threads.max(1);
-    let workers = (0..threads).map(|_| Worker::spawn(server.clone(), threads));
-    let workers = workers.collect::<io::Result<Vec<_>>>()?;
+    let workers = net::worker::start(&server, options.threads.max(1))?;
     let ports = [
         (Some(options.listener), Port::Data),
         (options.sentinel_listener, Port::Sentinel),
@@ -175,7 +177,9 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
     for (listener, port) in ports {
         if let Some(listener) = listener {
             let workers = workers.clone();
-            spawn("accept", &server, move |server| accept(server, &listener, port, &workers))?;
+            spawn("accept", &server, move |server| {
+                net::accept::run(server, &listener, port, &workers)
+            })?;
         }
     }
     spawn("announce", &server, |server| {
@@ -206,62 +210,4 @@ fn spawn(
 ) -> io::Result<()> {
     let server = server.clone();
     std::thread::Builder::new().name(name.into()).spawn(move || work(&server)).map(drop)
-}
-
-/// Which of `workers` gets each new connection. It is round robin, with each round starting one worker
-/// later: applications that open a connection for writes and then one for reads would otherwise leave
-/// all their writes to half of the workers.
-fn turns(workers: usize) -> impl Iterator<Item = usize> {
-    (0..workers).cycle().flat_map(move |first| (first..workers).chain(0..first))
-}
-
-/// Deals connections out to the workers.
-fn accept(server: &Arc<Server>, listener: &TcpListener, port: Port, to: &[mpsc::Sender<Arrival>]) {
-    for worker in turns(to.len()).map(|turn| &to[turn]) {
-        let admitted = listener.accept().and_then(|(mut socket, address)| {
-            let client = |socket: &TcpStream| {
-                io::Result::Ok(Client::new(
-                    server.clone(),
-                    server.clients.add(socket, address)?,
-                    port,
-                ))
-            };
-            if let Some(lobby) = &server.lobby {
-                let Some(arrival) = lobby.receive(socket, address) else { return Ok(()) };
-                let (client, worker) = (client(arrival.socket())?, worker.clone());
-                let id = client.entry.id;
-                let task = arrival.greet(|guest| net::handshake::enter(guest, client, worker));
-                server.clients.attach_in_lobby(id, task);
-                return Ok(());
-            }
-            socket.set_nonblocking(true)?;
-            if server.clients.count() >= server.max_clients {
-                // If it has gone already, that is no reason to pause.
-                _ = socket.write_all(NO_ROOM);
-                return Ok(());
-            }
-            let (client, input) = (client(&socket)?, Input::new(REQUEST_LIMITS));
-            let arrival = Arrival { socket, session: None, client, input };
-            worker.blocking_send(arrival).map_err(|_| io::Error::other("no worker"))
-        });
-        if let Err(error) = admitted {
-            // Most likely the process is out of descriptors, and trying at once would only spin.
-            tracing::warn!(%error, "a client could not be accepted");
-            std::thread::sleep(Duration::from_millis(50));
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_second_or_fourth_connection_is_spread_over_all_the_workers() {
-        for (workers, period) in [(8, 1), (8, 2), (8, 4), (12, 2), (12, 3)] {
-            let mut busy: Vec<_> = turns(workers).step_by(period).take(workers).collect();
-            busy.sort_unstable();
-            assert!(busy.into_iter().eq(0..workers), "one in {period}, on {workers} workers");
-        }
-    }
 }

@@ -2,15 +2,11 @@
 //! can be told what is coming, and then answered one by one.
 
 use std::cell::RefCell;
-use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use abreast_budget::OverBudget;
 use abreast_resp::{Limits, Parser, ProtocolError};
-use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::REQUEST_LIMITS;
 use crate::client::memory::{KEEP_BYTES, footprint, trim};
@@ -34,7 +30,7 @@ const FEW_BYTES: usize = 1 << 10;
 const KEEP_HASHES: usize = 256;
 
 /// How many inputs a thread keeps for the connections that have none.
-const MAX_SPARES: usize = 8;
+pub(crate) const MAX_SPARES: usize = 16;
 
 thread_local!(static SPARES: RefCell<Vec<Input>> = const { RefCell::new(Vec::new()) });
 
@@ -167,41 +163,41 @@ impl Input {
         len
     }
 
-    /// Reads more, for a client that has signed in. While there is nothing to read or to answer,
-    /// the buffers go to the thread's other connections. So they are in the cache when next used,
-    /// and an idle connection has none.
+    /// Reads more, for a client that has signed in. `read` appends up to so many bytes to a buffer,
+    /// and returns how many, or `None` if none have come.
     ///
     /// A `sparing` read stops soon after the unfinished request, so that a large buffer can be
     /// freed once that is answered.
-    pub(crate) async fn read_from(
+    pub(crate) fn read_from(
         &mut self,
-        reader: &mut (impl AsyncRead + Unpin),
+        read: impl FnOnce(&mut Vec<u8>, usize) -> io::Result<Option<usize>>,
         sparing: bool,
-    ) -> io::Result<usize> {
+    ) -> io::Result<Option<usize>> {
         let lacking =
             (self.parsed_to + self.parser.declared_len()).saturating_sub(self.bytes.len());
-        let mut reader =
-            reader.take(if sparing { (lacking + SPARING_BYTES) as u64 } else { u64::MAX });
-        poll_fn(|context| {
-            if self.bytes.capacity() == 0
-                && let Some(spare) = SPARES.with_borrow_mut(Vec::pop)
-            {
-                *self = spare;
-            }
-            let read = pin!(reader.read_buf(self.buffer())).poll(context);
-            match read {
-                Poll::Ready(Ok(len)) => self.note_read(len),
-                _ => (self.behind_since, self.read_much) = (None, false),
-            }
-            if read.is_pending() && self.bytes.is_empty() {
-                let spare = std::mem::replace(self, Self::new(REQUEST_LIMITS));
-                SPARES.with_borrow_mut(|spares| {
-                    spares.extend((spares.len() < MAX_SPARES).then_some(spare));
-                });
-            }
-            read
-        })
-        .await
+        if self.bytes.capacity() == 0
+            && let Some(spare) = SPARES.with_borrow_mut(Vec::pop)
+        {
+            *self = spare;
+        }
+        let len = read(self.buffer(), if sparing { lacking + SPARING_BYTES } else { usize::MAX })?;
+        if let Some(len) = len {
+            self.note_read(len);
+            self.grow_if_full();
+        }
+        Ok(len)
+    }
+
+    /// Notes that the socket is empty. If there is nothing to answer either, the buffers go to the
+    /// thread's other connections. So they are in the cache when next used, and an idle connection has none.
+    pub(crate) fn note_idle(&mut self) {
+        (self.behind_since, self.read_much) = (None, false);
+        if self.bytes.is_empty() && self.bytes.capacity() > 0 {
+            let spare = std::mem::replace(self, Self::new(REQUEST_LIMITS));
+            SPARES.with_borrow_mut(|spares| {
+                spares.extend((spares.len() < MAX_SPARES).then_some(spare));
+            });
+        }
     }
 
     fn note_read(&mut self, len: usize) {
@@ -274,14 +270,11 @@ impl Input {
         &mut self.bytes
     }
 
-    /// Notes that a read filled the buffer, so that a busy connection gets to read more at a time.
-    /// Says whether it did, in which case there is probably more.
-    pub(crate) fn grow_if_full(&mut self) -> bool {
-        let full = self.bytes.len() == self.bytes.capacity();
-        if full && self.bytes.len() < KEEP_BYTES {
+    /// Lets a busy connection read more at a time.
+    fn grow_if_full(&mut self) {
+        if self.bytes.len() == self.bytes.capacity() && self.bytes.len() < KEEP_BYTES {
             self.bytes.reserve_exact(self.bytes.len().min(KEEP_BYTES - self.bytes.len()));
         }
-        full
     }
 
     /// For how long there has been no end to the client's requests. Ask before working on them.

@@ -7,13 +7,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::task::Waker;
 use std::time::Instant;
 
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 /// The memory of all the pushes that are in any mailbox. Senders keep it within a bound.
 #[derive(Clone, Debug, Default)]
@@ -110,7 +110,8 @@ pub(crate) struct Mailbox {
     has_mail: AtomicBool,
     /// Changed only under the lock.
     is_closed: AtomicBool,
-    bell: Notify,
+    /// Gets the connection a visit from its worker. A new worker visits it in any case.
+    waker: Mutex<Option<Waker>>,
 }
 
 impl Mailbox {
@@ -128,11 +129,11 @@ impl Mailbox {
     /// Has the connection look again at its mail, and at the request that it has parked. If it is
     /// not waiting just now, its next wait ends at once.
     pub(crate) fn wake(&self) {
-        self.bell.notify_one();
+        self.waker.lock().iter().for_each(Waker::wake_by_ref);
     }
 
-    pub(crate) async fn woken(&self) {
-        self.bell.notified().await;
+    pub(crate) fn set_waker(&self, waker: Waker) {
+        *self.waker.lock() = Some(waker);
     }
 
     #[inline]
@@ -154,12 +155,13 @@ impl Mailbox {
         }
     }
 
-    /// Drops every push, and all that come later.
+    /// Drops every push, and all that come later. The connection then ends at once.
     pub(crate) fn close(&self) {
         let mut queue = self.queue.lock();
         *queue = VecDeque::new();
         self.is_closed.store(true, Relaxed);
         self.has_mail.store(false, Relaxed);
+        self.wake();
     }
 
     pub(crate) fn is_closed(&self) -> bool {

@@ -111,7 +111,7 @@ pub(crate) struct Registry(Mutex<Open>);
 
 #[derive(Debug, Default)]
 struct Open {
-    /// Each with the task that serves it, once a worker has started that.
+    /// Each with the last task that has had it: in the lobby, or to close it.
     by_id: BTreeMap<u64, (Arc<Entry>, Option<AbortHandle>)>,
     last_id: u64,
 }
@@ -142,7 +142,7 @@ impl Registry {
         Ok(entry)
     }
 
-    /// Notes which task serves a connection, or ends that task if it has been killed already.
+    /// Notes which task closes a connection, or ends that task if it has been killed already.
     pub(crate) fn attach(&self, id: u64, task: AbortHandle) {
         match self.0.lock().by_id.get_mut(&id) {
             Some((_, place)) => *place = Some(task),

@@ -66,6 +66,7 @@ pub(crate) fn text(server: &Server, port: Port, wanted: &[&[u8]]) -> String {
     let counts = lines!(
         total_connections_received = server.clients.total(),
         tracking_total_items = tracked_items,
+        rejected_connections = server.rejected_connections(),
         cache_fills = stats.fills,
         cache_evictions = stats.evictions,
     );

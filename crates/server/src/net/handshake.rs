@@ -5,36 +5,44 @@
 //! code that serves data is never reached without a password, and pays nothing for these limits.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_commands::{Command, Flags, ServerCommand, wrong_arity};
 use abreast_lobby::{Admitted, Guest, Lobby};
 use abreast_resp::{Limits, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::mpsc;
 
 use crate::client::Client;
 use crate::client::input::Input;
 use crate::commands::auth;
-use crate::net::connection;
-use crate::net::worker::Arrival;
-use crate::{NO_ROOM, Options, REQUEST_LIMITS};
+use crate::net::closing;
+use crate::net::connection::Connection;
+use crate::net::inbox::Inbox;
+use crate::net::stream::Stream;
+use crate::{Options, REQUEST_LIMITS};
 
+pub(super) const NO_ROOM: &[u8] = b"-ERR max number of clients reached\r\n";
 const STRANGER_LIMITS: Limits = Limits { max_request_bytes: 16 << 10, max_args: 16 };
 /// How many requests a stranger may make, and how long it may take.
 const MAX_REQUESTS: usize = 1000;
 const PATIENCE: Duration = Duration::from_secs(10);
-/// Strangers share this much memory, or a hundredth of `--memory` if that is more.
-const LOBBY_BYTES: usize = 64 << 20;
+/// Strangers share a sixteenth of `--memory` within these bounds, or a hundredth if that is more.
+/// The upper one holds 10,000 clients that are all in mid-handshake, as after a failover.
+const LOBBY_BYTES: (usize, usize) = (64 << 20, 128 << 20);
+/// Each thread takes some megabytes of the allocator's, so TLS gets one for each this much of `--memory`.
+const MEMORY_A_TLS_THREAD: usize = 128 << 20;
 
 /// The lobby of both ports, unless a caller has nothing to do before it is in.
 pub(crate) fn lobby(options: &Options) -> io::Result<Option<Lobby>> {
+    let (memory, cores) = (options.memory as usize, std::thread::available_parallelism()?.get());
+    let for_tls = options.tls.as_ref().map_or(0, |_| (cores / 2).min(memory / MEMORY_A_TLS_THREAD));
     let limits = abreast_lobby::Limits {
         places: options.max_clients,
-        bytes: LOBBY_BYTES.max(options.memory as usize / 100),
+        bytes: (memory / 16).clamp(LOBBY_BYTES.0, LOBBY_BYTES.1).max(memory / 100),
         bytes_each: 8 << 10,
         patience: PATIENCE,
-        threads: (options.threads / 2).max(2),
+        threads: (options.threads / 2).max(for_tls).max(2),
         farewell: NO_ROOM,
         badge: None,
     };
@@ -43,23 +51,22 @@ pub(crate) fn lobby(options: &Options) -> io::Result<Option<Lobby>> {
 }
 
 /// Sends a guest on to `worker`, if it earns that.
-pub(crate) async fn enter(
+pub(super) async fn enter(
     mut guest: Guest,
     mut client: Client,
-    worker: mpsc::Sender<Arrival>,
+    worker: Arc<Inbox>,
 ) -> io::Result<()> {
     let mut input = Input::new(STRANGER_LIMITS);
     if !sign_in(&mut client, &mut input, &mut guest).await? {
         drop(input);
-        let (reader, writer) = tokio::io::split(guest);
-        return Box::pin(connection::close(reader, writer)).await;
+        return Box::pin(closing::close(guest)).await;
     }
     // What was sent behind the password has not been parsed yet, and may be of any size.
     input.set_limits(REQUEST_LIMITS);
     let Admitted { socket, session, pass } = guest.admit()?;
     client.pass = Some(pass);
-    let arrival = Arrival { socket, session, client, input };
-    worker.send(arrival).await.map_err(|_| io::Error::other("no worker"))
+    worker.hand_over(Connection::new(Stream::new(socket, session), client, input));
+    Ok(())
 }
 
 /// Answers requests until one signs in. Says whether one did.

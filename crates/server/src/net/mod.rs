@@ -1,7 +1,14 @@
-//! Sockets: accepting clients, and the threads that serve their connections.
+//! Sockets: accepting clients, and the threads that serve their connections in rounds.
 
-pub(crate) mod coalesce;
-pub(crate) mod commit_watch;
-pub(crate) mod connection;
+pub(crate) mod accept;
+mod balance;
+mod closing;
+mod coalesce;
+mod commit_watch;
+mod connection;
 pub(crate) mod handshake;
+mod inbox;
+mod state;
+mod stream;
+mod wait_list;
 pub(crate) mod worker;

@@ -1,106 +1,319 @@
-//! The threads that serve clients. Each has its own event loop, and keeps the connections that it
-//! is given, so a request is read, run and answered without changing threads.
+//! The threads that serve clients. A request is read, run and answered without changing threads.
+//!
+//! A worker goes in *rounds*. It finds every connection that has something to do, and visits those a
+//! group at a time: it receives from all of the group's sockets, prefetches the keys of all their
+//! requests together, runs them, and sends the replies. So connections that do not pipeline still share
+//! their waits for memory. journal/decisions/rounds.md has the measurements.
 
-use std::cell::{Cell, RefCell};
 use std::io;
-use std::rc::{Rc, Weak};
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Waker};
+use std::time::{Duration, Instant};
 
-use abreast_lobby::Session;
-use tokio::sync::mpsc;
+use abreast_log::Position;
+use arrayvec::ArrayVec;
+use mio::{Events, Interest, Poll, Token};
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::runtime::Runtime;
 
 use crate::Server;
-use crate::client::Client;
-use crate::client::input::Input;
+use crate::client::input::MAX_SPARES;
+use crate::client::memory::MANY_CONNECTIONS;
+use crate::net::balance::{Balancer, PERIOD, Transfer};
 use crate::net::coalesce;
-use crate::net::commit_watch::Relay;
-use crate::net::connection;
+use crate::net::commit_watch::CommitWatch;
+use crate::net::connection::{Connection, Next, Visit};
+use crate::net::inbox::Inbox;
+use crate::net::wait_list::WaitList;
 
 /// Threads that may block take several megabytes each of the allocator's memory, so a node has one
-/// for each this much of `--memory`, and each worker between 2 and 32.
+/// for each this much of `--memory`, and between 2 and 32 for each worker.
 const MEMORY_A_PATIENT_THREAD: u64 = 48 << 20;
-/// How many new connections may wait for a busy worker.
-const ARRIVALS: usize = 1024;
+/// A group has no more connections than the thread has spare input buffers to lend.
+const MAX_GROUP: usize = MAX_SPARES;
+/// How many sockets' events one round takes. The rest wait for the next.
+const MAX_EVENTS: usize = 1024;
+/// Connections that wait for a position get a visit for each such time in which nothing commits. So
+/// they can give up, without a timer for every write.
+const STANDSTILL: Duration = Duration::from_secs(1);
+const INBOX: Token = Token(usize::MAX);
 
-/// A new connection, and who is on it.
-pub(crate) struct Arrival {
-    pub(crate) socket: std::net::TcpStream,
-    pub(crate) session: Option<Session>,
-    pub(crate) client: Client,
-    /// What was read along with its password.
-    pub(crate) input: Input,
+/// What all of a node's workers share.
+struct Team {
+    inboxes: Vec<Arc<Inbox>>,
+    balancer: Mutex<Balancer>,
+    /// It has the threads that may block, closes connections, and drives the timers and sockets of
+    /// the futures that connections wait for.
+    runtime: Runtime,
 }
 
-pub(crate) struct Worker {
-    server: Arc<Server>,
-    /// Its own task keeps it until its service ends.
-    relay: RefCell<Weak<Relay>>,
-    connections: Cell<usize>,
+/// Starts `count` workers, and returns where to hand them connections.
+pub(crate) fn start(server: &Server, count: usize) -> io::Result<Vec<Arc<Inbox>>> {
+    let patient_threads = (server.memory / MEMORY_A_PATIENT_THREAD) as usize;
+    let is_first = AtomicBool::new(true);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .enable_all()
+        .thread_name_fn(move || {
+            String::from(if is_first.swap(false, Relaxed) { "client-tasks" } else { "patient" })
+        })
+        .worker_threads(1)
+        .max_blocking_threads(patient_threads.clamp(2 * count, 32 * count))
+        .build()?;
+    let polls = (0..count).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
+    let inboxes = polls.iter().map(|poll| mio::Waker::new(poll.registry(), INBOX).map(Inbox::new));
+    let inboxes = inboxes.collect::<io::Result<_>>()?;
+    let balancer = Balancer::new(count, Instant::now()).into();
+    let team = Arc::new(Team { inboxes, balancer, runtime });
+    for (number, poll) in polls.into_iter().enumerate() {
+        let worker = Worker::new(team.clone(), number, poll, CommitWatch::new(server.node.clone()));
+        std::thread::Builder::new().name("clients".into()).spawn(move || worker.run())?;
+    }
+    Ok(team.inboxes.clone())
+}
+
+struct Worker {
+    team: Arc<Team>,
+    /// Its place in the team.
+    number: usize,
+    poll: Poll,
+    watch: CommitWatch,
+    slots: Slots,
+    /// When to look next whether the readable position has moved, and where it was at the last look.
+    standstill: (Instant, Option<Position>),
+    period: Period,
+}
+
+/// A worker's connections, and what each waits for.
+struct Slots {
+    all: Slab<Slot>,
+    /// Those that are due a visit in the next round.
+    ready: Vec<usize>,
+    positions: WaitList<Position>,
+    deadlines: WaitList<Instant>,
+}
+
+struct Slot {
+    connection: Connection,
+    /// Its visit, in this round or the next, has not begun.
+    is_ready: bool,
+    /// The number of the last period in which it had input.
+    read_in: u64,
+}
+
+/// What a worker has done since it last reported its load, and what it decided then.
+struct Period {
+    number: u64,
+    began: Instant,
+    busy: Duration,
+    reads: u32,
+    /// How many connections those reads were from.
+    readers: u32,
+    round_length: Option<Duration>,
+    transfer: Option<Transfer>,
 }
 
 impl Worker {
-    /// Starts a thread that serves whatever is sent to it.
-    pub(crate) fn spawn(server: Arc<Server>, workers: usize) -> io::Result<mpsc::Sender<Arrival>> {
-        let patient_threads = (server.memory / MEMORY_A_PATIENT_THREAD) as usize / workers;
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .on_thread_park(coalesce::nap_if_crowded)
-            .thread_name("patient")
-            .max_blocking_threads(patient_threads.clamp(2, 32))
-            .build()?;
-        let (arrivals, queue) = mpsc::channel(ARRIVALS);
-        std::thread::Builder::new().name("clients".into()).spawn(move || {
-            let worker =
-                Rc::new(Self { server, relay: RefCell::default(), connections: Cell::new(0) });
-            tokio::task::LocalSet::new().block_on(&runtime, worker.run(queue));
-        })?;
-        Ok(arrivals)
+    fn new(team: Arc<Team>, number: usize, poll: Poll, watch: CommitWatch) -> Self {
+        let (positions, deadlines, now) = (WaitList::new(), WaitList::new(), Instant::now());
+        let slots = Slots { all: Slab::new(), ready: Vec::new(), positions, deadlines };
+        let (standstill, period) = ((now, None), Period::new(1, now));
+        Self { team, number, poll, watch, slots, standstill, period }
     }
 
-    async fn run(self: Rc<Self>, mut arrivals: mpsc::Receiver<Arrival>) {
-        while let Some(arrival) = arrivals.recv().await {
-            let (worker, id) = (self.clone(), arrival.client.entry.id);
-            let task = tokio::task::spawn_local(async move {
-                worker.connections.update(|count| count + 1);
-                if let Err(error) = worker.serve(arrival).await {
-                    tracing::debug!(%error, "a client's connection failed");
+    fn run(mut self) {
+        let team = self.team.clone();
+        let _runtime = team.runtime.enter();
+        let waker = Waker::from(team.inboxes[self.number].clone());
+        let (mut events, mut round) = (Events::with_capacity(MAX_EVENTS), Vec::new());
+        loop {
+            self.wait(&mut events, &waker);
+            let began = Instant::now();
+            self.take_events(&events, began);
+            std::mem::swap(&mut round, &mut self.slots.ready);
+            let (mut due, mut now) = (round.drain(..), began);
+            while due.len() > 0 {
+                self.visit_group(&mut due, now);
+                self.follow_commits();
+                now = Instant::now();
+            }
+            self.period.busy += now - began;
+            if now - self.period.began >= PERIOD {
+                self.begin_period(now);
+            }
+            if let Some(length) = self.period.round_length.filter(|_| self.slots.ready.is_empty()) {
+                std::thread::sleep(length.saturating_sub(now - began));
+            }
+        }
+    }
+
+    /// Waits until any connection may have something to do.
+    fn wait(&mut self, events: &mut Events, waker: &Waker) {
+        let awaits_commit = self.slots.positions.first().is_some();
+        // While this exists, it has the inbox's bell rung for the node's news.
+        let news = pin!(self.watch.changed(awaits_commit));
+        let mut timeout = Some(Duration::ZERO);
+        if self.slots.ready.is_empty() && news.poll(&mut Context::from_waker(waker)).is_pending() {
+            let ends = [self.slots.deadlines.first(), awaits_commit.then_some(self.standstill.0)];
+            timeout = ends.into_iter().flatten().min().map(|end| end - Instant::now());
+        }
+        if let Err(error) = self.poll.poll(events, timeout) {
+            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "epoll failed: {error}");
+        }
+    }
+
+    /// Finds the connections that are due a visit.
+    fn take_events(&mut self, events: &Events, now: Instant) {
+        // Acknowledgements go first, since they take the least work.
+        self.follow_commits();
+        if now >= self.standstill.0 {
+            let (readable, before) = (self.watch.readable(), self.standstill.1);
+            self.standstill = (now + STANDSTILL, readable);
+            if readable == before {
+                self.slots.wake_through(Position::MAX);
+            }
+        }
+        while let Some(slot) = self.slots.deadlines.pop_due(now) {
+            self.slots.wake(slot);
+        }
+        for event in events {
+            if event.token() == INBOX {
+                let mail = self.team.inboxes[self.number].take();
+                mail.woken.into_iter().for_each(|slot| self.slots.wake(slot));
+                mail.arrivals.into_iter().for_each(|connection| self.adopt(connection));
+            } else if let Some(slot) = self.slots.all.get_mut(event.token().0) {
+                slot.connection.stream().note_event(event);
+                self.slots.wake(event.token().0);
+            }
+        }
+    }
+
+    fn follow_commits(&mut self) {
+        if self.watch.refresh() {
+            // Even an idle connection has to let go of a service that has ended, and of its store.
+            (0..self.slots.all.capacity()).for_each(|slot| self.slots.wake(slot));
+        }
+        if let Some(readable) = self.watch.readable() {
+            self.slots.wake_through(readable);
+        }
+    }
+
+    /// Visits as many of the connections that are `due` as can share one prefetch.
+    fn visit_group(&mut self, due: &mut impl Iterator<Item = usize>, now: Instant) {
+        let Self { team, poll, watch, slots, period, .. } = self;
+        let visit = Visit { watch, now, is_crowded: slots.all.len() > MANY_CONNECTIONS };
+        let mut prefetch = watch.service().map(|service| service.store.prefetch());
+        let mut group = ArrayVec::<_, MAX_GROUP>::new();
+        for number in due.take(MAX_GROUP) {
+            let slot = &mut slots.all[number];
+            slot.is_ready = false;
+            match slot.connection.receive(&visit) {
+                Ok(true) => group.push((number, period.note_read(slot))),
+                Ok(false) => group.push((number, None)),
+                Err(error) => {
+                    slots.fail(number, poll, &error);
+                    continue;
                 }
-                worker.connections.update(|count| count - 1);
-            });
-            self.server.clients.attach(id, task.abort_handle());
+            }
+            if let Some(prefetch) = &mut prefetch {
+                slot.connection.plan(prefetch);
+                if prefetch.is_nearly_full() {
+                    break;
+                }
+            }
+        }
+        if let Some(prefetch) = &mut prefetch {
+            prefetch.fetch();
+        }
+        group.iter().for_each(|(number, _)| slots.all[*number].connection.run());
+        for (number, moves_to) in group {
+            match (slots.all[number].connection.finish(&visit), moves_to) {
+                (Err(error), _) => slots.fail(number, poll, &error),
+                (Ok(Next::Close), _) => slots.remove(number, poll).close(),
+                (Ok(_), Some(to)) => team.inboxes[to].hand_over(slots.remove(number, poll)),
+                (Ok(Next::Round), None) => slots.wake(number),
+                (Ok(Next::Wait(position, deadline)), None) => {
+                    slots.set_waits(number, position, deadline);
+                }
+            }
         }
     }
 
-    async fn serve(&self, Arrival { socket, session, client, input }: Arrival) -> io::Result<()> {
-        let mut socket = tokio::net::TcpStream::from_std(socket)?;
-        socket.set_nodelay(true)?;
-        let Some(session) = session else {
-            let (reader, writer) = socket.split();
-            return connection::serve(self, client, input, true, reader, writer).await;
+    fn adopt(&mut self, mut connection: Connection) {
+        let (number, interests) =
+            (self.slots.all.vacant_key(), Interest::READABLE | Interest::WRITABLE);
+        let source = connection.stream().source();
+        if let Err(error) = self.poll.registry().register(source, Token(number), interests) {
+            return tracing::warn!(%error, "a client's socket cannot be polled");
+        }
+        connection.set_waker(self.team.inboxes[self.number].waker_for(number));
+        self.slots.all.insert(Slot { connection, is_ready: false, read_in: 0 });
+        self.slots.wake(number);
+    }
+
+    /// Reports the load of the period that ends `now`, and decides how to go about the next.
+    fn begin_period(&mut self, now: Instant) {
+        let Period { number, began, busy, reads, readers, .. } = self.period;
+        let load = busy.div_duration_f32(now - began);
+        self.period = Period {
+            round_length: coalesce::round_length(now - began, reads, readers),
+            transfer: self.team.balancer.lock().report(self.number, load, now),
+            ..Period::new(number + 1, now)
         };
-        // Boxed, so that plain connections do not carry room for TLS.
-        Box::pin(async {
-            let (reader, writer) = tokio::io::split(Box::pin(session.resume(socket)).await?);
-            connection::serve(self, client, input, false, reader, writer).await
-        })
-        .await
     }
+}
 
-    /// How many connections this thread serves.
-    pub(crate) fn connections(&self) -> usize {
-        self.connections.get()
-    }
-
-    /// This thread's relay for the node's current service, if it has one.
-    pub(crate) fn relay(&self) -> Option<Rc<Relay>> {
-        let mut relay = self.relay.borrow().upgrade();
-        // A service that ends just as it is taken has been replaced already.
-        while relay.as_ref().is_none_or(|relay| relay.progress().ended) {
-            let changes = self.server.node.changes();
-            let next = Relay::start(self.server.node.service()?, changes);
-            self.relay.replace(Rc::downgrade(&next));
-            relay = Some(next);
+impl Slots {
+    /// Gets the connection in slot `number` a visit, if there is one there.
+    fn wake(&mut self, number: usize) {
+        if self.all.get_mut(number).is_some_and(|it| !std::mem::replace(&mut it.is_ready, true)) {
+            self.ready.push(number);
         }
-        relay
+    }
+
+    fn wake_through(&mut self, position: Position) {
+        while let Some(number) = self.positions.pop_due(position) {
+            self.wake(number);
+        }
+    }
+
+    fn set_waits(&mut self, number: usize, position: Option<Position>, deadline: Option<Instant>) {
+        self.positions.set(number, position);
+        self.deadlines.set(number, deadline);
+    }
+
+    /// Takes out a connection during its visit, when no list of ready slots has it.
+    fn remove(&mut self, number: usize, poll: &Poll) -> Connection {
+        self.set_waits(number, None, None);
+        let mut connection = self.all.remove(number).connection;
+        poll.registry().deregister(connection.stream().source()).expect("it was registered");
+        connection
+    }
+
+    fn fail(&mut self, number: usize, poll: &Poll, error: &io::Error) {
+        tracing::debug!(%error, "a client's connection failed");
+        self.remove(number, poll);
+    }
+}
+
+impl Period {
+    fn new(number: u64, began: Instant) -> Self {
+        let (busy, reads, readers, round_length, transfer) = Default::default();
+        Self { number, began, busy, reads, readers, round_length, transfer }
+    }
+
+    /// Counts a read, and says which worker its connection is to move to, if any. So only busy
+    /// connections move.
+    fn note_read(&mut self, slot: &mut Slot) -> Option<usize> {
+        self.reads += 1;
+        if std::mem::replace(&mut slot.read_in, self.number) == self.number {
+            return None;
+        }
+        self.readers += 1;
+        let Transfer { to, share } = self.transfer?;
+        let moved_of = |readers: u32| (readers as f32 * share + 0.25) as u32;
+        (moved_of(self.readers) > moved_of(self.readers - 1)).then_some(to)
     }
 }

@@ -1,0 +1,168 @@
+//! A connection's input and session, and the rules that keep them within the node's
+//! [memory budget](abreast_budget). There is no socket here, so this part can go to another thread.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use abreast_budget::{EvictionTimer, FREE_BYTES, OverBudget, ThreadWait, Verdict};
+use abreast_store::{IoMode, Misses};
+
+use crate::client::input::Input;
+use crate::client::memory::{CROWDED_KEEP_BYTES, KEEP_BYTES};
+use crate::exec::misses;
+use crate::exec::runner::{Pause, wait_or_refuse};
+use crate::net::commit_watch::CommitWatch;
+use crate::session::Session;
+use crate::{REQUEST_LIMITS, errors};
+
+/// How long a write waits for a thread before slow reads give way, and how long a read does.
+const WRITE_THREAD_WAIT: Duration = Duration::from_secs(5);
+const READ_THREAD_WAIT: Duration = Duration::from_secs(10);
+/// How long a client takes none of its piled-up replies before the connection reads ahead.
+const READ_AHEAD_AFTER: Duration = Duration::from_millis(200);
+/// And before the connection fails, if it has read ahead as far as it may.
+const DEADLOCKED_AFTER: Duration = Duration::from_secs(10);
+
+pub(super) struct State {
+    pub(super) input: Input,
+    pub(super) session: Session,
+    /// Why the session last stopped.
+    pub(super) pause: Pause,
+}
+
+impl State {
+    /// Releases the replies that have committed, and keeps the session on the node's current service.
+    /// Says whether the connection should close, since the primary that it was using has stepped down
+    /// and some clients look for the new one only when they reconnect.
+    #[inline]
+    pub(super) fn follow(&mut self, watch: &CommitWatch) -> bool {
+        let session = &mut self.session;
+        if let Some(service) = &session.service {
+            let progress = watch.progress_of(service);
+            session.output.release(progress.readable);
+            if !progress.ended {
+                return false;
+            }
+            session.output.give_up();
+            if session.used_primary {
+                session.client.position.take_if(|position| *position > progress.readable);
+                return true;
+            }
+        }
+        session.service = watch.service().cloned();
+        session.met_primary |= session.is_on_primary();
+        false
+    }
+
+    /// Runs the paused request on a thread that may block.
+    pub(super) async fn work_patiently(mut self: Box<Self>) -> Box<Self> {
+        let writes = self.session.may_write(&self.input);
+        let patience = if writes { WRITE_THREAD_WAIT } else { READ_THREAD_WAIT };
+        let wait = ThreadWait::begin(self.session.account.budget(), patience);
+        let work = tokio::task::spawn_blocking(move || {
+            drop(wait);
+            self.pause = self.session.work(&mut self.input, IoMode::Blocking);
+            self.session.output.waits.begin(&self.pause);
+            self
+        });
+        work.await.expect("a request does not panic")
+    }
+
+    /// Reads from the disk what the parked request has missed.
+    pub(super) async fn read_misses(mut self: Box<Self>, lookups: Misses) -> Box<Self> {
+        let service = self.session.service.clone().expect("the request has just run on it");
+        if !misses::read(&service.store, lookups, self.session.account.budget()).await {
+            self.session.park_no_more();
+        }
+        self
+    }
+
+    /// Brings the account up to date, and makes room for more input if that is wanted. Says whether it
+    /// has. If there will never be room, the connection has to close, since the rest of the request
+    /// could not be told from the next. The client has taken no replies for `unread_for`.
+    #[inline]
+    pub(super) fn account_for_input(&mut self, unread_for: Duration) -> bool {
+        let Self { input, session, pause } = self;
+        let reads_ahead = unread_for >= READ_AHEAD_AFTER;
+        if !reads_ahead && !matches!(pause, Pause::Input) {
+            session.wait_to_read(false);
+            if matches!(pause, Pause::Close) {
+                *input = Input::new(REQUEST_LIMITS);
+                session.account.leave_queue();
+            } else if pause.may_be_long() {
+                session.account.end_wait();
+            }
+            input.shrink();
+            session.set_input(input.footprint());
+            if matches!(pause, Pause::Output) && input.footprint() <= KEEP_BYTES {
+                session.give_way();
+            }
+            return false;
+        }
+        // Reading ahead leaves half of the reserve for the requests to run in.
+        let most =
+            if reads_ahead { session.account.budget().request_limit() / 2 } else { usize::MAX };
+        let made = input.make_room(|footprint| {
+            if reads_ahead && footprint <= KEEP_BYTES {
+                // Any connection has a buffer of this size, so it takes no turn at the reserve.
+                session.set_input(footprint);
+                session.give_way();
+                return Ok(());
+            }
+            if footprint > most {
+                Err(OverBudget::Request)
+            } else {
+                session.try_set_input(footprint)
+            }
+        });
+        session.wait_to_read(reads_ahead && made == Err(OverBudget::Node));
+        let Err(why) = made else { return true };
+        match wait_or_refuse(&session.account, why) {
+            _ if reads_ahead && unread_for < DEADLOCKED_AFTER => session.settle(),
+            Err(_) if reads_ahead => {}
+            Err(wait) => *pause = wait,
+            Ok(error) => self.abandon(error),
+        }
+        false
+    }
+
+    /// Evicts the client if it must give way. It is told so, unless that would have to wait behind
+    /// replies that it could read and does not: then the connection fails. Says when to review again.
+    #[inline]
+    pub(super) fn review(&mut self, tenure: &mut EvictionTimer) -> io::Result<Option<Instant>> {
+        let Self { input, session, pause } = self;
+        let kept = session.kept(pause, input);
+        match tenure.review(&session.account, kept, Instant::now) {
+            Verdict::Small => return Ok(None),
+            Verdict::StayUntil(review) => return Ok(Some(review)),
+            Verdict::LosesTurn(review) => {
+                session.account.leave_queue();
+                return Ok(Some(review));
+            }
+            Verdict::Evicted => {}
+        }
+        let address = session.client.entry.address;
+        tracing::warn!(%address, kept, "evicting a client, whose memory others are waiting for");
+        // An admin task's reply is still owed, and the error would be taken for it.
+        let is_deaf = session.output.backlog() > FREE_BYTES && input.backlog() < FREE_BYTES;
+        if is_deaf || matches!(pause, Pause::Close | Pause::AdminTask(_)) {
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
+        self.abandon(errors::EVICTED);
+        Ok(None)
+    }
+
+    /// Drops the requests that have not been answered, and closes after sending `error`.
+    #[cold]
+    fn abandon(&mut self, error: &str) {
+        self.input = Input::new(REQUEST_LIMITS);
+        self.session.abandon(error);
+        self.pause = Pause::Close;
+    }
+
+    /// Keeps only small buffers, as a connection must that waits on a thread with many others.
+    pub(super) fn trim(&mut self) {
+        self.input.trim(CROWDED_KEEP_BYTES);
+        self.session.trim(CROWDED_KEEP_BYTES);
+    }
+}
