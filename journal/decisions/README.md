@@ -66,9 +66,11 @@
 - [Parsing requests](resp-parser.md)
 - [One format level, raised by the operator](rolling-upgrades.md)
 - [Rebuilds that end, and disks that fill](room.md)
+- [Serving connections in rounds](rounds.md)
 - [Scheduling: reserved cores and priorities](scheduling.md)
 - [Lua scripts and functions](scripts.md)
 - [Comparing the whole state, and what to do when it differs](scrub.md)
+- [When to seal, and on which threads](sealing.md)
 - [Caching on the second miss](second-miss.md)
 - [Passwords, peers and TLS without taxing the main job](security.md)
 - [Sentinel's answers between two primaries](sentinel-failover.md)

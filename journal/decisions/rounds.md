@@ -1,0 +1,43 @@
+# Serving connections in rounds
+
+**Decision.** Each client thread is [one epoll loop](../../crates/server/src/net/worker.rs) that visits its ready connections in groups. It [sleeps between rounds](../../crates/server/src/net/coalesce.rs) when
+many connections are busy, and connections [move](../../crates/server/src/net/balance.rs) so that few threads are. This replaces a Tokio task for each connection.
+
+## The problem
+
+With 2,000 connections that do not pipeline, a write and its reads cost the primary's client threads 41 µs, against 15 pipelined. The kernel had 14 of those and the event loop 5. The rest was the
+same code as ever, run cold: each request woke a thread, and waited for its keys' memory alone. [Earlier attempts](../measurements/many-connections.md) had left moving connections untried.
+
+## What each part gains
+
+The client threads' µs a write, with its reads. A primary and one backup with eight client threads each, and the load, on eight cores; data in `tmpfs`; one run of 4 s each, in turn.
+The rest of the machine was overloaded, so expect 10% of noise.
+
+| | pipelined, 100,000 a second: primary | backup | 2,000 unpipelined, 30,000: primary | backup | the load's own |
+| --- | --- | --- | --- | --- | --- |
+| a task for each connection (`b7ed51c`) | 14.5 | 4.2 | 57.6 | 21.7 | 50 |
+| rounds, with one prefetch for a group | 12.9 | 3.6 | 56.1 | 20.4 | 52 |
+| and sleeping between them | 13.4 | 3.8 | 43.4 | 19.2 | 41 |
+| and moving connections | **11.7** | 3.7 | **39.7** | **16.2** | **38** |
+
+So the loop alone gains little: at these rates a round has one request. It is sleeping and moving that fill the rounds. The sender gains too, since waking a thread on another core was its cost.
+With four threads at 40,000, unpipelined, all three took the primary from 37.6 to 27.3 and the backup from 16.9 to 9.9. The price is about 1 ms on the median acknowledgement, under such loads only.
+
+## Choices
+
+| | chosen | not chosen |
+| --- | --- | --- |
+| a connection is | a state machine, with futures only for rare waits: the disk, a thread, an election, a check of the clock | a task that yields between reading and running. It needs no rewrite, but its socket and timers belong to one runtime, so it cannot move |
+| TLS | rustls, driven directly | |
+| who moves | connections that have just had input, in proportion to the load that should go | a hash over a varying number of threads, which balances 64 unequal connections badly and moves idle ones |
+| when threads merge | when their *peaks* over some seconds fit in 65% of one | by the mean. A burst each second would then move thousands of connections just as it began |
+| threads that may block | one pool for the node, of the same total size | one for each worker, as before. Merged workers would have lost most of theirs |
+
+io_uring was tried in a prototype, and gained nothing over the same rounds on epoll (31.9, 31.4 and 31.3 µs against 32.1, 29.3 and 33.3).
+
+Epoll reports resets and half-closes, so the poll that each waiting connection made once a second ([B64](../bugs/064-closed-connections-keep-places.md)) has gone.
+
+## Limits
+
+- A rush on a node that has been lightly loaded for seconds takes up to 0.1 s to spread over all threads (in the unit test's model).
+- Connections that share a thread also share its stalls: up to 5 ms for a request that turns out slow, and 50 ms for a shard's lock. More of them now do.

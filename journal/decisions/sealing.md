@@ -1,0 +1,44 @@
+# When to seal, and on which threads
+
+**Decision.** Sealing, packing and syncing are [a pipeline of three threads](../../crates/cluster/src/primary/group_commit.rs). The sealer [keeps a pace](../../crates/cluster/src/primary/pacing.rs),
+unless arrivals keep stalling before the pace is up. Then it seals as soon as the last sync has ended.
+
+## The problem
+
+The pace grows with the rate: 8 ns for each write a second, up to 4 ms. Clients that keep N writes in flight get N writes a pace, and so √(N / 8 ns) a second, whatever the hardware.
+That is 316,000 for 800 and 447,000 for 1,600. `redis-benchmark` measured exactly those, on `tmpfs` and on a disk alike.
+
+Sealing more often for everybody is no cure. A batch costs some 100 to 200 µs of CPU on each node before its first record, mostly in waking threads.
+In a prototype, seals 0.5 ms apart raised the main job's cost outside the client threads from 2.4 to 3.5 µs a write on the primary, and from 3.0 to 4.7 on a backup.
+
+## Options
+
+Thousands of `SET`s a second from `redis-benchmark`, on a primary and one backup that share eight cores with it. Each figure is one run of about a second, while the rest of the machine was overloaded.
+
+| data in `tmpfs` | 1 client | 50 | 50, pipelines of 16 | 100, pipelines of 16 |
+| --- | --- | --- | --- | --- |
+| the pace alone (`b7ed51c`) | 3.4; 4.1; 3.7; 3.0 | 46; 55; 52; 51 | 306; 316; 314; 319 | 432; 445; 441; 441 |
+| after stalls, seal once no record has come for about 0.1 ms (POLLHASH) | 3.0; 3.5 | 47; 55 | 395; 527 | 486; 631 |
+| **after stalls, seal when the last sync has ended** | 2.8; 3.3; 3.0; 3.3 | 43; 55; 50; 55 | 547; 611; 440; 600 | 652; 748; 748; 821 |
+| always do that: the most that detection could give | 3.0; 3.7 | 60; 65 | 684; 671 | 843; 936 |
+
+Waiting for quiet keeps all clients in one cohort, so nothing runs while their batch commits. Sealing at once splits them into two or three, which overlap.
+
+A gap in arrivals cannot be the test by itself. Applications send in bursts, and the client threads [work in rounds](rounds.md) of up to 1 ms, so open-loop traffic is full of gaps.
+What tells the two apart is whether arrivals resume *without* a commit, and only keeping the pace shows that. Hence eager periods that double, with one paced seal between them.
+
+Not built: having the client threads say when all their writers are waiting. That misses a bulk load beside light ordinary traffic, and 10,000 mostly idle connections never all wait.
+
+## The pipeline
+
+One thread used to seal, wait for the packers and sync. It was 56% busy at 843,000 writes a second. Now only seals of up to 64 KiB are packed on the sealer's thread, and none is synced there.
+The sealer still waits up to 4 ms for the last sync, since batches that would share the next sync anyway are cheaper as one. As it never waits longer, its deputy has gone.
+
+By itself this gains nothing in closed loops: with stalls ignored, the four columns were 2.9, 50, 309 and 437 (two runs, in the `quick` profile). It costs one more wake-up a batch, about 25 µs here.
+At first the log's writer was woken before the batch was sent, and one client lost a tenth, as the table shows. It is now woken afterwards, since the backup has further to go.
+
+## Wrong guesses
+
+- *One client, or fifty that do not pipeline, wait for the pace.* Hardly: one write takes 300 µs on this virtual machine even on `tmpfs`, in six wake-ups, and that is longer than their pace.
+- *One wait without a stall should end eagerness.* A hiccup of the machine was enough, and cost 15 to 40% against always being eager. A miss now cancels only two stalls.
+- *The sealer's own work matters.* In a profile at 140,000 writes a second, 80% of its thread was Zstandard and 5% gathering records. Shipping took 0.3 µs a write, and a backup's intake 0.7, nearly all in the kernel.
