@@ -6,7 +6,9 @@ use abreast_replay::Strategy;
 use clap::value_parser;
 use serde::Serialize;
 
-use crate::workload::Skew;
+use crate::workload::{Shape, Skew};
+
+const MAX_COUNT: i64 = Shape::MAX_COUNT as i64;
 
 /// Replays one generated log into a real store, and checks the final state's digest against a
 /// model. Exits with 1 if it differs.
@@ -29,6 +31,14 @@ pub struct Args {
     /// How albums are drawn
     #[arg(long, default_value = "viral", help_heading = "Log")]
     pub(super) workload: Skew,
+    /// How many users there are. With fewer, a short log has the collections of a long one
+    #[arg(long, default_value_t = Shape::default().users, help_heading = "Log")]
+    #[arg(value_parser = value_parser!(u32).range(Shape::MIN_USERS.into()..=MAX_COUNT))]
+    pub(super) users: u32,
+    /// How many albums there are
+    #[arg(long, default_value_t = Shape::default().albums, help_heading = "Log")]
+    #[arg(value_parser = value_parser!(u32).range(1..=MAX_COUNT))]
+    pub(super) albums: u32,
     /// The same seed gives the same digest, whatever the strategy and the machine
     #[arg(long, default_value_t = 1, help_heading = "Log")]
     pub(super) seed: u64,

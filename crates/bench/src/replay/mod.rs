@@ -47,7 +47,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn measure(args: &Args) -> anyhow::Result<Report> {
     let viral_share = f64::from(args.hot_share) / 100.0;
-    let shape = Shape { skew: args.workload, viral_share, ..Shape::default() };
+    let Args { workload: skew, users, albums, .. } = *args;
+    let shape = Shape { skew, viral_share, users, albums, ..Shape::default() };
     let data = Arc::new(Dataset::new(shape));
     let Script { mut batches, mut digest } = generate::script(args, &data);
     let (writes_per_record, bytes_per_record) = record_size(&batches);
