@@ -5,6 +5,7 @@
 //! past it. The strategies differ only in how they share out the work.
 
 mod claims;
+mod coalesce;
 mod graph;
 mod queue;
 mod serial;

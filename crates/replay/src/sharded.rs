@@ -20,7 +20,6 @@
 //! A batch with a very large record is cut by key into pieces for several workers. Each goes
 //! through its piece some thousands of writes at a time.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -28,12 +27,11 @@ use abreast_log::{Batch, Position, RecordBuilder, Write};
 use abreast_store::Change;
 
 use crate::claims::Claims;
+use crate::coalesce::last_writes_by_key;
 use crate::queue::{Queue, Workers};
 use crate::window::Ticket;
 use crate::{Hook, Options, Scheduler};
 
-/// With this many writes to one key in a batch, the key is worth a [claim](crate::claims).
-const BUSY_WRITES: usize = 16;
 /// The most writes that are sorted together. A large record has millions, each of which takes many
 /// times its size in the log until it is installed.
 const WRITES_AT_ONCE: usize = 16 << 10;
@@ -105,38 +103,44 @@ impl Whole {
 impl Piece {
     fn replay(self, before_write: Option<&Hook>) {
         let ticket = &self.whole.ticket;
-        if self.index == 0 {
-            self.wipe(before_write);
-            ticket.sample();
-        }
-        ticket.pass_barriers();
-        let mut changes = Vec::with_capacity(ticket.batch.header().records as usize * 5);
+        let mut changes = Vec::with_capacity(ticket.batch.header().records as usize * 6);
+        let (mut last_wipe, mut has_begun) = (None, false);
         for (position, record) in ticket.batch.records() {
-            for change in ticket.changes(position, record).filter(|c| c.write().key().is_some()) {
-                if self.of == 1 || change.key_hash() % self.of == self.index {
+            for change in ticket.changes(position, record) {
+                if change.write().key().is_none() {
+                    last_wipe = Some(position);
+                } else if self.of == 1 || change.key_hash() % self.of == self.index {
                     changes.push(change);
                 }
                 if changes.len() == WRITES_AT_ONCE {
+                    if !std::mem::replace(&mut has_begun, true) {
+                        self.begin(|| find_last_wipe(&ticket.batch), before_write);
+                    }
                     self.install(&changes, before_write);
                     changes.clear();
                 }
             }
         }
+        if !has_begun {
+            self.begin(|| last_wipe, before_write);
+        }
         self.install(&changes, before_write);
         self.whole.finish_part();
     }
 
-    /// Installs the batch's last wipe, if it has any.
-    fn wipe(&self, before_write: Option<&Hook>) {
+    /// What comes before the first install. The first piece installs the batch's last wipe.
+    fn begin(&self, last_wipe: impl FnOnce() -> Option<Position>, before_write: Option<&Hook>) {
         let ticket = &self.whole.ticket;
-        let is_wipe = |write| matches!(write, Write::ClearAll);
-        let wipes = ticket.batch.records().filter(|(_, record)| record.writes().any(is_wipe));
-        if let Some((position, _)) = wipes.last() {
-            ticket.as_barrier(|| {
-                before_write.inspect(|hook| hook(position));
-                ticket.install(&[ticket.change(position, Write::ClearAll)]);
-            });
+        if self.index == 0 {
+            if let Some(position) = last_wipe() {
+                ticket.as_barrier(|| {
+                    before_write.inspect(|hook| hook(position));
+                    ticket.install(&[ticket.change(position, Write::ClearAll)]);
+                });
+            }
+            ticket.sample();
         }
+        ticket.pass_barriers();
     }
 
     fn install(&self, changes: &[Change<'_>], before_write: Option<&Hook>) {
@@ -199,49 +203,8 @@ impl Run {
     }
 }
 
-/// Sorts `changes` by their keys' hashes, and leaves out those that later ones undo. Also returns
-/// where the keys lie that were busy before that.
-fn last_writes_by_key<'a>(changes: &[Change<'a>]) -> (Vec<Change<'a>>, Vec<Range<usize>>) {
-    // Plain numbers sort fastest: the top of the hash, and then the change's place in the log.
-    const PLACE: u64 = u32::MAX as u64;
-    let number = |(place, change): (usize, &Change<'_>)| change.key_hash() & !PLACE | place as u64;
-    let mut order: Vec<u64> = changes.iter().enumerate().map(number).collect();
-    order.sort_unstable();
-
-    let (mut kept, mut busy) = (Vec::with_capacity(changes.len()), Vec::new());
-    let change = |number: &u64| &changes[(number & PLACE) as usize];
-    // A group is nearly always one key, but only its bytes can tell.
-    for group in order.chunk_by_mut(|a, b| a & !PLACE == b & !PLACE) {
-        let object = |number: &u64| object_of(change(number).write());
-        // A record writes an object at most once.
-        let may_repeat = change(&group[0]).position() != change(&group[group.len() - 1]).position();
-        if may_repeat {
-            // This sort is stable, so each object's writes stay in the log's order.
-            group.sort_by_key(object);
-        }
-        let (start, mut clear) = (kept.len(), None::<&Change<'a>>);
-        for writes in group.chunk_by(|a, b| may_repeat && object(a) == object(b)) {
-            let last = change(&writes[writes.len() - 1]);
-            // A clear leaves the header, and the members that its own record writes.
-            let deletes_it = |clear: &Change<'_>| {
-                last.position() < clear.position() && last.write().key() == clear.write().key()
-            };
-            match last.write() {
-                Write::ClearMembers { .. } => clear = Some(last),
-                Write::Object { field: [_, ..], .. } if clear.is_some_and(deletes_it) => continue,
-                _ => {}
-            }
-            kept.push(*last);
-        }
-        busy.extend((group.len() >= BUSY_WRITES).then_some(start..kept.len()));
-    }
-    (kept, busy)
-}
-
-/// The key and the field that it writes. A key's clear has no field, and so sorts before its objects.
-fn object_of(write: Write<'_>) -> (Option<&[u8]>, Option<&[u8]>) {
-    match write {
-        Write::Object { key, field, .. } => (Some(key), Some(field)),
-        Write::ClearMembers { .. } | Write::ClearAll => (write.key(), None),
-    }
+fn find_last_wipe(batch: &Batch) -> Option<Position> {
+    let is_wipe = |write| matches!(write, Write::ClearAll);
+    let wipes = batch.records().filter(|(_, record)| record.writes().any(is_wipe));
+    wipes.last().map(|(position, _)| position)
 }

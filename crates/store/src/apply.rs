@@ -4,7 +4,6 @@ use std::sync::atomic::Ordering;
 
 use abreast_log::{Batch, BatchHeader, Point, Position, Write};
 
-use crate::key::SHARDS;
 use crate::{Change, Event, Store, checkpoint, mvcc};
 
 impl Store {
@@ -80,8 +79,8 @@ impl Store {
 
     /// Drops every version past the readable position. The sequencer must be closed.
     pub fn roll_back(&self) {
-        let (memory, position) = (&self.shared.memory, self.readable().position);
-        (0..SHARDS).for_each(|index| memory.write(index).roll_back(&memory.secret, position));
+        let position = self.readable().position;
+        self.shared.memory.roll_back(position);
         self.shared.catalogs.roll_back(position);
     }
 }

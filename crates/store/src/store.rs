@@ -121,7 +121,7 @@ impl Store {
         let published = mark.position.0.into();
         let store =
             Self { shared, earlier_checkpoints, publishing, published, checkpoints, threads };
-        for thread in 0..cache::evict::threads() {
+        for thread in 0..cache::evict::threads(options.memory) {
             let engine = engine.clone();
             store.spawn("evict", move |shared| cache::evict::run(shared, &*engine, thread))?;
         }

@@ -15,6 +15,21 @@ pub enum Intent {
 }
 
 impl Intent {
+    /// Starts loading the cache line that `address` lies in. It need not be valid.
+    #[inline(always)]
+    pub fn prefetch_line<T>(self, address: *const T) {
+        match self {
+            Self::Read => hint::read(address.cast()),
+            Self::Write => hint::write(address.cast()),
+        }
+    }
+
+    /// The same for so many `bytes` from `start`.
+    #[inline(always)]
+    pub fn prefetch_bytes<T>(self, start: *const T, bytes: usize) {
+        lines(start.cast(), bytes).for_each(|line| self.prefetch_line(line));
+    }
+
     /// Starts loading `value` into the cache.
     #[inline]
     pub fn prefetch<T: ?Sized>(self, value: &T) {

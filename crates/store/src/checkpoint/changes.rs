@@ -73,18 +73,18 @@ impl Changes {
         let (memory, prefix) = (&store.memory, store.prefixes.current());
         // The collections stay marked, so that writers do not list them again meanwhile.
         let (chunks, listed) = memory.take_turn(shard, span.urgent, |shard| {
-            let chunks: Vec<_> = shard.headers.chunks.newer_than(span.from).collect();
+            let chunks: Vec<_> = shard.headers.chunks().newer_than(span.from).collect();
             let next = Vec::with_capacity(shard.collections.listed.len());
             (chunks, std::mem::replace(&mut shard.collections.listed, next))
         });
         for number in chunks {
             self.bytes.reserve(ROOM);
             memory.take_turn(shard, span.urgent, |shard| {
-                for (_, version) in shard.headers.chunks.get(number).versions(number) {
-                    let links = version.links;
-                    if span.saves(links.position, links.replaced) && links.position >= span.wiped {
-                        self.begin_run(version.key, false);
-                        self.push(HEADER, version.value);
+                for version in shard.headers.chunks().get(number).versions() {
+                    let position = version.position();
+                    if span.saves(position, version.links().replaced) && position >= span.wiped {
+                        self.begin_run(version.key(), false);
+                        self.push(HEADER, version.value());
                     }
                 }
             });
@@ -166,17 +166,12 @@ impl Changes {
             return;
         }
         self.bytes_read += page.rows.len();
-        // Mostly a page has only gained members, and one pass over it shows that.
-        let mut plain = true;
-        for (row, replaced) in page.rows.iter().with_successors() {
-            plain &= replaced.is_none() && row.value.is_some();
-            if span.saves(row.position, replaced.unwrap_or(Position::MAX))
-                && (from.is_empty() || row.field >= from)
-            {
+        for row in page.rows.at(span.to).filter(|row| row.position > span.from) {
+            if from.is_empty() || row.field >= from {
                 self.push(row.field, row.value);
             }
         }
-        if plain {
+        if page.rows.is_plain() {
             page.dirty = page.newest > span.to;
             return;
         }
@@ -186,9 +181,7 @@ impl Changes {
             let unreadable = replaced.is_some_and(|at| at <= span.saved);
             !saved_deletion && !unreadable && prefix.may_read(row.position, replaced)
         });
-        page.dirty = page.newest > span.to
-            || page.rows.has_old_versions()
-            || page.rows.iter().any(|row| row.value.is_none());
+        page.dirty = page.newest > span.to || !page.rows.is_plain();
     }
 
     fn begin_run(&mut self, key: &[u8], is_clear: bool) {

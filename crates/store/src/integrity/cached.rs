@@ -104,14 +104,14 @@ impl<F: FnMut() -> Result<(), Error>> Comparison<'_, F> {
     }
 
     fn finish_headers(&mut self, index: usize, hashes: &Range<u64>) -> Result<(), Error> {
-        for number in self.read(index, |shard| shard.headers.chunks.numbers()) {
+        for number in self.read(index, |shard| shard.headers.chunks().numbers()) {
             let unmatched: Vec<_> = self.read(index, |shard| {
-                let chunks = &shard.headers.chunks;
+                let chunks = shard.headers.chunks();
                 let chunk = chunks.numbers().contains(&number).then(|| chunks.get(number));
-                (chunk.into_iter().flat_map(|chunk| chunk.versions(number)))
-                    .filter(|(_, it)| it.value.is_some() && it.links.replaced == Position::MAX)
-                    .filter(|(_, it)| it.links.position <= shard.checkpointed)
-                    .map(|(_, version)| self.store.memory.key(version.key))
+                (chunk.into_iter().flat_map(|chunk| chunk.versions()))
+                    .filter(|it| it.value().is_some() && !it.links().is_replaced())
+                    .filter(|it| it.position() <= shard.checkpointed)
+                    .map(|version| self.store.memory.key(version.key()))
                     .filter(|key| hashes.contains(&key.hash) && !self.has_matched(*key, HEADER))
                     .map(|key| Field::from_slice(key.bytes))
                     .collect()

@@ -6,26 +6,34 @@
 //! so it asks the engine instead. Its filter is small, and only tells `WATCH` which collections
 //! have been evicted.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
 use abreast_view::prefetch::prefetch;
 
 use crate::key::Tag;
 
 /// A Bloom filter that keeps each key's bits in one word. When overfull it says "maybe" too often,
-/// which costs time and nothing else.
+/// which costs time and nothing else. Keys are added under the shard's lock, and looked up without it.
 #[derive(Debug)]
 pub(crate) struct Filter {
-    /// Empty until the first key is added.
-    words: Vec<u64>,
-    size: usize,
+    /// There are none until the first key is added.
+    words: OnceLock<Box<[AtomicU64]>>,
+    size: u32,
     /// The engine was empty at the start, so this covers every key that memory lacks.
     is_complete: bool,
 }
 
 impl Filter {
     pub(crate) fn new(bytes: usize, engine_is_empty: bool) -> Self {
-        Self { words: Vec::new(), size: (bytes / 8).max(1), is_complete: engine_is_empty }
+        Self {
+            words: OnceLock::new(),
+            size: (bytes / 8).max(1) as u32,
+            is_complete: engine_is_empty,
+        }
     }
 
+    #[inline]
     fn locate(&self, tag: Tag) -> (usize, u64) {
         let hash = tag.spread();
         let word = ((hash >> 32) * self.size as u64) >> 32;
@@ -33,26 +41,22 @@ impl Filter {
         (word as usize, (0..4).fold(0, |bits, i| bits | 1 << ((hash >> (40 + 6 * i)) & 63)))
     }
 
-    /// How many words [`provide`](Self::provide) should be given, if it has none yet.
-    pub(crate) fn words_wanted(&self) -> Option<usize> {
-        self.words.is_empty().then_some(self.size)
+    /// Makes its words now, which spares [`add`](Self::add) making them under the shard's lock.
+    #[inline]
+    pub(crate) fn allocate(&self) -> &[AtomicU64] {
+        // Written one by one, so that the memory is touched now too.
+        self.words.get_or_init(|| (0..self.size).map(|_| std::hint::black_box(0).into()).collect())
     }
 
-    /// Takes zeroed words, which spares [`add`](Self::add) making them under the shard's lock.
-    pub(crate) fn provide(&mut self, words: Vec<u64>) {
-        if self.words.is_empty() {
-            self.words = words;
-        }
-    }
-
-    pub(crate) fn add(&mut self, tag: Tag) {
-        self.words.resize(self.size, 0);
+    #[inline]
+    pub(crate) fn add(&self, tag: Tag) {
         let (word, bits) = self.locate(tag);
-        self.words[word] |= bits;
+        let word = &self.allocate()[word];
+        word.store(word.load(Relaxed) | bits, Relaxed);
     }
 
     /// Adds an evicted header, unless [`may_hold`](Self::may_hold) says yes to everything anyway.
-    pub(crate) fn add_header(&mut self, tag: Tag) {
+    pub(crate) fn add_header(&self, tag: Tag) {
         if self.is_complete {
             self.add(tag);
         }
@@ -60,8 +64,8 @@ impl Filter {
 
     #[inline]
     pub(crate) fn prefetch(&self, tag: Tag) {
-        if self.is_complete {
-            self.words.get(self.locate(tag).0).into_iter().for_each(prefetch);
+        if let Some(words) = self.words.get().filter(|_| self.is_complete) {
+            prefetch(&words[self.locate(tag).0]);
         }
     }
 
@@ -74,7 +78,32 @@ impl Filter {
     /// Whether `tag` may have been [added](Self::add) since the start.
     #[inline]
     pub(crate) fn may_have_evicted(&self, tag: Tag) -> bool {
-        let (word, bits) = self.locate(tag);
-        self.words.get(word).is_some_and(|word| word & bits == bits)
+        self.words.get().is_some_and(|words| {
+            let (word, bits) = self.locate(tag);
+            words[word].load(Relaxed) & bits == bits
+        })
+    }
+}
+
+/// One shard's filter. They all lie together, where readers find them without going to the shards.
+#[derive(Debug)]
+pub(crate) struct ShardFilter {
+    pub(crate) all: Arc<[Filter]>,
+    pub(crate) shard: usize,
+}
+
+impl std::ops::Deref for ShardFilter {
+    type Target = Filter;
+
+    #[inline]
+    fn deref(&self) -> &Filter {
+        &self.all[self.shard]
+    }
+}
+
+#[cfg(test)]
+impl From<Filter> for ShardFilter {
+    fn from(filter: Filter) -> Self {
+        Self { all: Arc::new([filter]), shard: 0 }
     }
 }

@@ -1,152 +1,242 @@
-//! A hash table from tags to small numbers, in which a lookup costs one cache miss.
+//! A hash table from tags to numbers, in which a lookup costs one cache miss.
 //!
-//! The usual table keeps its control bytes apart from its slots, so a lookup waits for memory
-//! twice, and only the first address can be prefetched. Here a slot is one word, and where it lies
-//! follows from the tag alone. The caller compares the keys, since several may share a tag.
+//! A bucket is one cache line: seven slots, a control byte for each, and a count of the entries that
+//! overflowed into later buckets, as in Folly's F14. The caller compares the keys, since several may
+//! share a tag.
+//!
+//! An entry never moves within an array of buckets, and every word is atomic. So readers can
+//! [search](Buckets) the array while its one writer changes it. Resizing makes a new array, and
+//! returns the old one for the caller to free once those readers have gone.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use abreast_view::prefetch::Intent;
 
 use crate::key::Tag;
 
-/// A slot is 24 bits of the tag, which are never all zero, one bit for "used", and the value.
-pub(crate) const VALUE_BITS: u32 = 39;
+/// A slot is the upper 18 bits of the tag's [`Mark`], one bit for "used", and the value.
+pub(crate) const VALUE_BITS: u32 = 45;
 const VALUE: u64 = (1 << VALUE_BITS) - 1;
 const USED: u64 = 1 << VALUE_BITS;
 const MARK_SHIFT: u32 = VALUE_BITS + 1;
-const EMPTY: u64 = 0;
-const MIN_SLOTS: usize = 8;
+/// How many bits of a tag are stored.
+pub(crate) const MARK_BITS: u32 = u64::BITS - MARK_SHIFT + 8;
 
-/// Where an entry lies, until the next insertion or removal.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Place(usize);
+const SLOTS: usize = 7;
+/// A 1 in each slot's control byte.
+const ONES: u64 = 0x0001_0101_0101_0101;
+const OVERFLOW_SHIFT: u32 = 56;
 
-/// Open addressing with linear probing, at most three quarters full.
-#[derive(Debug, Default)]
-pub(crate) struct Index {
-    /// Atomic only so that readers can note a use.
-    slots: Box<[AtomicU64]>,
-    len: usize,
-}
+/// The stored part of a tag. Its lowest byte is the control byte, and is never zero.
+#[derive(Clone, Copy)]
+struct Mark(u64);
 
-fn mark_of(tag: Tag) -> u64 {
-    u64::from(tag.bits() >> 8).max(1)
-}
-
-impl Index {
-    pub(crate) fn bytes(&self) -> usize {
-        size_of_val(&*self.slots)
+impl Mark {
+    #[inline(always)]
+    fn of(tag: Tag) -> Self {
+        let bits = u64::from(tag.bits() >> (u32::BITS - MARK_BITS));
+        Self(bits + u64::from(bits as u8 == 0))
     }
 
     /// Marks keep their order, so resizing reads and writes in order too.
-    #[inline]
-    fn home(&self, mark: u64) -> usize {
-        ((mark * self.slots.len() as u64) >> (u64::BITS - MARK_SHIFT)) as usize
+    #[inline(always)]
+    fn home(self, buckets: *const [Bucket]) -> usize {
+        ((self.0 * buckets.len() as u64) >> MARK_BITS) as usize
+    }
+}
+
+#[derive(Debug, Default)]
+#[repr(C, align(64))]
+pub(crate) struct Bucket {
+    /// A byte for each slot, which is zero if that is free, and then the overflow count.
+    control: AtomicU64,
+    slots: [AtomicU64; SLOTS],
+}
+
+/// The top bit of each of the slots' control bytes that equals `byte`.
+#[inline(always)]
+fn matches(control: u64, byte: u8) -> u64 {
+    let (differences, low) = (control ^ (ONES * u64::from(byte)), ONES * 0x7f);
+    !(((differences & low) + low) | differences) & (ONES << 7)
+}
+
+#[inline(always)]
+fn after(buckets: &[Bucket], at: usize) -> usize {
+    if at + 1 == buckets.len() { 0 } else { at + 1 }
+}
+
+/// Where an entry lies, until the next insertion or removal.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Place {
+    bucket: usize,
+    slot: usize,
+}
+
+/// Prefetches the bucket where a search for `tag` begins.
+#[inline(always)]
+pub(crate) fn prefetch(buckets: *const [Bucket], tag: Tag, intent: Intent) {
+    intent.prefetch_line(buckets.cast::<Bucket>().wrapping_add(Mark::of(tag).home(buckets)));
+}
+
+/// Searching an array of buckets, which needs no lock.
+#[derive(Clone, Copy)]
+pub(crate) struct Buckets<'a>(pub(crate) &'a [Bucket]);
+
+impl Buckets<'_> {
+    #[inline(always)]
+    pub(crate) fn prefetch(self, tag: Tag, intent: Intent) {
+        prefetch(self.0, tag, intent);
     }
 
-    #[inline]
-    fn after(&self, at: usize) -> usize {
-        if at + 1 == self.slots.len() { 0 } else { at + 1 }
-    }
-
-    #[inline]
-    pub(crate) fn prefetch(&self, tag: Tag, intent: Intent) {
-        let home = self.home(mark_of(tag));
-        intent.prefetch(&self.slots[home..self.slots.len().min(home + 4)]);
-    }
-
-    /// The entries that may have `tag`.
-    #[inline]
-    pub(crate) fn candidates(&self, tag: Tag) -> impl Iterator<Item = (Place, u64)> {
-        let mark = mark_of(tag);
-        let mut at = self.home(mark);
-        std::iter::from_fn(move || {
-            loop {
-                let (place, slot) = (Place(at), self.slots.get(at)?.load(Relaxed));
-                if slot == EMPTY {
-                    return None;
+    /// Shows `check` the value of each entry that may have `tag`, until it accepts one. Without the
+    /// lock, an entry that is being removed may show as zero.
+    #[inline(always)]
+    pub(crate) fn find<T>(
+        self,
+        tag: Tag,
+        mut check: impl FnMut(u64) -> Option<T>,
+    ) -> Option<(Place, T)> {
+        let mark = Mark::of(tag);
+        let mut at = mark.home(self.0);
+        for _ in 0..self.0.len() {
+            let bucket = &self.0[at];
+            let control = bucket.control.load(Acquire);
+            let mut found = matches(control, mark.0 as u8);
+            while found != 0 {
+                let slot = found.trailing_zeros() as usize / 8;
+                let word = bucket.slots[slot].load(Acquire);
+                if word >> MARK_SHIFT == mark.0 >> 8
+                    && let Some(accepted) = check(word & VALUE)
+                {
+                    return Some((Place { bucket: at, slot }, accepted));
                 }
-                at = self.after(at);
-                if slot >> MARK_SHIFT == mark {
-                    return Some((place, slot & VALUE));
-                }
+                found &= found - 1;
             }
-        })
+            if control >> OVERFLOW_SHIFT == 0 {
+                break;
+            }
+            at = after(self.0, at);
+        }
+        None
+    }
+
+    /// The value of the first entry that may have `tag`.
+    #[inline(always)]
+    pub(crate) fn likely(self, tag: Tag) -> Option<u64> {
+        self.find(tag, Some).map(|(_, value)| value)
+    }
+
+    /// Notes a use, without taking the cache line from other readers if it is noted already.
+    #[inline(always)]
+    pub(crate) fn touch(self, place: Place) {
+        let slot = &self.0[place.bucket].slots[place.slot];
+        let word = slot.load(Relaxed);
+        if word & USED == 0 {
+            // A plain store could undo a writer's.
+            _ = slot.compare_exchange(word, word | USED, Relaxed, Relaxed);
+        }
+    }
+}
+
+/// At most three quarters full.
+#[derive(Debug, Default)]
+pub(crate) struct Index {
+    buckets: Vec<Bucket>,
+    len: usize,
+}
+
+impl Index {
+    #[inline(always)]
+    pub(crate) fn bytes(&self) -> usize {
+        size_of_val(&*self.buckets)
+    }
+
+    #[inline(always)]
+    pub(crate) fn buckets(&self) -> Buckets<'_> {
+        Buckets(&self.buckets)
     }
 
     /// The place of an entry that is known to be here.
+    #[inline]
     pub(crate) fn place_of(&self, tag: Tag, value: u64) -> Place {
-        self.candidates(tag).find(|(_, found)| *found == value).expect("it is indexed").0
+        self.buckets().find(tag, |found| (found == value).then_some(())).expect("it is indexed").0
     }
 
+    /// Returns the old buckets, if it has outgrown them.
     #[inline]
-    pub(crate) fn insert(&mut self, tag: Tag, value: u64) {
+    pub(crate) fn insert(&mut self, tag: Tag, value: u64) -> Option<Vec<Bucket>> {
         self.len += 1;
-        if self.len * 4 > self.slots.len() * 3 {
-            self.resize();
-        }
-        self.put(mark_of(tag) << MARK_SHIFT | value);
+        let old = (self.len * 4 > self.buckets.len() * SLOTS * 3).then(|| self.resize());
+        self.put(Mark::of(tag), value);
+        old
     }
 
     #[inline]
-    fn put(&mut self, slot: u64) {
-        let mut at = self.home(slot >> MARK_SHIFT);
-        while *self.slots[at].get_mut() != EMPTY {
-            at = self.after(at);
+    fn put(&mut self, mark: Mark, used_and_value: u64) {
+        let mut at = mark.home(&*self.buckets);
+        loop {
+            let Bucket { control, slots } = &self.buckets[at];
+            let bytes = control.load(Relaxed);
+            let slot = matches(bytes, 0).trailing_zeros() as usize / 8;
+            if slot < SLOTS {
+                slots[slot].store(mark.0 >> 8 << MARK_SHIFT | used_and_value, Release);
+                return control.store(bytes | (mark.0 & 0xff) << (8 * slot), Release);
+            }
+            // A count that has reached its limit stays there.
+            control.store(bytes.checked_add(1 << OVERFLOW_SHIFT).unwrap_or(bytes), Release);
+            at = after(&self.buckets, at);
         }
-        *self.slots[at].get_mut() = slot;
     }
 
+    /// Leaves it two fifths full.
     #[cold]
-    fn resize(&mut self) {
-        let slots = (0..(self.len * 2).max(MIN_SLOTS)).map(|_| AtomicU64::new(EMPTY));
-        for slot in std::mem::replace(&mut self.slots, slots.collect()) {
-            match slot.into_inner() {
-                EMPTY => {}
-                slot => self.put(slot),
+    fn resize(&mut self) -> Vec<Bucket> {
+        let buckets = (0..=self.len * 5 / 2 / SLOTS).map(|_| Bucket::default());
+        let old = std::mem::replace(&mut self.buckets, buckets.collect());
+        for Bucket { control, slots } in &old {
+            let bytes = control.load(Relaxed);
+            let mut taken = !matches(bytes, 0) & (ONES << 7);
+            while taken != 0 {
+                let slot = taken.trailing_zeros() as usize / 8;
+                let word = slots[slot].load(Relaxed);
+                let mark = Mark(word >> MARK_SHIFT << 8 | bytes >> (8 * slot) & 0xff);
+                self.put(mark, word & (USED | VALUE));
+                taken &= taken - 1;
             }
         }
+        old
     }
 
     #[inline]
     pub(crate) fn set(&mut self, place: Place, value: u64) {
-        let slot = self.slots[place.0].get_mut();
-        *slot = *slot & !VALUE | value;
+        let slot = &self.buckets[place.bucket].slots[place.slot];
+        slot.store(slot.load(Relaxed) & !VALUE | value, Release);
     }
 
-    /// Closes the gap with the entries behind it, so that there are no tombstones.
-    pub(crate) fn remove(&mut self, Place(mut gap): Place) {
-        let mut at = self.after(gap);
-        while let slot @ 1.. = *self.slots[at].get_mut() {
-            let distance_from =
-                |from| if from <= at { at - from } else { at + self.slots.len() - from };
-            if distance_from(self.home(slot >> MARK_SHIFT)) >= distance_from(gap) {
-                *self.slots[gap].get_mut() = slot;
-                gap = at;
+    /// Removes the entry with `tag` that is at `place`. Returns the old buckets, if it has shrunk.
+    pub(crate) fn remove(&mut self, tag: Tag, place: Place) -> Option<Vec<Bucket>> {
+        let Bucket { control, slots } = &self.buckets[place.bucket];
+        control.store(control.load(Relaxed) & !(0xff << (8 * place.slot)), Release);
+        slots[place.slot].store(0, Release);
+        let mut at = Mark::of(tag).home(&*self.buckets);
+        while at != place.bucket {
+            let control = &self.buckets[at].control;
+            if control.load(Relaxed) >> OVERFLOW_SHIFT < u8::MAX.into() {
+                control.store(control.load(Relaxed) - (1 << OVERFLOW_SHIFT), Release);
             }
-            at = self.after(at);
+            at = after(&self.buckets, at);
         }
-        *self.slots[gap].get_mut() = EMPTY;
         self.len -= 1;
-        if self.len * 8 < self.slots.len() && self.slots.len() > MIN_SLOTS {
-            self.resize();
-        }
-    }
-
-    /// Notes a use, without taking the cache line from other readers if it is noted already.
-    #[inline]
-    pub(crate) fn touch(&self, place: Place) {
-        let slot = self.slots[place.0].load(Relaxed);
-        if slot & USED == 0 {
-            self.slots[place.0].store(slot | USED, Relaxed);
-        }
+        (self.len < self.buckets.len() - 1).then(|| self.resize())
     }
 
     /// Whether the entry has been touched since this was last asked.
     pub(crate) fn take_used(&mut self, place: Place) -> bool {
-        let slot = self.slots[place.0].get_mut();
-        std::mem::replace(slot, *slot & !USED) & USED != 0
+        let slot = &self.buckets[place.bucket].slots[place.slot];
+        let word = slot.load(Relaxed);
+        slot.store(word & !USED, Release);
+        word & USED != 0
     }
 }
 
@@ -164,14 +254,18 @@ mod tests {
             let (mut index, mut present) = (Index::default(), [false; 60]);
             for value in values {
                 if present[value as usize] {
-                    index.remove(index.place_of(tag(value), value));
+                    index.remove(tag(value), index.place_of(tag(value), value));
                 } else {
                     index.insert(tag(value), value);
                 }
                 present[value as usize] ^= true;
                 for value in 0..60 {
-                    let found = index.candidates(tag(value)).filter(|entry| entry.1 == value);
-                    prop_assert_eq!(found.count(), usize::from(present[value as usize]));
+                    let mut count = 0;
+                    index.buckets().find(tag(value), |found| {
+                        count += usize::from(found == value);
+                        None::<()>
+                    });
+                    prop_assert_eq!(count, usize::from(present[value as usize]));
                 }
             }
         }

@@ -4,12 +4,16 @@
 //! than the data, in memory and in cache misses. A row is a position and a [`pair`] of field and
 //! value. Rows are sorted by field and then by position.
 
-use std::num::NonZeroU32;
+use std::num::NonZeroU16;
+use std::ops::ControlFlow::{self, Continue};
 use std::ops::Range;
 
 use abreast_log::Position;
 use abreast_view::prefetch::Intent;
+use abreast_view::{Direction, Visitor};
+use smallvec::SmallVec;
 
+use crate::mvcc::pages::Window;
 use crate::mvcc::prefix::Prefix;
 use crate::mvcc::tree::head;
 use crate::mvcc::{pair, steps};
@@ -64,6 +68,18 @@ impl<'a> Iter<'a> {
         self
     }
 
+    /// Steps over all the rows before `field`.
+    #[inline]
+    fn skip_before(self, field: &[u8]) -> Self {
+        let mut rows = self.skip_towards(field);
+        loop {
+            let here = rows.clone();
+            if rows.next().is_none_or(|row| compare(row.field, field).is_ge()) {
+                return here;
+            }
+        }
+    }
+
     /// Each row, with the position of the version that replaces it.
     #[inline]
     pub(crate) fn with_successors(self) -> impl Iterator<Item = (Row<'a>, Option<Position>)> {
@@ -94,7 +110,10 @@ pub(crate) struct Rows {
     start_len: u32,
     /// Where the rows start that the last change wrote. Lists, and sets that are sorted by time, grow
     /// at their end, and a record's members come in order. This spares them the search.
-    changed_at: Option<NonZeroU32>,
+    changed_at: Option<NonZeroU16>,
+    /// It is known that no field has two versions, and that none is a deletion. Most pages only gain
+    /// members, and then nobody has to compare their rows with each other.
+    is_plain: bool,
 }
 
 /// The allocator's next size from `len` on, so that an insertion mostly finds room.
@@ -102,19 +121,26 @@ fn room_for(len: usize) -> usize {
     len.next_multiple_of((len.next_power_of_two() / 8).clamp(64, 4096))
 }
 
+/// The same for a page that is being written. Moving it costs as much as several insertions, so it
+/// gets room for those.
+fn room_to_grow(len: usize) -> usize {
+    [64, 192, 384, 640, 896].into_iter().find(|room| *room >= len).unwrap_or_else(|| room_for(len))
+}
+
 impl Rows {
     pub(crate) fn new(start: &[u8]) -> Self {
-        Self { bytes: start.to_vec(), start_len: start.len() as u32, changed_at: None }
+        let start_len = start.len() as u32;
+        Self { bytes: start.to_vec(), start_len, changed_at: None, is_plain: true }
     }
 
-    fn from_parts(start: &[u8], rows: &[u8]) -> Self {
+    fn from_parts(start: &[u8], rows: &[u8], is_plain: bool, room: fn(usize) -> usize) -> Self {
         if rows.is_empty() {
             return Self::new(start);
         }
-        let mut bytes = Vec::with_capacity(room_for(start.len() + rows.len()));
+        let mut bytes = Vec::with_capacity(room(start.len() + rows.len()));
         bytes.extend_from_slice(start);
         bytes.extend_from_slice(rows);
-        Self { bytes, start_len: start.len() as u32, changed_at: None }
+        Self { bytes, start_len: start.len() as u32, changed_at: None, is_plain }
     }
 
     #[inline]
@@ -180,16 +206,71 @@ impl Rows {
 
     /// The version of each field that a reader at `position` sees, tombstones included.
     pub(crate) fn at(&self, position: Position) -> impl Iterator<Item = Row<'_>> {
-        self.iter().with_successors().filter_map(move |(row, replaced)| {
-            (row.position <= position && replaced.is_none_or(|at| at > position)).then_some(row)
+        self.visible(self.iter(), position)
+    }
+
+    /// The same among some of its `rows`.
+    #[inline(always)]
+    fn visible<'a>(&self, mut rows: Iter<'a>, position: Position) -> impl Iterator<Item = Row<'a>> {
+        let is_plain = self.is_plain;
+        std::iter::from_fn(move || {
+            loop {
+                let row = rows.next()?;
+                let replaces_it = |next: Row<'_>| {
+                    next.position <= position && compare(next.field, row.field).is_eq()
+                };
+                if row.position <= position
+                    && (is_plain || !rows.clone().next().is_some_and(replaces_it))
+                {
+                    return Some(row);
+                }
+            }
         })
+    }
+
+    /// Shows `visit` each member in `window` that a reader at `position` sees.
+    #[inline]
+    pub(crate) fn scan(
+        &self,
+        (window, position): (&Window, Position),
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> ControlFlow<()> {
+        let mut rows = self.iter().skip_before(&window.start);
+        let is_within = |row: &Row<'_>| window.ends_after(row.field);
+        if direction == Direction::Forward {
+            return (self.visible(rows, position).take_while(is_within)).try_for_each(|row| {
+                row.value.map_or(Continue(()), |value| visit(row.field, value))
+            });
+        }
+        // Rows can be read only from their starts. Finding those is quick, and most scans need few.
+        let (all, mut starts) = (rows.0, SmallVec::<[usize; 96]>::new());
+        while !rows.0.is_empty() {
+            starts.push(all.len() - rows.0.len());
+            rows.next();
+        }
+        let rows = starts.iter().rev().filter_map(|start| Iter(&all[*start..]).next());
+        let mut last = None;
+        for row in rows.skip_while(|row| !is_within(row)).filter(|row| row.position <= position) {
+            if (self.is_plain || last.replace(row.field) != Some(row.field))
+                && let Some(value) = row.value
+            {
+                visit(row.field, value)?;
+            }
+        }
+        Continue(())
     }
 
     /// Adds a version, in whatever order versions arrive, and drops those of the same field that
     /// nobody can read any more. Of one batch's versions only the last stays.
     pub(crate) fn insert(&mut self, new: Row<'_>, context: Context<'_>) {
         let (first, last) = context.batch;
-        let place = self.past_settled(self.locate(new.field), context);
+        let versions = self.locate(new.field);
+        self.is_plain &= versions.is_empty() && new.value.is_some();
+        let place = self.past_settled(versions, context);
+        if place.start == self.bytes.len() {
+            return self.push(new, 1);
+        }
         with_scratch(|scratch| {
             if place.is_empty() {
                 new.encode(scratch);
@@ -225,9 +306,10 @@ impl Rows {
     pub(crate) fn push(&mut self, row: Row<'_>, count: usize) {
         let old_len = self.bytes.len();
         if old_len + row.size() > self.bytes.capacity() {
-            self.bytes.reserve_exact(room_for(old_len + row.size() * count) - old_len);
+            self.bytes.reserve_exact(room_to_grow(old_len + row.size() * count) - old_len);
         }
-        self.changed_at = u32::try_from(old_len).ok().and_then(NonZeroU32::new);
+        self.is_plain &= row.value.is_some();
+        self.changed_at = u16::try_from(old_len).ok().and_then(NonZeroU16::new);
         row.encode(&mut self.bytes);
     }
 
@@ -250,6 +332,7 @@ impl Rows {
     pub(crate) fn insert_base(&mut self, base: Row<'_>) {
         let place = self.locate(base.field);
         if Iter(&self.bytes[place.clone()]).next().is_none_or(|old| old.position > base.position) {
+            self.is_plain &= place.is_empty() && base.value.is_some();
             with_scratch(|scratch| {
                 base.encode(scratch);
                 self.splice(place.start..place.start, scratch);
@@ -261,9 +344,9 @@ impl Rows {
         let (old_len, new_len) = (self.bytes.len(), self.bytes.len() - place.len() + with.len());
         steps::take((new_len - place.start) >> 10);
         if new_len > self.bytes.capacity() {
-            self.bytes.reserve_exact(room_for(new_len) - old_len);
+            self.bytes.reserve_exact(room_to_grow(new_len) - old_len);
         }
-        self.changed_at = u32::try_from(place.start).ok().and_then(NonZeroU32::new);
+        self.changed_at = u16::try_from(place.start).ok().and_then(NonZeroU16::new);
         // What this adds is only for its length.
         self.bytes.extend_from_slice(&with[..new_len.saturating_sub(old_len)]);
         self.bytes.copy_within(place.end..old_len, place.start + with.len());
@@ -273,19 +356,40 @@ impl Rows {
 
     /// Keeps the rows that `keep` wants. It is also told when each is replaced.
     pub(crate) fn retain(&mut self, keep: impl Fn(Row<'_>, Option<Position>) -> bool) {
-        let rows = || self.iter().with_successors();
-        if !rows().all(|(row, replaced)| keep(row, replaced)) {
-            *self = with_scratch(|scratch| {
-                let kept = rows().filter(|&(row, replaced)| keep(row, replaced));
-                kept.for_each(|(row, _)| row.encode(scratch));
-                Self::from_parts(self.start(), scratch)
-            });
+        // Each stretch of rows that stay is moved at once, in place.
+        let (mut gaps, mut is_plain) = (SmallVec::<[Range<usize>; 8]>::new(), true);
+        let mut rows = self.iter();
+        let mut start = self.start_len as usize;
+        while let Some(row) = rows.next() {
+            let next = rows.clone().next().filter(|next| compare(next.field, row.field).is_eq());
+            let end = self.bytes.len() - rows.0.len();
+            if keep(row, next.map(|next| next.position)) {
+                is_plain &= next.is_none() && row.value.is_some();
+            } else if let Some(gap) = gaps.last_mut().filter(|gap| gap.end == start) {
+                gap.end = end;
+            } else {
+                gaps.push(start..end);
+            }
+            start = end;
+        }
+        self.is_plain = is_plain;
+        let Some(mut len) = gaps.first().map(|gap| gap.start) else { return };
+        let ends = gaps.iter().skip(1).map(|gap| gap.start).chain([self.bytes.len()]);
+        for (gap, end) in gaps.iter().zip(ends) {
+            self.bytes.copy_within(gap.end..end, len);
+            len += end - gap.end;
+        }
+        self.bytes.truncate(len);
+        self.changed_at = None;
+        if self.is_empty() || room_to_grow(len) < self.bytes.capacity() {
+            *self = Self::from_parts(self.start(), self.iter().0, is_plain, room_for);
         }
     }
 
-    /// Whether some field has more than one version.
-    pub(crate) fn has_old_versions(&self) -> bool {
-        self.iter().with_successors().any(|(_, replaced)| replaced.is_some())
+    /// See [`is_plain`](field@Self::is_plain). [`retain`](Self::retain) finds out anew.
+    #[inline]
+    pub(crate) fn is_plain(&self) -> bool {
+        self.is_plain
     }
 
     /// The field that starts nearest to the middle, if there are two or more fields.
@@ -303,8 +407,14 @@ impl Rows {
     /// Moves out the rows from `field` on.
     pub(crate) fn split_off(&mut self, field: &[u8]) -> Self {
         let at = self.locate(field).start;
-        let upper = Self::from_parts(field, &self.bytes[at..]);
-        *self = Self::from_parts(self.start(), &self.bytes[self.start_len as usize..at]);
+        let (lower, upper) = self.iter().0.split_at(at - self.start_len as usize);
+        let upper = Self::from_parts(field, upper, self.is_plain, room_to_grow);
+        if lower.is_empty() || room_to_grow(at) < self.bytes.capacity() {
+            *self = Self::from_parts(self.start(), lower, self.is_plain, room_to_grow);
+        } else {
+            self.bytes.truncate(at);
+            self.changed_at = None;
+        }
         upper
     }
 }

@@ -4,11 +4,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use abreast_log::Position;
 use abreast_view::{HEADER, HashSecret};
+use smallvec::SmallVec;
 
 use crate::key::{Key, Tag};
 use crate::mvcc::chunks::Kind;
 use crate::mvcc::collection::{Collection, Collections};
-use crate::mvcc::filter::Filter;
+use crate::mvcc::filter::ShardFilter;
 use crate::mvcc::headers::Headers;
 use crate::mvcc::pages::{Pages, Window};
 use crate::mvcc::prefix::Prefix;
@@ -21,25 +22,26 @@ pub(crate) struct Miss {
     pub(crate) checkpointed: Position,
 }
 
-/// What a write changes lies in its first cache line.
+/// Its fields are in the order of their use, since each cache line of it is a miss: after the lock,
+/// a write of a header uses three lines, and one of a member five.
 #[derive(Debug)]
 #[repr(C)]
 pub(crate) struct Shard {
     pub(crate) headers: Headers,
+    /// Where everything was deleted, oldest first. Headers from before a wipe stay until they are
+    /// evicted, and readers ignore them.
+    pub(crate) wipes: SmallVec<[Position; 2]>,
+    /// The size that the store's total was last told of.
+    pub(crate) reported_bytes: usize,
     pub(crate) collections: Collections,
+    pub(crate) on_disk: ShardFilter,
     /// The engine holds this prefix, or is about to hold the next checkpoint's. Every object
     /// written after it is here, in each version that a reader may want.
     pub(crate) checkpointed: Position,
-    /// Where everything was deleted, oldest first. Headers from before a wipe stay until they are
-    /// evicted, and readers ignore them.
-    pub(crate) wipes: Vec<Position>,
-    pub(crate) on_disk: Filter,
     /// Nothing that has been evicted was written after this.
     pub(crate) evicted_newest: Position,
     /// No header that has been deleted, or wiped, was written after this.
     deleted_newest: Position,
-    /// The size that the store's total was last told of.
-    pub(crate) reported_bytes: usize,
 }
 
 /// Notes a use, without taking the cache line from other readers if it is noted already.
@@ -57,13 +59,17 @@ fn is_one_in_sixteen(position: Position) -> bool {
 }
 
 impl Shard {
-    pub(crate) fn new(checkpointed: Position, on_disk: Filter, chunk_bytes: usize) -> Self {
+    pub(crate) fn new(
+        checkpointed: Position,
+        on_disk: impl Into<ShardFilter>,
+        chunk_bytes: usize,
+    ) -> Self {
         Self {
             headers: Headers::new(chunk_bytes),
             collections: Collections::default(),
             checkpointed,
-            wipes: Vec::new(),
-            on_disk,
+            wipes: SmallVec::new(),
+            on_disk: on_disk.into(),
             evicted_newest: checkpointed,
             deleted_newest: checkpointed,
             reported_bytes: 0,
@@ -102,7 +108,7 @@ impl Shard {
     ) -> Result<Option<&[u8]>, Miss> {
         let (written, value) = if field == HEADER {
             match self.headers.get(key, position) {
-                Some(version) => (version.links.position, version.value),
+                Some(version) => (version.position(), version.value()),
                 None if self.engine_may_hold(key.tag(), position) => return Err(self.miss()),
                 None => return Ok(None),
             }
@@ -127,7 +133,7 @@ impl Shard {
         let (absent, wiped) = ((Position::ZERO, None), self.wiped_at(Position::MAX));
         let (written, value) = if field == HEADER {
             match self.headers.newest(key) {
-                Some(version) => (version.links.position, version.value),
+                Some(version) => (version.position(), version.value()),
                 None => (!self.on_disk.may_hold(key.tag())).then_some(absent)?,
             }
         } else if let Some((_, collection)) = self.collections.find(key) {
@@ -152,14 +158,10 @@ impl Shard {
         }
     }
 
-    /// A guess, which leaves no trace, at whether [`get`](Self::get) will miss. A key with no
-    /// collection here is taken to have no members, since small collections are all in their headers.
+    /// A guess, which leaves no trace, at whether [`get`](Self::get) will miss a member. A key with no
+    /// collection here is taken to have none, since small collections are all in their headers.
     #[inline]
     pub(crate) fn is_likely_to_miss(&self, key: Key<'_>, field: &[u8]) -> bool {
-        if field == HEADER {
-            return self.headers.index.candidates(key.tag()).next().is_none()
-                && self.on_disk.may_hold(key.tag());
-        }
         let pages = self.collections.find(key).map(|(_, found)| &found.at(Position::MAX).pages);
         pages.is_some_and(|pages| !pages.page(field).complete)
     }
@@ -170,7 +172,7 @@ impl Shard {
         let has_forgotten = self.evicted_newest > position;
         // A version that came back from the engine is stamped no earlier than it was written.
         let header = self.headers.get(key, Position::MAX);
-        header.map_or(has_forgotten, |version| version.links.position > position)
+        header.map_or(has_forgotten, |version| version.position() > position)
             || self.collections.find(key).is_some_and(|(_, found)| found.newest > position)
             || has_forgotten && self.on_disk.may_have_evicted(key.tag().for_members())
     }
@@ -184,7 +186,7 @@ impl Shard {
     /// Any other deletion may hide a write that its record, or its batch, made first.
     pub(crate) fn delete_installed(&mut self, key: Key<'_>, delete: impl FnOnce(&mut Self)) {
         let header = self.headers.get(key, Position::MAX);
-        let written = header.map_or(self.evicted_newest, |version| version.links.position);
+        let written = header.map_or(self.evicted_newest, |version| version.position());
         let deleted_newest = self.deleted_newest.max(written);
         delete(self);
         self.deleted_newest = deleted_newest;
@@ -331,6 +333,7 @@ mod tests {
     use abreast_log::Mark;
 
     use super::*;
+    use crate::mvcc::filter::Filter;
     use crate::mvcc::prefix::Prefixes;
     use crate::mvcc::steps;
 

@@ -149,10 +149,10 @@ impl Reader<'_> {
             let base = if has_memo { memo.position } else { shard.checkpointed };
             let wiped = shard.wiped_at(self.position);
             for version in shard.headers.written_between(base, self.position) {
-                let hash = self.key(version.key).hash;
-                if hash >= start && version.links.position >= wiped {
-                    let key = (hash, Bytes::from_slice(version.key));
-                    keys.live.extend(version.value.map(|_| key.clone()));
+                let hash = self.key(version.key()).hash;
+                if hash >= start && version.position() >= wiped {
+                    let key = (hash, Bytes::from_slice(version.key()));
+                    keys.live.extend(version.value().map(|_| key.clone()));
                     keys.overlaid.push(key);
                 }
             }

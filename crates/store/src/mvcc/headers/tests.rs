@@ -6,6 +6,7 @@ use abreast_log::Mark;
 use rand::prelude::*;
 
 use super::*;
+use crate::mvcc::index::MARK_BITS;
 use crate::mvcc::prefix::Prefixes;
 
 const KEYS: u32 = 40;
@@ -35,8 +36,8 @@ impl Judge for OnDisk {
         true
     }
 
-    fn note_eviction(&mut self, key: Key<'_>, version: Version<'_>) {
-        self.keys.extend(version.value.map(|_| key.bytes.to_vec()));
+    fn note_eviction(&mut self, key: Key<'_>, version: Stored<'_>) {
+        self.keys.extend(version.value().map(|_| key.bytes.to_vec()));
         self.evictions += 1;
     }
 }
@@ -46,7 +47,7 @@ fn keys() -> Vec<Vec<u8>> {
     let mut seen = BTreeMap::new();
     let pairs = (0_u32..).filter_map(|number| {
         let key = number.to_le_bytes().repeat(if number % 8 == 0 { 50 } else { 1 });
-        let twin = seen.insert(Key::public(&key).tag().bits() >> 8, key.clone())?;
+        let twin = seen.insert(Key::public(&key).tag().bits() >> (32 - MARK_BITS), key.clone())?;
         Some([twin, key])
     });
     pairs.flatten().take(KEYS as usize).collect()
@@ -117,7 +118,7 @@ impl Model {
                 let saved = self.expected(bytes, checkpointed);
                 self.headers.insert_base(key, (checkpointed, saved.as_deref()), Kind::Saved);
             }
-            let found = self.headers.get(key, position).and_then(|version| version.value);
+            let found = self.headers.get(key, position).and_then(|version| version.value());
             assert!(found == self.expected(bytes, position).as_deref(), "{bytes:?} at {position}");
         }
     }
@@ -137,13 +138,10 @@ impl Model {
     fn checkpoint(&mut self, index: usize) {
         let (from, to, chunks) = (self.checkpointed(), self.ends[index], &self.headers.chunks);
         let is_in_span = |position| position > from && position <= to;
-        let versions =
-            chunks.newer_than(from).flat_map(|number| chunks.get(number).versions(number));
+        let versions = chunks.newer_than(from).flat_map(|number| chunks.get(number).versions());
         let mut saved: Vec<_> = versions
-            .filter(|(_, version)| {
-                is_in_span(version.links.position) && version.links.replaced > to
-            })
-            .map(|(_, version)| (version.key.to_vec(), version.value.map(<[u8]>::to_vec)))
+            .filter(|version| is_in_span(version.position()) && version.links().replaced > to)
+            .map(|version| (version.key().to_vec(), version.value().map(<[u8]>::to_vec)))
             .collect();
         saved.sort();
         let changed = self.log.iter().filter(|((_, position), _)| is_in_span(*position));
