@@ -244,17 +244,23 @@ impl<'a> Record<'a> {
     ///
     /// If the record is malformed. Its batch's checksum held, so that is a bug on the primary, and
     /// a stopped node is better than one that skips a write.
+    #[inline]
     pub fn writes(self) -> impl Iterator<Item = Write<'a>> {
         let mut rest = self.0;
         let mut key: &[u8] = &[];
-        std::iter::from_fn(move || {
-            loop {
-                match *rest.split_off_first()? {
-                    EVENT => _ = take_event(&mut rest).expect(WELL_FORMED),
-                    tag => return Some(take_write(tag, &mut key, &mut rest).expect(WELL_FORMED)),
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                loop {
+                    match *rest.split_off_first()? {
+                        EVENT => _ = take_event(&mut rest).expect(WELL_FORMED),
+                        tag => {
+                            return Some(take_write(tag, &mut key, &mut rest).expect(WELL_FORMED));
+                        }
+                    }
                 }
-            }
-        })
+            },
+        )
     }
 }
 
@@ -263,7 +269,7 @@ fn take_event<'a>(rest: &mut &'a [u8]) -> Option<Event<'a>> {
     Some(Event { kind: *rest.split_off_first()?, payload: take_bytes(rest)? })
 }
 
-#[inline]
+#[inline(always)]
 fn take_write<'a>(tag: u8, key: &mut &'a [u8], rest: &mut &'a [u8]) -> Option<Write<'a>> {
     if tag == CLEAR_ALL {
         return Some(Write::ClearAll);

@@ -1,4 +1,7 @@
 //! Groups a batch's writes by key, and leaves out those that later ones undo.
+//!
+//! Most keys occur in only one of a batch's records. Those stay in the log's order, in which their
+//! bytes are quickest to read, and only the others are sorted.
 
 use std::ops::Range;
 
@@ -11,6 +14,24 @@ const BUSY_WRITES: usize = 16;
 const PLACE: u64 = u32::MAX as u64;
 /// With fewer numbers, counting their digits costs more than comparing them.
 const WORTH_COUNTING: usize = 128;
+
+/// Moves out the changes of each key that is busy, or that more than one record writes. Keys are told
+/// apart by some bits of their hashes, so about a tenth of the others go too.
+pub(crate) fn take_repeated<'a>(changes: &mut Vec<Change<'a>>) -> Vec<Change<'a>> {
+    let mut counts = vec![0_u8; (changes.len() * 4).next_power_of_two()];
+    let mask = counts.len() - 1;
+    let slot = |change: &Change<'_>| change.key_hash() as usize & mask;
+    let are_alike = |a: &Change<'_>, b: &Change<'_>| {
+        (a.key_hash(), a.position()) == (b.key_hash(), b.position())
+    };
+    for run in changes.chunk_by(are_alike) {
+        let count = &mut counts[slot(&run[0])];
+        *count = count.saturating_add(if run.len() < BUSY_WRITES { 1 } else { 2 });
+    }
+    let mut repeated = Vec::with_capacity(changes.len() / 2);
+    repeated.extend(changes.extract_if(.., |change| counts[slot(change)] > 1));
+    repeated
+}
 
 /// Sorts `changes` by their keys' hashes, and leaves out those that later ones undo. Also returns
 /// where the keys lie that were busy before that.
@@ -68,12 +89,18 @@ fn sort(numbers: &mut Vec<u64>) {
 /// Adds to `kept` the last write of each object in `group`, unless a later clear deletes it.
 fn keep_last_writes<'a>(changes: &[Change<'a>], group: &mut [u64], kept: &mut Vec<Change<'a>>) {
     let change = |number: &u64| &changes[(number & PLACE) as usize];
-    let object = |number: &u64| object_of(change(number).write());
     // A group is nearly always one key, but only its bytes can tell. Then the start of each field takes
     // the hash's place, and few fields have to be compared.
-    let key = object(&group[0]).0;
-    if group[1..].iter().all(|number| object(number).0 == key) {
-        group.iter_mut().for_each(|number| *number = rank(object(number).1) | *number & PLACE);
+    let is_one_key = group[1..].iter().all(|number| change(number).has_key_of(change(&group[0])));
+    // Keys are compared no further then, and nor are headers' fields.
+    let object = |number: &u64| {
+        let (key, field) = object_of(change(number).write());
+        (key.filter(|_| !is_one_key), field.map(|it| Some(it).filter(|it| !it.is_empty())))
+    };
+    if is_one_key {
+        group
+            .iter_mut()
+            .for_each(|number| *number = rank(object(number).1.flatten()) | *number & PLACE);
         group.sort_unstable();
     }
     let mut clear = None::<&Change<'a>>;

@@ -6,7 +6,7 @@
 //! versions, but nobody has to wait on one. So any worker takes the oldest batch that is free, and
 //! decodes, analyses and installs it alone.
 //!
-//! A viral album is what is left to deal with. The worker sorts its batch by key, which gathers
+//! A viral album is what is left to deal with. The worker sorts its repeated keys, which gathers
 //! the album's writes under one taking of its shard's lock, and installs only the last write of
 //! each object and the last clear, since nobody reads inside a batch. The album's chain has one link
 //! a batch. If another worker is at the album, its writes are left to that one, in the key's [`Claims`].
@@ -27,7 +27,7 @@ use abreast_log::{Batch, Position, RecordBuilder, Write};
 use abreast_store::Change;
 
 use crate::claims::Claims;
-use crate::coalesce::last_writes_by_key;
+use crate::coalesce::{last_writes_by_key, take_repeated};
 use crate::queue::{Queue, Workers};
 use crate::window::Ticket;
 use crate::{Hook, Options, Scheduler};
@@ -116,7 +116,7 @@ impl Piece {
                     if !std::mem::replace(&mut has_begun, true) {
                         self.begin(|| find_last_wipe(&ticket.batch), before_write);
                     }
-                    self.install(&changes, before_write);
+                    self.install(&mut changes, before_write);
                     changes.clear();
                 }
             }
@@ -124,7 +124,7 @@ impl Piece {
         if !has_begun {
             self.begin(|| last_wipe, before_write);
         }
-        self.install(&changes, before_write);
+        self.install(&mut changes, before_write);
         self.whole.finish_part();
     }
 
@@ -143,10 +143,10 @@ impl Piece {
         ticket.pass_barriers();
     }
 
-    fn install(&self, changes: &[Change<'_>], before_write: Option<&Hook>) {
-        let (changes, busy) = last_writes_by_key(changes);
+    fn install(&self, singles: &mut Vec<Change<'_>>, before_write: Option<&Hook>) {
+        let (changes, busy) = last_writes_by_key(&take_repeated(singles));
         if let Some(hook) = before_write {
-            changes.iter().for_each(|change| hook(change.position()));
+            singles.iter().chain(&changes).for_each(|change| hook(change.position()));
         }
         let mut start = 0;
         for run in busy {
@@ -155,6 +155,7 @@ impl Piece {
             self.install_or_leave(&changes[run]);
         }
         self.install_quiet(&changes[start..]);
+        self.install_quiet(singles);
     }
 
     /// A key that has few writes in each batch may still be wanted by all workers. They do not wait at

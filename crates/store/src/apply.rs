@@ -72,6 +72,7 @@ impl Store {
     pub(crate) fn request(&self, request: checkpoint::Request) {
         if let Some(checkpoints) = &*self.checkpoints.lock() {
             self.shared.queue.request(request.published_bytes);
+            request.prefix.is_held_by_checkpoint.store(true, Ordering::Relaxed);
             // If the thread has ended, it has reported why.
             let _ = checkpoints.send(request);
         }

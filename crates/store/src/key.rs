@@ -63,6 +63,18 @@ impl<'a> From<HashedKey<'a>> for Key<'a> {
     }
 }
 
+/// Compares keys. For those of the usual lengths it makes no call and takes no branch on their bytes.
+#[inline(always)]
+pub(crate) fn are_equal(a: &[u8], b: &[u8]) -> bool {
+    if a.len() != b.len() || !(8..=32).contains(&a.len()) {
+        return a == b;
+    }
+    let word = |bytes: &[u8], at: usize| {
+        u64::from_ne_bytes(*bytes[at.min(a.len() - 8)..].first_chunk().expect("it is long enough"))
+    };
+    [0, 8, 16, 24].into_iter().fold(0, |bits, at| bits | (word(a, at) ^ word(b, at))) == 0
+}
+
 /// How a store with `secret` hashes keys, for opening its engine.
 pub fn hasher(secret: HashSecret) -> abreast_engine::Hasher {
     std::sync::Arc::new(move |key| Key::new(&secret, key).hash)
@@ -150,6 +162,16 @@ impl Tag {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keys_that_differ_in_any_one_byte_are_not_equal() {
+        for len in 1..40 {
+            let key = vec![0; len];
+            assert!(are_equal(&key, &key) && !are_equal(&key, &key[1..]));
+            let changed_at = |at| Vec::from_iter((0..len).map(|other| u8::from(other == at)));
+            assert!(!(0..len).any(|at| are_equal(&key, &changed_at(at))));
+        }
+    }
 
     #[test]
     fn shards_divide_the_hashes_in_order() {

@@ -110,3 +110,18 @@ fn a_slow_reader_pins_its_own_version_and_no_others() {
     };
     shuttle::check_dfs(scenario, None);
 }
+
+#[test]
+fn an_old_prefix_counts_as_a_slow_reader_unless_only_a_checkpoint_holds_it() {
+    let scenario = || {
+        let prefixes = Prefixes::new(mark(0));
+        let checkpoint = prefixes.publish(mark(1));
+        checkpoint.is_held_by_checkpoint.store(true, Ordering::Relaxed);
+        let reader = prefixes.current();
+        let slow = Vec::from_iter((2..50).map(|end| prefixes.publish(mark(end)).has_slow_reader));
+        assert!(!slow[0] && slow[20..].iter().all(|is_slow| *is_slow));
+        drop(reader);
+        assert!(!prefixes.publish(mark(50)).has_slow_reader);
+    };
+    shuttle::check_dfs(scenario, None);
+}

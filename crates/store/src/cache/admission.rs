@@ -10,9 +10,10 @@
 
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
-use abreast_view::prefetch::prefetch;
+use abreast_view::prefetch::Intent;
 
 use crate::key::Tag;
+use crate::mvcc::burst::Burst;
 use crate::mvcc::tree;
 
 /// With fewer slots, a tiny node would forget nearly every miss before the next.
@@ -47,8 +48,8 @@ impl Doorkeeper {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, tag: Tag, field: &[u8]) {
-        prefetch(self.locate(tag, field).0);
+    pub(crate) fn prefetch(&self, tag: Tag, field: &[u8], burst: &mut Burst) {
+        burst.add(self.locate(tag, field).0, Intent::Write);
     }
 
     /// Notes that an object was wanted, and says whether it has been noted before, of late.

@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use abreast_log::{Position, varint};
-use abreast_view::prefetch::prefetch;
+use abreast_view::prefetch::Intent;
 use abreast_view::{HEADER, HashSecret};
 
 use crate::checkpoint::output::{Edit, Output};
 use crate::checkpoint::queue::Queue;
 use crate::integrity::digest::Digest;
 use crate::key::{Key, SHARDS};
+use crate::mvcc::burst::Burst;
 use crate::mvcc::collection::{Collection, Collections, Generation};
 use crate::mvcc::pair;
 use crate::mvcc::prefix::Prefix;
@@ -116,8 +117,11 @@ impl Changes {
         let group = &visit.listed[..visit.listed.len().min(COLLECTIONS_A_TURN)];
         if visit.resume.is_none() {
             let slots = group.iter().map(|number| collections.slot(*number));
-            slots.clone().for_each(prefetch);
-            slots.flatten().for_each(|found| found.at(span.to).pages.root.prefetch_for_sweep());
+            let mut burst = Burst::new();
+            slots.clone().for_each(|slot| burst.add(slot, Intent::Write));
+            burst.issue();
+            slots.flatten().for_each(|it| it.at(span.to).pages.root.prefetch_for_sweep(&mut burst));
+            burst.issue();
         }
         self.bytes_read = 0;
         for &number in group {

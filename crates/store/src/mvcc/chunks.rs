@@ -6,6 +6,7 @@
 use abreast_log::Position;
 use abreast_view::prefetch::Intent;
 
+use crate::mvcc::burst::Burst;
 use crate::mvcc::versions::{Address, Buffer, Links, MAX_CHUNKS, Stored, Version};
 
 /// The bounds on the size of a chunk that versions share. One that would take much of such a chunk
@@ -228,13 +229,14 @@ impl Chunks {
 
     /// Prefetches what changes in a version's chunk when the version is replaced.
     #[inline(always)]
-    pub(crate) fn prefetch_chunk_of(&self, version: Stored<'_>) {
-        Intent::Write.prefetch_line(self.rest.as_ptr().wrapping_add(version.chunk()));
+    pub(crate) fn prefetch_chunk_of(&self, version: Stored<'_>, burst: &mut Burst) {
+        let chunk = self.rest.as_ptr().wrapping_add(version.chunk());
+        burst.add_bytes(chunk, size_of::<Chunk>(), Intent::Write);
     }
 
     /// Prefetches where a version with `payload` bytes of key and value will go.
     #[inline(always)]
-    pub(crate) fn prefetch_end(&self, payload: usize) {
-        self.front.buffer.prefetch_end(payload);
+    pub(crate) fn prefetch_end(&self, payload: usize, burst: &mut Burst) {
+        self.front.buffer.prefetch_end(payload, burst);
     }
 }

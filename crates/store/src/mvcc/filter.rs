@@ -9,9 +9,10 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use abreast_view::prefetch::prefetch;
+use abreast_view::prefetch::Intent;
 
 use crate::key::Tag;
+use crate::mvcc::burst::Burst;
 
 /// A Bloom filter that keeps each key's bits in one word. When overfull it says "maybe" too often,
 /// which costs time and nothing else. Keys are added under the shard's lock, and looked up without it.
@@ -63,9 +64,9 @@ impl Filter {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, tag: Tag) {
+    pub(crate) fn prefetch(&self, tag: Tag, burst: &mut Burst) {
         if let Some(words) = self.words.get().filter(|_| self.is_complete) {
-            prefetch(&words[self.locate(tag).0]);
+            burst.add(&words[self.locate(tag).0], Intent::Read);
         }
     }
 

@@ -20,7 +20,8 @@ use abreast_log::Position;
 use abreast_view::HashSecret;
 use abreast_view::prefetch::Intent;
 
-use crate::key::{Key, Tag};
+use crate::key::{Key, Tag, are_equal};
+use crate::mvcc::burst::Burst;
 use crate::mvcc::chunks::{Chunk, Chunks, Kind};
 use crate::mvcc::index::{Bucket, Buckets, Index, Place};
 use crate::mvcc::prefix::Prefix;
@@ -32,8 +33,6 @@ mod tests;
 
 /// About how many versions a small chunk holds.
 const USUAL_VERSIONS: usize = 64;
-/// About the size of a new key's value.
-const USUAL_VALUE: usize = 64;
 
 #[derive(Debug)]
 #[repr(C)]
@@ -60,11 +59,20 @@ impl Retired {
 /// Decides which keys stay in memory.
 pub(crate) trait Judge {
     /// Is told of a key that it may soon be asked about.
-    fn prefetch(&self, key: Key<'_>);
+    fn prefetch(&self, key: Key<'_>, was_read: bool, burst: &mut Burst);
     /// Is asked about a key that has been read, and either `is_kept` or is on probation.
     fn keeps(&mut self, key: Key<'_>, is_kept: bool) -> bool;
     /// Is shown each version that goes while it is still the one that the engine has.
     fn note_eviction(&mut self, key: Key<'_>, version: Stored<'_>);
+}
+
+/// A version in a chunk that is being cleaned, which somebody may still read.
+struct Candidate<'a> {
+    key: Key<'a>,
+    version: Stored<'a>,
+    /// In the index, if it is its key's newest.
+    place: Option<Place>,
+    was_read: bool,
 }
 
 /// Where among a key's versions a position falls.
@@ -121,7 +129,7 @@ impl Headers {
 
     #[inline(always)]
     fn find(&self, key: Key<'_>) -> Option<(Place, Stored<'_>)> {
-        self.search(key.tag(), |version| version.key() == key.bytes)
+        self.search(key.tag(), |version| are_equal(version.key(), key.bytes))
     }
 
     /// A guess at the newest version of a key with `tag`, which reads nothing but the index.
@@ -138,14 +146,7 @@ impl Headers {
     /// The version that a reader at `position` sees, if it is here.
     #[inline]
     pub(crate) fn get(&self, key: Key<'_>, position: Position) -> Option<Stored<'_>> {
-        let found = self.find(key);
-        if position == Position::MAX {
-            // Only a transaction reads there, and it usually goes on to write the key.
-            let payload = found.map_or(key.bytes.len() + USUAL_VALUE, |(_, old)| old.size());
-            self.chunks.prefetch_end(payload);
-            found.inspect(|(_, old)| self.chunks.prefetch_chunk_of(*old));
-        }
-        let (place, mut version) = found?;
+        let (place, mut version) = self.find(key)?;
         self.buckets().touch(place);
         while version.position() > position {
             steps::take(1);
@@ -263,8 +264,8 @@ impl Headers {
         }
     }
 
-    fn remove(&mut self, key: Key<'_>, place: Place) {
-        let old = self.index.remove(key.tag(), place);
+    fn shrink_index(&mut self) {
+        let old = self.index.shrink();
         self.retire_buckets(old);
     }
 
@@ -295,7 +296,8 @@ impl Headers {
             }
             let place = place.expect("it was just found");
             let Some((at, _)) = older else {
-                self.remove(key, place);
+                self.index.remove(key.tag(), place);
+                self.shrink_index();
                 continue;
             };
             self.chunks.relink(at, |links| (links.replaced, links.newer) = (Position::MAX, None));
@@ -317,45 +319,54 @@ impl Headers {
         // A panic must not free it while the index points into it.
         let chunk = ManuallyDrop::new(chunk);
         let (mut wanted, mut count) = (Vec::with_capacity(USUAL_VERSIONS), 0);
+        let mut burst = Burst::new();
         for version in chunk.versions().inspect(|_| count += 1) {
             if version.links().replaced > checkpointed {
                 let key = Key::new(secret, version.key());
-                self.buckets().prefetch(key.tag(), Intent::Write);
-                judge.iter().for_each(|judge| judge.prefetch(key));
-                wanted.push((key, version));
+                self.buckets().prefetch(key.tag(), Intent::Write, &mut burst);
+                wanted.push(Candidate { key, version, place: None, was_read: false });
             }
         }
-        wanted.retain(|&(key, version)| {
-            let Some(judge) = &mut judge else { return true };
-            // Hardly anybody reads as far back as one that has been replaced, and they can refill it.
-            if let Some(newer) = version.links().newer {
-                self.chunks.relink(newer, |links| links.older = None);
-                judge.note_eviction(key, version);
-                return false;
+        burst.issue();
+        // No entry moves until the index is shrunk below.
+        for it in wanted.iter_mut().filter(|it| !it.version.links().is_replaced()) {
+            let place = self.index.place_of(it.key.tag(), it.version.to_bits());
+            it.place = Some(place);
+            if let Some(judge) = &judge {
+                it.was_read = self.index.take_used(place);
+                judge.prefetch(it.key, it.was_read, &mut burst);
             }
-            let place = self.index.place_of(key.tag(), version.to_bits());
-            let stays = self.index.take_used(place) && judge.keeps(key, chunk.is_kept());
-            if !stays {
-                // In this order, so that a reader who misses the entry finds the key in the filter.
+        }
+        burst.issue();
+        if let Some(judge) = &mut judge {
+            wanted.retain(|&Candidate { key, version, place, was_read }| {
+                if was_read && judge.keeps(key, chunk.is_kept()) {
+                    return true;
+                }
+                // First, so that a reader who misses the entry finds the key in the filter.
                 judge.note_eviction(key, version);
-                self.remove(key, place);
-            }
-            stays
-        });
+                place.inspect(|place| self.index.remove(key.tag(), *place));
+                // Hardly anybody reads as far back as one that has been replaced, and they can refill it.
+                let newer = version.links().newer;
+                newer.inspect(|newer| self.chunks.relink(*newer, |links| links.older = None));
+                false
+            });
+        }
         let kind = if judge.is_some() || chunk.is_kept() { Kind::Kept } else { Kind::Saved };
         if wanted.len() == count && chunk.is_full() {
             return self.chunks.put_back(number, ManuallyDrop::into_inner(chunk), kind);
         }
-        for (key, old) in wanted {
+        for Candidate { key, version: old, place, .. } in wanted {
             let (value, position) = (old.value(), old.position());
             let links = Links { older: None, ..old.links() };
             let (to, bits) =
                 self.chunks.append(Version { key: key.bytes, value, position, links }, kind);
             match links.newer {
                 Some(newer) => self.chunks.relink(newer, |links| links.older = Some(to)),
-                None => self.index.set(self.index.place_of(key.tag(), old.to_bits()), bits),
+                None => self.index.set(place.expect("it is the newest"), bits),
             }
         }
+        self.shrink_index();
         self.chunks.release(number, &chunk);
         self.retired.get_or_insert_default().chunks.push(ManuallyDrop::into_inner(chunk));
     }

@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use abreast_view::prefetch::Intent;
 
 use crate::key::Tag;
+use crate::mvcc::burst::Burst;
 
 /// A slot is the upper 18 bits of the tag's [`Mark`], one bit for "used", and the value.
 pub(crate) const VALUE_BITS: u32 = 45;
@@ -66,7 +67,7 @@ fn after(buckets: &[Bucket], at: usize) -> usize {
     if at + 1 == buckets.len() { 0 } else { at + 1 }
 }
 
-/// Where an entry lies, until the next insertion or removal.
+/// Where an entry lies, until the index is resized.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Place {
     bucket: usize,
@@ -75,8 +76,8 @@ pub(crate) struct Place {
 
 /// Prefetches the bucket where a search for `tag` begins.
 #[inline(always)]
-pub(crate) fn prefetch(buckets: *const [Bucket], tag: Tag, intent: Intent) {
-    intent.prefetch_line(buckets.cast::<Bucket>().wrapping_add(Mark::of(tag).home(buckets)));
+pub(crate) fn prefetch(buckets: *const [Bucket], tag: Tag, intent: Intent, burst: &mut Burst) {
+    burst.add_bytes(buckets.cast::<Bucket>().wrapping_add(Mark::of(tag).home(buckets)), 1, intent);
 }
 
 /// Searching an array of buckets, which needs no lock.
@@ -85,8 +86,8 @@ pub(crate) struct Buckets<'a>(pub(crate) &'a [Bucket]);
 
 impl Buckets<'_> {
     #[inline(always)]
-    pub(crate) fn prefetch(self, tag: Tag, intent: Intent) {
-        prefetch(self.0, tag, intent);
+    pub(crate) fn prefetch(self, tag: Tag, intent: Intent, burst: &mut Burst) {
+        prefetch(self.0, tag, intent, burst);
     }
 
     /// Shows `check` the value of each entry that may have `tag`, until it accepts one. Without the
@@ -214,8 +215,9 @@ impl Index {
         slot.store(slot.load(Relaxed) & !VALUE | value, Release);
     }
 
-    /// Removes the entry with `tag` that is at `place`. Returns the old buckets, if it has shrunk.
-    pub(crate) fn remove(&mut self, tag: Tag, place: Place) -> Option<Vec<Bucket>> {
+    /// Removes the entry with `tag` that is at `place`.
+    #[inline]
+    pub(crate) fn remove(&mut self, tag: Tag, place: Place) {
         let Bucket { control, slots } = &self.buckets[place.bucket];
         control.store(control.load(Relaxed) & !(0xff << (8 * place.slot)), Release);
         slots[place.slot].store(0, Release);
@@ -228,10 +230,15 @@ impl Index {
             at = after(&self.buckets, at);
         }
         self.len -= 1;
-        (self.len < self.buckets.len() - 1).then(|| self.resize())
+    }
+
+    /// Returns the old buckets, if they were mostly empty.
+    pub(crate) fn shrink(&mut self) -> Option<Vec<Bucket>> {
+        (self.len + 1 < self.buckets.len()).then(|| self.resize())
     }
 
     /// Whether the entry has been touched since this was last asked.
+    #[inline]
     pub(crate) fn take_used(&mut self, place: Place) -> bool {
         let slot = &self.buckets[place.bucket].slots[place.slot];
         let word = slot.load(Relaxed);

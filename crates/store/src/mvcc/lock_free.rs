@@ -19,7 +19,8 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use abreast_log::Position;
 use abreast_view::prefetch::Intent;
 
-use crate::key::{Key, SHARDS, Tag};
+use crate::key::{Key, SHARDS, Tag, are_equal};
+use crate::mvcc::burst::Burst;
 use crate::mvcc::index::{self, Bucket, Buckets, Place};
 use crate::mvcc::memory::Memory;
 use crate::mvcc::versions::Stored;
@@ -47,10 +48,15 @@ impl Directory {
         ptr::slice_from_raw_parts(start, word % (1 << LEN_BITS))
     }
 
+    #[inline(always)]
+    pub(crate) fn prefetch_entry(&self, shard: usize) {
+        Intent::Read.prefetch_line(&self.0[shard]);
+    }
+
     /// Prefetches the bucket of a key with `tag`.
     #[inline(always)]
-    pub(crate) fn prefetch(&self, shard: usize, tag: Tag, intent: Intent) {
-        index::prefetch(self.buckets(shard), tag, intent);
+    pub(crate) fn prefetch(&self, shard: usize, tag: Tag, intent: Intent, burst: &mut Burst) {
+        index::prefetch(self.buckets(shard), tag, intent, burst);
     }
 
     /// Must be called whenever a shard's buckets are replaced, before the old ones are retired.
@@ -116,7 +122,7 @@ impl<'a> LockFree<'a> {
         if memory.is_in_transaction(shard) {
             return None;
         }
-        let is_it = |version: Stored<'_>| version.key() == key.bytes;
+        let is_it = |version: Stored<'_>| are_equal(version.key(), key.bytes);
         let Some((buckets, place, version)) = self.search((shard, key.tag()), is_it) else {
             return (!memory.filters[shard].may_hold(key.tag())).then_some(None);
         };

@@ -3,6 +3,7 @@
 //! It does no I/O. It holds every version that the engine does not have yet, and whatever else
 //! [`crate::cache`] has brought in.
 
+pub(crate) mod burst;
 pub(crate) mod chunks;
 pub(crate) mod collection;
 pub(crate) mod filter;

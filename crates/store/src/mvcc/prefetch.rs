@@ -2,7 +2,7 @@
 //!
 //! First the objects are fetched from the MVCC table, all together. Those that it turns out to lack
 //! are then passed to the engine, so that their lookups wait for memory together as well.
-//! Headers are fetched without locks, and members under their shards' read locks.
+//! Headers are found without locks, and members under their shards' read locks.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -11,17 +11,22 @@ use abreast_log::Position;
 use abreast_view::prefetch::Intent;
 use abreast_view::{HEADER, HashedKey};
 use arrayvec::ArrayVec;
-use smallvec::SmallVec;
 
 use crate::Shared;
 use crate::expiry::{self, IndexShard};
 use crate::key::{Key, Tag, shard_of};
+use crate::mvcc::burst::Burst;
+use crate::mvcc::lock::ReadGuard;
 use crate::mvcc::lock_free::LockFree;
-use crate::mvcc::trail::{self, Goal};
+use crate::mvcc::shard::Shard;
+use crate::mvcc::trail::{Goal, Trails};
 use crate::mvcc::tree;
+use crate::mvcc::versions::Stored;
 
 /// Enough to keep memory busy, and few enough to stay in the nearest cache until they are used.
-const MOST_OBJECTS: usize = 48;
+const MOST_OBJECTS: usize = 64;
+/// About the size of a new key and its value.
+const USUAL_PAYLOAD: usize = 96;
 /// Room for that many keys and fields of the usual size.
 const NAME_BYTES: usize = 64 * MOST_OBJECTS;
 
@@ -44,6 +49,7 @@ enum Wanted {
 type DeadlineOf = fn(&[u8]) -> Option<u64>;
 
 type List<T> = ArrayVec<T, MOST_OBJECTS>;
+type Locked<'a> = (ReadGuard<'a, Shard>, &'a [(Object, Wanted)]);
 type Missing<'a> = List<(abreast_engine::Key<'a>, &'a [u8])>;
 
 /// Objects that are about to be read or written. Bringing them into the processor's cache all at
@@ -85,30 +91,26 @@ impl<'a> GroupPrefetch<'a> {
     pub fn add_with_expiry(&mut self, key: HashedKey<'_>, deadline_of: DeadlineOf) {
         let key = Key::from(key);
         if self.add_header(key, true) {
-            self.store.memory.prefetch_rest(key.shard());
             let object = self.object(key, HEADER);
             self.members.push((object, Wanted::IndexPages(deadline_of)));
         }
     }
 
-    /// Says whether it did, which it does not for a key that has come up lately.
+    /// Says whether it is fetched for writing. One that has come up lately is not, since that would take
+    /// its lock's cache line from a thread that may hold it.
     #[inline(always)]
     fn add_header(&mut self, key: Key<'_>, written: bool) -> bool {
         self.last_is_written = written;
-        if is_recent(key.hash) {
-            return false;
-        }
-        // This much arrives while the caller goes on parsing.
-        let (memory, shard) = (&self.store.memory, key.shard());
-        let intent = if written { Intent::Write } else { Intent::Read };
-        memory.directory.prefetch(shard, key.tag(), intent);
-        match intent {
-            Intent::Write => memory.prefetch_lock(shard),
-            Intent::Read => memory.prefetch_for_reader(shard),
+        let memory = &self.store.memory;
+        // These few pages are mostly in the TLB, and their lines arrive while the caller goes on parsing.
+        memory.directory.prefetch_entry(key.shard());
+        let intent = if written && !is_recent(key.hash) { Intent::Write } else { Intent::Read };
+        if intent == Intent::Write {
+            Intent::Read.prefetch_line(&memory.filters[key.shard()]);
         }
         let object = self.object(key, HEADER);
         self.headers.push((object, intent));
-        true
+        intent == Intent::Write
     }
 
     /// Adds a member of a key, or the place where a scan will start. The key is added first.
@@ -119,7 +121,7 @@ impl<'a> GroupPrefetch<'a> {
         }
         let is_busy = self.last_collection.1;
         if !is_busy {
-            self.store.memory.prefetch_rest(key.shard());
+            self.store.memory.prefetch_whole(key.shard());
         } else if is_recent(key.hash ^ head.rotate_left(32)) {
             return;
         }
@@ -164,35 +166,90 @@ impl<'a> GroupPrefetch<'a> {
     }
 
     fn fetch_all(&self) {
-        let (memory, mut missing) = (&self.store.memory, Missing::new());
+        let (memory, mut missing, mut locked) = (&self.store.memory, Missing::new(), List::new());
+        let mut trails = Trails::new();
+        self.ask_for_shards(&mut trails.burst);
+        self.lock(&self.members, &mut locked);
+        self.begin_trails(&locked, &mut trails);
+
         let (table, mut versions) = (LockFree::new(memory), List::new());
         for &(Object { hash, .. }, intent) in &self.headers {
-            let version = table.likely(shard_of(hash), Tag::of(hash));
+            let (shard, tag) = (shard_of(hash), Tag::of(hash));
+            let version = table.likely(shard, tag);
             match version {
-                Some(version) => version.prefetch_front(intent),
-                None => memory.filters[shard_of(hash)].prefetch(Tag::of(hash)),
+                Some(version) => version.prefetch_front(intent, &mut trails.burst),
+                None => memory.filters[shard].prefetch(tag, &mut trails.burst),
             }
             if version.is_none() && intent == Intent::Write {
-                memory.prefetch_rest(shard_of(hash));
+                memory.prefetch_rest(shard, &mut trails.burst);
             }
             versions.push(version);
         }
-        // The versions arrive meanwhile.
-        self.fetch_members(&self.members, &mut missing);
-        for ((object, _), version) in self.headers.iter().zip(versions) {
-            match version {
-                Some(version) => version.prefetch_value(),
-                None if memory.filters[shard_of(object.hash)].may_hold(Tag::of(object.hash)) => {
-                    memory.prefetch_rest(shard_of(object.hash));
-                    self.name_of(object).into_iter().for_each(|it| self.miss(it, &mut missing));
-                }
-                None => {}
+        trails.advance();
+
+        for ((object, intent), version) in self.headers.iter().zip(&versions) {
+            let (shard, burst) = (shard_of(object.hash), &mut trails.burst);
+            if let Some(version) = version {
+                version.prefetch_value();
+            } else if memory.filters[shard].may_hold(Tag::of(object.hash)) {
+                memory.prefetch_rest(shard, burst);
+                missing.extend(self.name_of(object).map(|(key, field)| (key.into(), field)));
+            }
+            if *intent == Intent::Write
+                && let Some(shard) = memory.try_read(shard)
+            {
+                let chunks = shard.headers.chunks();
+                chunks.prefetch_end(version.map_or(USUAL_PAYLOAD, Stored::size), burst);
+                version.inspect(|version| chunks.prefetch_chunk_of(*version, burst));
             }
         }
-        self.fetch_members(&self.of_busy_keys, &mut missing);
-        if !missing.is_empty() {
-            self.store.engine.load().iter().for_each(|engine| engine.prefetch(&missing));
+        trails.advance();
+        trails.finish();
+        if trails.met_incomplete_page {
+            self.note_missing(&locked, &mut missing);
         }
+        drop(trails);
+        drop(locked);
+        if !self.of_busy_keys.is_empty() {
+            self.fetch_of_busy_keys(&mut missing);
+        }
+        if !missing.is_empty() {
+            self.ask_engine(&missing);
+        }
+    }
+
+    /// The headers' first step, whose addresses follow from the hashes alone.
+    fn ask_for_shards(&self, burst: &mut Burst) {
+        let memory = &self.store.memory;
+        for &(Object { hash, .. }, intent) in &self.headers {
+            memory.directory.prefetch(shard_of(hash), Tag::of(hash), intent, burst);
+            match intent {
+                Intent::Write => memory.prefetch_for_writer(shard_of(hash), burst),
+                Intent::Read => memory.prefetch_for_reader(shard_of(hash), burst),
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn fetch_of_busy_keys<'s>(&'s self, missing: &mut Missing<'s>) {
+        let mut locked = List::new();
+        self.lock(&self.of_busy_keys, &mut locked);
+        let mut trails = Trails::new();
+        self.begin_trails(&locked, &mut trails);
+        trails.finish();
+        if trails.met_incomplete_page {
+            self.note_missing(&locked, missing);
+        }
+    }
+
+    #[inline(never)]
+    fn ask_engine(&self, missing: &Missing<'_>) {
+        let (doorkeeper, mut burst) = (&self.store.doorkeeper, Burst::new());
+        missing
+            .iter()
+            .for_each(|(key, field)| doorkeeper.prefetch(Tag::of(key.hash), field, &mut burst));
+        burst.issue();
+        self.store.engine.load().iter().for_each(|engine| engine.prefetch(missing));
     }
 
     fn name_of(&self, object: &Object) -> Option<(Key<'_>, &[u8])> {
@@ -201,43 +258,40 @@ impl<'a> GroupPrefetch<'a> {
         Some((Key { bytes, hash: object.hash }, field))
     }
 
-    /// Notes an object that will probably have to be looked up in the engine.
-    fn miss<'s>(&self, (key, field): (Key<'s>, &'s [u8]), missing: &mut Missing<'s>) {
-        self.store.doorkeeper.prefetch(key.tag(), field);
-        missing.push((key.into(), field));
-    }
-
-    fn fetch_members<'s>(&'s self, members: &[(Object, Wanted)], missing: &mut Missing<'s>) {
-        if members.is_empty() {
-            return;
-        }
-        let (memory, mut locked) = (&self.store.memory, List::new());
+    /// Leaves out the members whose shards are taken.
+    fn lock<'s>(&'s self, members: &'s [(Object, Wanted)], locked: &mut List<Locked<'s>>) {
         for of_one_key in members.chunk_by(|a, b| a.0.hash == b.0.hash) {
-            if let Some(shard) = memory.try_read(shard_of(of_one_key[0].0.hash)) {
+            if let Some(shard) = self.store.memory.try_read(shard_of(of_one_key[0].0.hash)) {
                 locked.push((shard, of_one_key));
             }
         }
-        let mut goals = SmallVec::<[_; MOST_OBJECTS]>::new();
-        for (shard, members) in &locked {
+    }
+
+    fn begin_trails<'l>(&self, locked: &'l [Locked<'_>], trails: &mut Trails<'l>) {
+        for (shard, members) in locked {
             for (object, wanted) in *members {
                 match *wanted {
-                    Wanted::Member(goal) => goals.push((&**shard, Tag::of(object.hash), goal)),
+                    Wanted::Member(goal) => trails.add(shard, Tag::of(object.hash), goal),
                     Wanted::IndexPages(deadline_of) => {
                         let Some((key, _)) = self.name_of(object) else { continue };
                         let header = shard.get(key, HEADER, Position::MAX).ok().flatten();
-                        let index = memory.key(&IndexShard(key.shard()).key()).tag();
+                        let index = self.store.memory.key(&IndexShard(key.shard()).key()).tag();
                         let pages = expiry::likely_goals(key, header.and_then(deadline_of));
-                        goals.extend(pages.map(|goal| (&**shard, index, goal)));
+                        pages.for_each(|goal| trails.add(shard, index, goal));
                     }
                 }
             }
         }
-        trail::follow(goals.iter().copied());
-        for (shard, members) in &locked {
+        trails.burst.issue();
+    }
+
+    /// Adds the members that will probably have to be looked up in the engine.
+    fn note_missing<'s>(&'s self, locked: &[Locked<'_>], missing: &mut Missing<'s>) {
+        for (shard, members) in locked {
             let names = members.iter().filter_map(|(object, _)| self.name_of(object));
             for (key, field) in names.filter(|(_, field)| *field != HEADER) {
                 if shard.is_likely_to_miss(key, field) {
-                    self.miss((key, field), missing);
+                    missing.push((key.into(), field));
                 }
             }
         }

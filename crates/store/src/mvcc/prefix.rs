@@ -6,6 +6,7 @@
 //! versions that those positions see. So a slow reader pins one version of a hot object, not
 //! every version since.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use abreast_log::{Mark, Position};
@@ -13,12 +14,21 @@ use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
+/// A reader is slow once this many prefixes have been published since its own.
+const SLOW_AFTER: u64 = 16;
+
 /// A complete, committed prefix of the log.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Prefix {
     pub(crate) end: Mark,
     /// Every position before `end` that anybody reads at, now or later, in order.
     older: SmallVec<[Position; 8]>,
+    /// Whether one of those has a slow reader, who has many versions to step over.
+    pub(crate) has_slow_reader: bool,
+    /// A checkpoint holds it. That is no reader, since it follows no links between versions.
+    pub(crate) is_held_by_checkpoint: AtomicBool,
+    /// How many were published before it.
+    number: u64,
 }
 
 impl Prefix {
@@ -43,7 +53,7 @@ pub(crate) struct Prefixes {
 
 impl Prefixes {
     pub(crate) fn new(end: Mark) -> Self {
-        let first = Arc::new(Prefix { end, older: SmallVec::new() });
+        let first = Arc::new(Prefix { end, ..Prefix::default() });
         let held = Mutex::new(vec![(end.position, Arc::downgrade(&first))]);
         Self { current: ArcSwap::new(first), held }
     }
@@ -60,7 +70,13 @@ impl Prefixes {
         // Replacing a prefix turns each guard on it into a strong reference, so the counts of all
         // but the current one are exact, and that one is kept in any case.
         held.retain(|(_, prefix)| prefix.strong_count() > 0);
-        let prefix = Arc::new(Prefix { end, older: held.iter().map(|(at, _)| *at).collect() });
+        let number = self.current.load().number + 1;
+        let old = held.iter().filter_map(|(_, prefix)| prefix.upgrade());
+        let has_slow_reader = old.take_while(|it| it.number + SLOW_AFTER <= number).any(|it| {
+            Arc::strong_count(&it) > 1 + usize::from(it.is_held_by_checkpoint.load(Relaxed))
+        });
+        let older = held.iter().map(|(at, _)| *at).collect();
+        let prefix = Arc::new(Prefix { end, older, has_slow_reader, number, ..Prefix::default() });
         held.push((end.position, Arc::downgrade(&prefix)));
         self.current.store(prefix.clone());
         prefix

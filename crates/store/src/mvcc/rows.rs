@@ -13,10 +13,14 @@ use abreast_view::prefetch::Intent;
 use abreast_view::{Direction, Visitor};
 use smallvec::SmallVec;
 
+use crate::mvcc::burst::Burst;
 use crate::mvcc::pages::Window;
 use crate::mvcc::prefix::Prefix;
 use crate::mvcc::tree::head;
 use crate::mvcc::{pair, steps};
+
+/// About the size of most rows.
+const USUAL_ROW: usize = 32;
 
 /// One version of one object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,12 +149,13 @@ impl Rows {
 
     #[inline]
     pub(crate) fn prefetch(&self) {
-        self.prefetch_for(Intent::Read);
+        Intent::Read.prefetch(&self.bytes[..]);
     }
 
     #[inline]
-    pub(crate) fn prefetch_for(&self, intent: Intent) {
-        intent.prefetch(&self.bytes[..]);
+    pub(crate) fn prefetch_for(&self, intent: Intent, burst: &mut Burst) {
+        let growth = if intent == Intent::Write { USUAL_ROW } else { 0 };
+        burst.add_bytes(self.bytes.as_ptr(), self.bytes.len() + growth, intent);
     }
 
     pub(crate) fn start(&self) -> &[u8] {

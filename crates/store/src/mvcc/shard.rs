@@ -200,7 +200,7 @@ impl Shard {
                 self.deleted_newest = self.deleted_newest.max(row.position);
             }
             self.headers.insert(key, (row.position, row.value), context.batch);
-            if is_one_in_sixteen(row.position) {
+            if context.prefix.has_slow_reader && is_one_in_sixteen(row.position) {
                 self.headers.unlink_unread(key, self.checkpointed, context.prefix);
             }
         } else {

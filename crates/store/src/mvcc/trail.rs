@@ -3,18 +3,20 @@
 //! Finding an object is a chain of loads, each of which misses the cache and needs the one before.
 //! Twenty such misses together take hardly longer than one. Replay knows many objects in advance, as
 //! does a connection that has read a pipeline. So they take a group down their *trails* together, a
-//! step at a time, before working on any.
+//! step at a time, before working on any. Each step is one [`Burst`].
 
-use abreast_view::prefetch::{Intent, prefetch};
-use arrayvec::ArrayVec;
+use abreast_view::prefetch::Intent;
 use smallvec::SmallVec;
 
 use crate::key::Tag;
+use crate::mvcc::burst::Burst;
+use crate::mvcc::collection::Collection;
 use crate::mvcc::shard::Shard;
-use crate::mvcc::tree::Node;
+use crate::mvcc::tree::{Branch, Node};
+use crate::mvcc::versions::Stored;
 
-/// A tree of this many levels of branches would not fit in any memory.
-const MOST_LEVELS: usize = 8;
+/// A branch with up to this many children has them fetched with its heads, which saves a step.
+const FEW_CHILDREN: usize = 8;
 
 /// What a trail leads to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,113 +29,141 @@ pub(crate) enum Goal {
     Insert(u64),
 }
 
-/// What has been asked for, and is to be read next.
+/// What has been asked for on the way to a member, and is to be read next.
 #[derive(Clone, Copy)]
-enum Step {
-    HeaderBucket,
-    Version,
-    CollectionBucket,
-    Node,
-    Heads,
+enum Step<'a> {
+    Bucket(&'a Shard, Tag),
+    Collection(&'a Option<Collection>),
+    Heads(&'a Branch),
+    Node(&'a Node),
 }
 
-/// A lookup that is under way. It borrows nothing, so its shard may change between two steps.
-pub(crate) struct Trail {
-    tag: Tag,
-    step: Step,
-    intent: Intent,
-    head: u64,
-    collection: u32,
-    /// Which child it has taken in each branch.
-    path: ArrayVec<u8, MOST_LEVELS>,
+/// Lookups that are under way.
+pub(crate) struct Trails<'a> {
+    /// The caller may add to it.
+    pub(crate) burst: Burst,
+    /// Whether some member may have to be looked up in the engine.
+    pub(crate) met_incomplete_page: bool,
+    /// Headers whose buckets have been asked for, and those whose versions have.
+    buckets: SmallVec<[(&'a Shard, Tag); 64]>,
+    versions: SmallVec<[(&'a Shard, Stored<'a>); 64]>,
+    members: SmallVec<[(Step<'a>, u64, Intent); 48]>,
 }
 
 /// Brings all that the `goals` lead to into the cache, or at least asks for it.
 #[inline]
 pub(crate) fn follow<'a>(goals: impl Iterator<Item = (&'a Shard, Tag, Goal)>) {
-    let mut trails = SmallVec::<[_; 48]>::new();
-    goals.for_each(|(shard, tag, goal)| trails.push((shard, Trail::begin(shard, tag, goal))));
-    while !trails.is_empty() {
-        trails.retain(|(shard, trail)| trail.advance(shard));
-    }
+    let mut trails = Trails::new();
+    goals.for_each(|(shard, tag, goal)| trails.add(shard, tag, goal));
+    trails.burst.issue();
+    trails.finish();
 }
 
-impl Trail {
+impl<'a> Trails<'a> {
     #[inline(always)]
-    pub(crate) fn begin(shard: &Shard, tag: Tag, goal: Goal) -> Self {
-        let (step, intent, head) = match goal {
-            Goal::Replace(payload) => {
-                shard.headers.chunks().prefetch_end(payload);
-                shard.headers.buckets().prefetch(tag, Intent::Write);
-                (Step::HeaderBucket, Intent::Write, 0)
-            }
-            Goal::Member(head) => {
-                shard.collections.buckets().prefetch(tag, Intent::Read);
-                (Step::CollectionBucket, Intent::Read, head)
-            }
-            Goal::Insert(head) => {
-                shard.collections.buckets().prefetch(tag, Intent::Read);
-                Intent::Write.prefetch_line(shard.collections.listed.as_ptr_range().end);
-                (Step::CollectionBucket, Intent::Write, head)
-            }
-        };
-        Self { tag, step, intent, head, collection: 0, path: ArrayVec::new() }
-    }
-
-    /// Takes one step, and says whether another follows.
-    #[inline(always)]
-    pub(crate) fn advance(&mut self, shard: &Shard) -> bool {
-        self.next_step(shard).map(|step| self.step = step).is_some()
-    }
-
-    #[inline(always)]
-    fn next_step(&mut self, shard: &Shard) -> Option<Step> {
-        let Shard { headers, collections, on_disk, .. } = shard;
-        match self.step {
-            Step::HeaderBucket => {
-                headers.likely(self.tag)?.prefetch_front(Intent::Write);
-                Some(Step::Version)
-            }
-            Step::Version => {
-                headers.chunks().prefetch_chunk_of(headers.likely(self.tag)?);
-                None
-            }
-            Step::CollectionBucket => {
-                let Some(number) = collections.buckets().likely(self.tag) else {
-                    on_disk.prefetch(self.tag.for_members());
-                    return None;
-                };
-                self.collection = number as u32;
-                self.intent.prefetch(collections.slot(self.collection));
-                Some(Step::Node)
-            }
-            Step::Node => match self.node(shard)? {
-                Node::Page(page) => {
-                    page.rows.prefetch_for(self.intent);
-                    None
-                }
-                Node::Branch(branch) => {
-                    branch.prefetch_heads();
-                    Some(Step::Heads)
-                }
-            },
-            Step::Heads => {
-                let Node::Branch(branch) = self.node(shard)? else { return None };
-                let index = branch.index_of_head(self.head);
-                prefetch(branch.child(index)?);
-                self.path.try_push(index as u8).ok().map(|()| Step::Node)
-            }
+    pub(crate) fn new() -> Self {
+        Self {
+            burst: Burst::new(),
+            met_incomplete_page: false,
+            buckets: SmallVec::new(),
+            versions: SmallVec::new(),
+            members: SmallVec::new(),
         }
     }
 
-    /// The node that it has come to. The way there is in the cache by now.
+    /// Adds a trail's first step to the burst.
     #[inline(always)]
-    fn node<'a>(&self, shard: &'a Shard) -> Option<&'a Node> {
-        let collection = shard.collections.slot(self.collection).as_ref()?;
-        let root = &collection.generations.last()?.pages.root;
-        self.path.iter().try_fold(root, |node, index| match node {
-            Node::Branch(branch) => branch.child((*index).into()),
-            Node::Page(_) => None,
-        })
+    pub(crate) fn add(&mut self, shard: &'a Shard, tag: Tag, goal: Goal) {
+        let (head, intent) = match goal {
+            Goal::Replace(payload) => {
+                shard.headers.chunks().prefetch_end(payload, &mut self.burst);
+                shard.headers.buckets().prefetch(tag, Intent::Write, &mut self.burst);
+                return self.buckets.push((shard, tag));
+            }
+            Goal::Member(head) => (head, Intent::Read),
+            Goal::Insert(head) => {
+                self.burst.add_bytes(shard.collections.listed.as_ptr_range().end, 1, Intent::Write);
+                (head, Intent::Write)
+            }
+        };
+        shard.collections.buckets().prefetch(tag, Intent::Read, &mut self.burst);
+        self.members.push((Step::Bucket(shard, tag), head, intent));
+    }
+
+    /// Takes every trail one step, and issues the burst.
+    pub(crate) fn advance(&mut self) {
+        let Self { burst, met_incomplete_page, buckets, versions, members } = self;
+        versions
+            .iter()
+            .for_each(|(shard, it)| shard.headers.chunks().prefetch_chunk_of(*it, burst));
+        versions.clear();
+        for &(shard, tag) in &*buckets {
+            if let Some(version) = shard.headers.likely(tag) {
+                version.prefetch_front(Intent::Write, burst);
+                versions.push((shard, version));
+            }
+        }
+        buckets.clear();
+        let (all, mut going_on) = (&mut members[..], 0);
+        for at in 0..all.len() {
+            let (step, head, intent) = all[at];
+            if let Some(next) = step.next((head, intent), burst, met_incomplete_page) {
+                all[going_on] = (next, head, intent);
+                going_on += 1;
+            }
+        }
+        members.truncate(going_on);
+        burst.issue();
+    }
+
+    /// Takes them all to their ends.
+    #[inline]
+    pub(crate) fn finish(&mut self) {
+        while !(self.buckets.is_empty() && self.versions.is_empty() && self.members.is_empty()) {
+            self.advance();
+        }
+    }
+}
+
+impl Step<'_> {
+    #[inline(always)]
+    fn next(
+        self,
+        (head, intent): (u64, Intent),
+        burst: &mut Burst,
+        met_incomplete_page: &mut bool,
+    ) -> Option<Self> {
+        let node = match self {
+            Self::Bucket(Shard { collections, .. }, tag) => {
+                let number = collections.buckets().likely(tag)?;
+                let slot = collections.slot(number as u32);
+                burst.add(slot, intent);
+                return Some(Self::Collection(slot));
+            }
+            Self::Collection(slot) => &slot.as_ref()?.generations.last()?.pages.root,
+            Self::Heads(branch) => {
+                let child = &branch.children()[branch.index_of_head(head)];
+                if branch.children().len() > FEW_CHILDREN {
+                    burst.add(child, Intent::Read);
+                    return Some(Self::Node(child));
+                }
+                child
+            }
+            Self::Node(node) => node,
+        };
+        match node {
+            Node::Page(page) => {
+                *met_incomplete_page |= !page.complete;
+                page.rows.prefetch_for(intent, burst);
+                None
+            }
+            Node::Branch(branch) => {
+                burst.add(branch.heads(), Intent::Read);
+                if branch.children().len() <= FEW_CHILDREN {
+                    burst.add(branch.children(), Intent::Read);
+                }
+                Some(Self::Heads(branch))
+            }
+        }
     }
 }

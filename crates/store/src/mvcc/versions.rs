@@ -14,9 +14,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use abreast_log::Position;
 use abreast_view::prefetch::Intent;
 
+use crate::mvcc::burst::Burst;
 use crate::mvcc::index::VALUE_BITS;
 
 const WORD: usize = 8;
+const USUAL_KEY: usize = 32;
 const OFFSET_BITS: u32 = 16;
 const LINK_BITS: u32 = 40;
 const NO_LINK: u64 = (1 << LINK_BITS) - 1;
@@ -147,9 +149,8 @@ impl<'a> Stored<'a> {
 
     /// Prefetches the front and the start of the key, and reads nothing.
     #[inline(always)]
-    pub(crate) fn prefetch_front(self, intent: Intent) {
-        intent.prefetch_line(self.0.as_ptr());
-        intent.prefetch_line(self.0.as_ptr().wrapping_add(size_of::<Front>() + 23));
+    pub(crate) fn prefetch_front(self, intent: Intent, burst: &mut Burst) {
+        burst.add_bytes(self.0.as_ptr(), size_of::<Front>() + USUAL_KEY, intent);
     }
 
     #[inline(always)]
@@ -363,9 +364,9 @@ impl Buffer {
 
     /// Prefetches where a version with `payload` bytes of key and value will go.
     #[inline(always)]
-    pub(crate) fn prefetch_end(&self, payload: usize) {
+    pub(crate) fn prefetch_end(&self, payload: usize, burst: &mut Burst) {
         let end = self.start.as_ptr().wrapping_add(self.len());
-        Intent::Write.prefetch_bytes(end, size_of::<Front>() + payload);
+        burst.add_bytes(end, size_of::<Front>() + payload, Intent::Write);
     }
 }
 

@@ -30,7 +30,7 @@ struct OnDisk {
 }
 
 impl Judge for OnDisk {
-    fn prefetch(&self, _: Key<'_>) {}
+    fn prefetch(&self, _: Key<'_>, _: bool, _: &mut Burst) {}
 
     fn keeps(&mut self, _: Key<'_>, _: bool) -> bool {
         true

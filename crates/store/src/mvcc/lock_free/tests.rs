@@ -43,7 +43,7 @@ fn expected(key: usize, batch: u64) -> Option<Vec<u8>> {
 struct KeepsSome<'a>(&'a Filter);
 
 impl Judge for KeepsSome<'_> {
-    fn prefetch(&self, _: Key<'_>) {}
+    fn prefetch(&self, _: Key<'_>, _: bool, _: &mut Burst) {}
 
     fn keeps(&mut self, _: Key<'_>, is_kept: bool) -> bool {
         !is_kept
