@@ -23,6 +23,6 @@ pub use disk::{DiskError, Ending, Finds, History, Log, Outline, Remnant, Writer}
 pub use disk::{end_at_damage, is_log_file, save_finds};
 pub use packing::{Codec, Packer, pack, unpack};
 pub use position::{Epoch, EpochId, Mark, Position, Totals};
-pub use record::{Event, MAX_RECORD_BYTES, ObjectSpans, Record, RecordBuilder, Span, Write};
+pub use record::{Event, MAX_RECORD_BYTES, ObjectSpans, Parts, Record, RecordBuilder, Span, Write};
 pub use sequencer::{ClockOffset, Draft, Refusal, Sequencer, Slot};
 pub use slice::Slice;

@@ -86,6 +86,33 @@ pub struct ObjectSpans {
     pub value: Option<Span>,
 }
 
+/// A value that is given as pieces, to be laid end to end.
+#[derive(Clone, Copy, Debug)]
+pub struct Parts<'a> {
+    parts: &'a [&'a [u8]],
+    size: usize,
+}
+
+impl<'a> Parts<'a> {
+    /// Measures them.
+    #[inline(always)]
+    pub fn new(parts: &'a [&'a [u8]]) -> Self {
+        // The loop is compiled for long lists, and takes thirty instructions for these two cases.
+        let size = match parts {
+            [only] => only.len(),
+            [first, second] => first.len() + second.len(),
+            _ => parts.iter().map(|part| part.len()).sum(),
+        };
+        Self { parts, size }
+    }
+
+    /// Their bytes in all.
+    #[inline(always)]
+    pub fn size(self) -> usize {
+        self.size
+    }
+}
+
 /// Encodes one record.
 #[derive(Debug, Default)]
 pub struct RecordBuilder {
@@ -129,7 +156,11 @@ impl RecordBuilder {
     pub fn push(&mut self, write: Write<'_>) {
         match write {
             Write::Object { key, field, value } => {
-                self.push_object(key, field, value.as_ref().map(std::slice::from_ref));
+                self.push_object(
+                    key,
+                    field,
+                    value.as_ref().map(std::slice::from_ref).map(Parts::new),
+                );
             }
             Write::ClearMembers { key } => _ = self.push_clear_members(key),
             Write::ClearAll => self.bytes.push(CLEAR_ALL),
@@ -142,10 +173,10 @@ impl RecordBuilder {
         &mut self,
         key: &[u8],
         field: &[u8],
-        parts: Option<&[&[u8]]>,
+        parts: Option<Parts<'_>>,
     ) -> ObjectSpans {
         let key = self.push_tag_and_key(if parts.is_some() { PUT } else { DELETE }, key);
-        let field = self.push_parts(&[field]);
+        let field = self.push_parts(Parts::new(&[field]));
         ObjectSpans { key, field, value: parts.map(|parts| self.push_parts(parts)) }
     }
 
@@ -173,15 +204,14 @@ impl RecordBuilder {
             return last;
         }
         self.bytes.push(tag);
-        let span = self.push_parts(&[key]);
+        let span = self.push_parts(Parts::new(&[key]));
         *self.last_key.insert(span)
     }
 
     /// Adds the length of `parts` together, and then each.
     #[inline(always)]
-    fn push_parts(&mut self, parts: &[&[u8]]) -> Span {
-        let len: usize = parts.iter().map(|part| part.len()).sum();
-        varint::put(&mut self.bytes, len as u64);
+    fn push_parts(&mut self, Parts { parts, size }: Parts<'_>) -> Span {
+        varint::put(&mut self.bytes, size as u64);
         let start = self.bytes.len() as u32;
         for part in parts {
             // A header's field is empty, and its last part is mostly one byte. Neither is worth a call.
@@ -191,7 +221,7 @@ impl RecordBuilder {
                 _ => self.bytes.extend_from_slice(part),
             }
         }
-        Span { start, len: len as u32 }
+        Span { start, len: size as u32 }
     }
 
     /// The record so far.

@@ -11,13 +11,16 @@ pub fn parse_integer(text: &[u8]) -> Option<i64> {
         [b'1'..=b'9', ..] => (false, text),
         _ => return None,
     };
-    // Summed below zero, where there is room for one number more.
-    let mut value = 0i64;
-    for &byte in digits {
-        let digit = char::from(byte).to_digit(10)?;
-        value = value.checked_mul(10)?.checked_sub(digit.into())?;
+    // Any 19 digits fit in a `u64`, and no 20 fit in an `i64`.
+    if digits.len() > 19 {
+        return None;
     }
-    if negative { Some(value) } else { value.checked_neg() }
+    let mut size = 0_u64;
+    for byte in digits {
+        let digit = Some(byte.wrapping_sub(b'0')).filter(|digit| *digit < 10)?;
+        size = size * 10 + u64::from(digit);
+    }
+    if negative { 0_i64.checked_sub_unsigned(size) } else { size.try_into().ok() }
 }
 
 /// The text of a double: the fewest digits that read back exactly, as since Redis 7.2.

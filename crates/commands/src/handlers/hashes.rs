@@ -23,13 +23,13 @@ pub(crate) fn hmset(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
 
 fn set_all(view: &mut dyn View, args: &Args) -> Outcome<usize> {
     let pairs = args::pairs(args.words_from(2)).ok_or_else(|| arity(&args::name(args)))?;
-    let mut hash = open::<HASH>(view, args.key(1))?;
-    let mut added = 0;
-    for [field, value] in pairs {
-        added += usize::from(hash.insert(view, field, value)?);
-    }
-    hash.save(view)?;
-    Ok(added)
+    Map::with(view, (args.key(1), Kind::Hash), |view, hash| {
+        let mut added = 0;
+        for [field, value] in pairs {
+            added += usize::from(hash.insert(view, field, value)?);
+        }
+        Ok(added)
+    })
 }
 
 pub(crate) fn hsetnx(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
@@ -74,16 +74,17 @@ pub(crate) fn hvals(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
 
 pub(crate) fn hincrby(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let by = integer(args[3])?;
-    let mut hash = open::<HASH>(view, args.key(1))?;
     let text = &mut itoa::Buffer::new();
-    hash.update(view, args[2], move |old| {
-        let old = old.map_or(Some(0), parse_integer);
-        let old = old.ok_or(error("ERR hash value is not an integer"))?;
-        let sum = old.checked_add(by).ok_or(OVERFLOW)?;
-        reply.integer(sum);
-        Ok(Some(itoa::Buffer::format(text, sum)))
+    Map::with(view, (args.key(1), Kind::Hash), |view, hash| {
+        hash.update(view, args[2], move |old| {
+            let old = old.map_or(Some(0), parse_integer);
+            let old = old.ok_or(error("ERR hash value is not an integer"))?;
+            let sum = old.checked_add(by).ok_or(OVERFLOW)?;
+            reply.integer(sum);
+            Ok(Some(itoa::Buffer::format(text, sum)))
+        })
     })?;
-    hash.save(view)
+    Ok(())
 }
 
 pub(crate) fn hincrbyfloat(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {

@@ -34,13 +34,13 @@ pub(crate) fn remove<const KIND: u8>(
     args: &Args,
     reply: &mut Reply,
 ) -> Outcome {
-    let mut map = open::<KIND>(view, args.key(1))?;
-    let mut removed = 0;
-    for member in args.words_from(2) {
-        removed += usize::from(map.remove(view, member)?);
-    }
-    map.save(view)?;
-    answer(reply, removed)
+    Map::with(view, (args.key(1), Kind::numbered(KIND)), |view, map| {
+        let mut removed = 0;
+        for member in args.words_from(2) {
+            removed += usize::from(map.remove(view, member)?);
+        }
+        answer(reply, removed)
+    })
 }
 
 pub(crate) fn random<const KIND: u8>(

@@ -89,13 +89,14 @@ fn read(
     reply: &mut Reply,
 ) -> Outcome {
     let (selection, with_scores) = parse(&args[2..], fixed, false)?;
-    let set = open::<ZSET>(view, args.key(1))?;
     let shown = Shown::with_scores(with_scores);
     let (array, mut rows) = (reply.begin(Aggregate::Array), 0);
-    set.select(view, &selection, &mut |member, score| {
-        shown.row(reply, member, score);
-        rows += 1;
-        Continue(())
+    Map::with(view, (args.key(1), Kind::SortedSet), |view, set| {
+        set.select(view, &selection, &mut |member, score| {
+            shown.row(reply, member, score);
+            rows += 1;
+            Continue(())
+        })
     })?;
     reply.end(array, shown.array_len(reply, rows));
     Ok(())

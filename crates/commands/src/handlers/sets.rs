@@ -11,13 +11,13 @@ use crate::layout::{Kind, Map};
 use crate::request::Args;
 
 pub(crate) fn sadd(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-    let mut set = open::<SET>(view, args.key(1))?;
-    let mut added = 0;
-    for member in args.words_from(2) {
-        added += usize::from(set.insert(view, member, &[])?);
-    }
-    set.save(view)?;
-    answer(reply, added)
+    Map::with(view, (args.key(1), Kind::Set), |view, set| {
+        let mut added = 0;
+        for member in args.words_from(2) {
+            added += usize::from(set.insert(view, member, &[])?);
+        }
+        answer(reply, added)
+    })
 }
 
 pub(crate) fn smismember(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {

@@ -89,22 +89,26 @@ impl AddOptions {
         scores: &[f64],
         reply: &mut Reply,
     ) -> Outcome {
-        let mut set = open::<ZSET>(view, key)?;
-        for member in members.clone() {
-            if member.len() > sizes().sorted_member && !self.xx && !set.contains(view, member)? {
-                return Err(MEMBER_TOO_LONG);
-            }
-        }
         let (mut added, mut changed, mut last) = (0, 0, None);
-        for (member, &given) in members.zip(scores) {
-            added += usize::from(set.update(view, member, |old| {
-                let old = old.map(|old| Score::decode(old).value());
-                last = self.apply(old, given)?;
-                changed += usize::from(last.is_some() && last != old);
-                Ok(last.map(Score::new))
-            })?);
-        }
-        set.save(view)?;
+        Map::with(view, (key, Kind::SortedSet), |view, set| {
+            for member in members.clone() {
+                if member.len() > sizes().sorted_member
+                    && !self.xx
+                    && !set.contains(view, member)?
+                {
+                    return Err(MEMBER_TOO_LONG);
+                }
+            }
+            for (member, &given) in members.zip(scores) {
+                added += usize::from(set.update(view, member, |old| {
+                    let old = old.map(|old| Score::decode(old).value());
+                    last = self.apply(old, given)?;
+                    changed += usize::from(last.is_some() && last != old);
+                    Ok(last.map(Score::new))
+                })?);
+            }
+            Ok(())
+        })?;
         if self.increment {
             score_or_null(reply, last);
             return Ok(());

@@ -18,15 +18,17 @@ thread_local!(static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 pub(crate) struct Body(Vec<u8>, Charge);
 
 impl Body {
-    /// A copy of a stored body.
+    /// Makes it a copy of a stored body.
     #[inline(always)]
-    pub(super) fn copy_of(stored: &[u8]) -> Result<Self, OverBudget> {
-        let mut body = Self(SPARE.take(), Charge::default());
-        body.charge(stored.len())?;
-        body.0.clear();
-        body.0.reserve(USUAL_BYTES.max(stored.len()));
-        body.0.extend_from_slice(stored);
-        Ok(body)
+    pub(super) fn fill(&mut self, stored: &[u8]) -> Result<(), OverBudget> {
+        self.charge(stored.len())?;
+        if self.0.capacity() == 0 {
+            SPARE.with(|spare| spare.swap(Cell::from_mut(&mut self.0)));
+        }
+        self.0.clear();
+        self.0.reserve(USUAL_BYTES.max(stored.len()));
+        self.0.extend_from_slice(stored);
+        Ok(())
     }
 
     /// Charges the request for this buffer, at `bytes` if it has been charged for fewer.
@@ -48,7 +50,7 @@ impl Drop for Body {
     #[inline]
     fn drop(&mut self) {
         if (USUAL_BYTES..=MOST_KEPT_BYTES).contains(&self.0.capacity()) {
-            SPARE.set(std::mem::take(&mut self.0));
+            SPARE.with(|spare| spare.swap(Cell::from_mut(&mut self.0)));
         }
     }
 }

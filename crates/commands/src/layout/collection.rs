@@ -24,12 +24,19 @@ pub(super) struct Collection<'k> {
 
 impl<'k> Collection<'k> {
     #[inline(always)]
-    pub(super) fn new(mut entry: Entry<'k>) -> Self {
-        let len = match entry.spilled {
-            true => entry.spilled_body().0,
-            false => entry.body.pop().map_or(0, usize::from),
+    pub(super) fn new(entry: Entry<'k>) -> Self {
+        let mut collection = Self { entry, len: 0, changed: false, touched: false };
+        collection.read_len();
+        collection
+    }
+
+    /// Takes the length from an entry that has just been filled in.
+    #[inline(always)]
+    pub(super) fn read_len(&mut self) {
+        self.len = match self.entry.spilled {
+            true => self.entry.spilled_body().0,
+            false => self.entry.body.pop().map_or(0, usize::from),
         };
-        Self { entry, len, changed: false, touched: false }
     }
 
     /// An empty collection in the place of whatever `key` holds.
@@ -78,25 +85,25 @@ impl<'k> Collection<'k> {
 
     /// Writes the header if it has changed, or deletes it if the last member has gone.
     #[inline]
-    pub(super) fn save(self, view: &mut dyn View, put_details: impl FnOnce(&mut Vec<u8>)) {
-        let Self { mut entry, len, changed, touched } = self;
+    pub(super) fn save(&mut self, view: &mut dyn View, put_details: impl FnOnce(&mut Vec<u8>)) {
+        let Self { ref mut entry, len, changed, touched } = *self;
         if !changed && !touched {
             return;
         }
         if len == 0 {
             return entry.delete(view);
         }
+        let mut start = 0;
         if entry.spilled {
-            let stored = entry.body.len();
+            start = entry.body.len();
             varint::put(&mut entry.body, len as u64);
             put_details(&mut entry.body);
-            if !touched && entry.body[..stored].iter().eq(&entry.body[stored..]) {
+            if !touched && entry.body[..start].iter().eq(&entry.body[start..]) {
                 return;
             }
-            entry.body.drain(..stored);
         } else {
             entry.body.push(len.try_into().expect("a longer collection has spilled"));
         }
-        entry.save(view);
+        entry.save_from(view, start);
     }
 }

@@ -103,7 +103,7 @@ impl<'k> Head<'k> {
     #[inline(always)]
     pub(crate) fn load(view: &mut dyn View, key: Key<'k>) -> Result<Self, Interrupted> {
         let mut entry = Entry::absent(key);
-        entry.read(view, |_| Ok(None))?;
+        entry.read(view, |_, _| Ok(()))?;
         entry.expire_if_due(view);
         Ok(Self(entry))
     }
@@ -112,12 +112,13 @@ impl<'k> Head<'k> {
     #[inline]
     pub(crate) fn len_of(view: &mut dyn View, key: Key<'k>, kind: Kind) -> Outcome<usize> {
         let (mut entry, mut len) = (Entry::absent(key), 0);
-        entry.read(view, |header| {
+        entry.read(view, |header, _| {
             len = header.len();
-            Ok(None)
+            Ok(())
         })?;
         entry.expire_if_due(view);
-        Ok(if entry.of_kind(kind)?.exists() { len } else { 0 })
+        entry.require_kind(kind)?;
+        Ok(if entry.exists() { len } else { 0 })
     }
 
     /// None if the key is absent.
@@ -161,63 +162,67 @@ impl<'k> Entry<'k> {
     #[inline(always)]
     pub(crate) fn load(view: &mut dyn View, key: Key<'k>) -> Result<Self, Interrupted> {
         let mut entry = Self::absent(key);
-        entry.read(view, |header| Body::copy_of(header.body).map(Some))?;
-        entry.expire_if_due(view);
-        if !entry.exists() {
-            entry.body = Body::copy_of(&[])?;
-        }
+        entry.fill(view)?;
         Ok(entry)
     }
 
-    /// Lends a key's body to `take` where it lies, if the key is alive, is of this `kind` and has all
-    /// its value in its header. Otherwise it returns the key's entry, which may only be read.
+    /// The same for an [absent](Self::absent) entry, which is not moved.
+    #[inline(always)]
+    pub(super) fn fill(&mut self, view: &mut dyn View) -> Result<(), Interrupted> {
+        self.read(view, |header, body| body.fill(header.body))?;
+        self.expire_if_due(view);
+        if !self.exists() {
+            self.body.fill(&[])?;
+        }
+        Ok(())
+    }
+
+    /// Lends the body of an [absent](Self::absent) entry's key to `take` where it lies, if the key is
+    /// alive, is of this `kind` and has all its value in its header. Says whether it did. If not, the
+    /// entry has been filled in, and may only be read.
     #[inline(always)]
     pub(super) fn lend(
+        &mut self,
         view: &mut dyn View,
-        key: Key<'k>,
         kind: Kind,
         mut take: impl FnMut(&[u8]),
-    ) -> Result<Option<Self>, Interrupted> {
-        let (mut entry, time_ms, mut was_lent) = (Self::absent(key), view.expiry_time_ms(), false);
-        entry.read(view, |header| {
+    ) -> Result<bool, Interrupted> {
+        let (time_ms, mut was_lent) = (view.expiry_time_ms(), false);
+        self.read(view, |header, body| {
             if header.kind != kind || header.deadline.is_some_and(|deadline| deadline <= time_ms) {
-                return Ok(None);
+                return Ok(());
             }
             if header.spilled {
-                return Body::copy_of(header.body).map(Some);
+                return body.fill(header.body);
             }
             take(header.body);
             was_lent = true;
-            Ok(None)
+            Ok(())
         })?;
-        entry.expire_if_due(view);
-        Ok((!was_lent).then_some(entry))
+        self.expire_if_due(view);
+        Ok(was_lent)
     }
 
     #[inline(always)]
-    fn absent(key: Key<'k>) -> Self {
+    pub(super) fn absent(key: Key<'k>) -> Self {
         let (body, stored) = Default::default();
         Self { key, kind: Kind::String, deadline: None, body, spilled: false, stored }
     }
 
     /// Fills an [absent](Self::absent) entry in from the key's header, expired or not, if it has
-    /// one. `keep` is shown that header, and gives the body that the entry is to have.
+    /// one. `keep` is shown that header, and the entry's body, which it may fill.
     #[inline(always)]
     fn read(
         &mut self,
         view: &mut dyn View,
-        mut keep: impl FnMut(Header<'_>) -> Result<Option<Body>, OverBudget>,
+        mut keep: impl FnMut(Header<'_>, &mut Body) -> Result<(), OverBudget>,
     ) -> Result<(), Interrupted> {
         let mut kept = Ok(());
         let exists = view.read(self.key.hashed(), HEADER, &mut |bytes| {
             let header = Header::parse(bytes, &self.key);
             (self.kind, self.spilled, self.deadline) =
                 (header.kind, header.spilled, header.deadline);
-            match keep(header) {
-                Ok(Some(body)) => self.body = body,
-                Ok(None) => {}
-                Err(why) => kept = Err(why),
-            }
+            kept = keep(header, &mut self.body);
         })?;
         if exists {
             self.stored = self.as_stored();
@@ -256,17 +261,28 @@ impl<'k> Entry<'k> {
     /// Fails if the key is of another kind. If it is absent, it will be of this one.
     #[inline(always)]
     pub(crate) fn of_kind(mut self, kind: Kind) -> Outcome<Self> {
+        self.require_kind(kind).map(|()| self)
+    }
+
+    #[inline(always)]
+    pub(super) fn require_kind(&mut self, kind: Kind) -> Outcome {
         if self.exists() && self.kind != kind {
             return Err(WRONG_TYPE);
         }
         self.kind = kind;
-        Ok(self)
+        Ok(())
     }
 
     /// Writes the header.
     #[inline]
     pub(crate) fn save(mut self, view: &mut dyn View) {
-        self.write_header(view, &self.body);
+        self.save_from(view, 0);
+    }
+
+    /// The same, with the bytes of the body from `start` on.
+    #[inline]
+    pub(super) fn save_from(&mut self, view: &mut dyn View, start: usize) {
+        self.write_header(view, &self.body[start..]);
         self.record_change(view, self.as_stored());
     }
 
@@ -277,6 +293,7 @@ impl<'k> Entry<'k> {
         self.record_change(view, self.as_stored());
     }
 
+    #[inline]
     fn write_header(&self, view: &mut dyn View, body: &[u8]) {
         let mut trailer = [self.kind as u8 | if self.spilled { SPILLED } else { 0 }; 9];
         if let Some(deadline) = self.deadline {
@@ -337,6 +354,7 @@ impl<'k> Entry<'k> {
     }
 
     /// Brings the totals and the expiry index into line with a header that was written or deleted.
+    #[inline]
     fn record_change(&mut self, view: &mut dyn View, new: Stored) {
         let old = std::mem::replace(&mut self.stored, new);
         if new != old {
@@ -353,7 +371,7 @@ impl<'k> Entry<'k> {
 /// A key's stored deadline in the log's time, even if it has passed.
 pub fn deadline(view: &mut dyn View, key: Key<'_>) -> Result<Option<u64>, Interrupted> {
     let mut entry = Entry::absent(key);
-    entry.read(view, |_| Ok(None))?;
+    entry.read(view, |_, _| Ok(()))?;
     Ok(entry.deadline)
 }
 

@@ -57,7 +57,7 @@ impl<'k> List<'k> {
     }
 
     #[inline]
-    pub(crate) fn save(self, view: &mut dyn View) -> Outcome {
+    pub(crate) fn save(mut self, view: &mut dyn View) -> Outcome {
         self.runs.save_table(view, self.collection.entry.key.hashed(), self.had_table);
         self.collection.save(view, |details| self.runs.put_details(details));
         Ok(())

@@ -37,7 +37,22 @@ pub(crate) struct Map<'k> {
 impl<'k> Map<'k> {
     #[inline(always)]
     pub(crate) fn open(view: &mut dyn View, key: Key<'k>, kind: Kind) -> Outcome<Self> {
-        Self::from_entry(Entry::load(view, key)?, kind)
+        let mut map = Self::absent(key);
+        map.read(view, kind).map(|()| map)
+    }
+
+    /// Opens a map for `work`, and then saves any change. A map takes 300 bytes, and this way is not moved.
+    #[inline(always)]
+    pub(crate) fn with<T>(
+        view: &mut dyn View,
+        (key, kind): (Key<'k>, Kind),
+        work: impl FnOnce(&mut dyn View, &mut Self) -> Outcome<T>,
+    ) -> Outcome<T> {
+        let mut map = Self::absent(key);
+        map.read(view, kind)?;
+        let result = work(view, &mut map)?;
+        map.write(view);
+        Ok(result)
     }
 
     #[inline(always)]
@@ -45,14 +60,41 @@ impl<'k> Map<'k> {
         Ok(Self::new(Collection::new(entry.of_kind(kind)?)))
     }
 
-    #[inline(always)]
     pub(super) fn new(collection: Collection<'k>) -> Self {
-        let (mut hashed, mut order) = (Hashed::default(), Order::default());
+        let mut map = Self { collection, hashed: Hashed::default(), order: Order::default() };
+        map.read_details();
+        map
+    }
+
+    #[inline(always)]
+    fn absent(key: Key<'k>) -> Self {
+        let entry = Entry::absent(key);
+        let collection = Collection { entry, len: 0, changed: false, touched: false };
+        Self { collection, hashed: Hashed::default(), order: Order::default() }
+    }
+
+    /// Fills an [absent](Self::absent) map in.
+    fn read(&mut self, view: &mut dyn View, kind: Kind) -> Outcome {
+        self.collection.entry.fill(view)?;
+        self.read_entry(kind)
+    }
+
+    /// Takes the rest from an entry that has just been filled in.
+    #[inline]
+    fn read_entry(&mut self, kind: Kind) -> Outcome {
+        self.collection.entry.require_kind(kind)?;
+        self.collection.read_len();
+        self.read_details();
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn read_details(&mut self) {
+        let Self { collection, hashed, order } = self;
         if collection.entry.spilled {
-            details::take(collection.details(), &mut hashed, &mut order);
+            details::take(collection.details(), hashed, order);
             order.tail.count = collection.len - order.root.count;
         }
-        Self { collection, hashed, order }
     }
 
     /// Shows `take` the value of each of `members` in the map at `key`, or that there is none.
@@ -63,15 +105,18 @@ impl<'k> Map<'k> {
         members: &[&[u8]],
         mut take: impl FnMut(Option<&[u8]>),
     ) -> Outcome {
-        let entry = match members.len() {
-            ..=MOST_LOOKUPS_IN_PLACE => Entry::lend(view, key, kind, |body| {
-                let (rows, _) = Packed::of_stored(kind, body);
-                members.iter().for_each(|member| take(rows.clone().value_of(member)));
-            })?,
-            _ => Some(Entry::load(view, key)?),
+        let mut map = Self::absent(key);
+        let in_place = |body: &[u8]| {
+            let (rows, _) = Packed::of_stored(kind, body);
+            members.iter().for_each(|member| take(rows.clone().value_of(member)));
         };
-        let Some(entry) = entry else { return Ok(()) };
-        let map = Self::from_entry(entry, kind)?;
+        if members.len() > MOST_LOOKUPS_IN_PLACE {
+            map.read(view, kind)?;
+        } else if map.collection.entry.lend(view, kind, in_place)? {
+            return Ok(());
+        } else {
+            map.read_entry(kind)?;
+        }
         members.iter().try_for_each(|member| map.get(view, member, &mut take))
     }
 
@@ -84,12 +129,15 @@ impl<'k> Map<'k> {
         begin: impl Fn(&mut T, usize),
         row: impl Fn(&mut T, &[u8], &[u8]),
     ) -> Outcome {
-        let entry = Entry::lend(view, key, kind, |body| {
+        let mut entry = Entry::absent(key);
+        let in_place = |body: &[u8]| {
             let (rows, len) = Packed::of_stored(kind, body);
             begin(out, len);
             rows.for_each(|packed| row(out, packed.member, packed.value));
-        })?;
-        let Some(entry) = entry else { return Ok(()) };
+        };
+        if entry.lend(view, kind, in_place)? {
+            return Ok(());
+        }
         let map = Self::from_entry(entry, kind)?;
         begin(out, map.len());
         Ok(map.each(view, &mut |member, value| {
@@ -124,10 +172,16 @@ impl<'k> Map<'k> {
     }
 
     #[inline]
-    pub(crate) fn save(self, view: &mut dyn View) -> Outcome {
-        self.order.save(view, self.collection.entry.key.hashed());
-        self.collection.save(view, |out| details::put(out, &self.hashed, &self.order));
+    pub(crate) fn save(mut self, view: &mut dyn View) -> Outcome {
+        self.write(view);
         Ok(())
+    }
+
+    fn write(&mut self, view: &mut dyn View) {
+        if self.collection.entry.spilled {
+            self.order.save(view, self.collection.entry.key.hashed());
+        }
+        self.collection.save(view, |out| details::put(out, &self.hashed, &self.order));
     }
 
     /// Lends a member's value to `take`, or shows it that there is none.
@@ -218,6 +272,13 @@ impl<'k> Map<'k> {
         let (new, end) = (new.as_ref(), self.collection.entry.body.len());
         let (place, is_added) = match old {
             Some(old) if is_no_change(old.value, new) => return Ok(false),
+            // Most counters keep their length.
+            Some(old) if kind == Kind::Hash && old.value.len() == new.len() => {
+                let end = old.place.end;
+                self.collection.entry.body[end - new.len()..end].copy_from_slice(new);
+                self.collection.changed = true;
+                return Ok(false);
+            }
             Some(old) => (old.place, false),
             None => (end..end, true),
         };
@@ -325,7 +386,9 @@ impl<'k> Map<'k> {
     ) -> Outcome {
         let Entry { kind, ref mut body, .. } = self.collection.entry;
         if kind == Kind::SortedSet {
-            body.drain(place);
+            if !place.is_empty() {
+                body.drain(place);
+            }
             let new = (Score::decode(value), member);
             let above = Packed::new(kind, body).find(|r| (Score::decode(r.value), r.member) > new);
             let offset = above.map_or(body.len(), |row| row.place.start);

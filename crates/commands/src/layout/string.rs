@@ -42,9 +42,10 @@ pub(crate) fn read_string(
     key: Key<'_>,
     mut take: impl FnMut(&[u8]),
 ) -> Outcome<Option<Kind>> {
-    let Some(entry) = Entry::lend(view, key, Kind::String, &mut take)? else {
+    let mut entry = Entry::absent(key);
+    if entry.lend(view, Kind::String, &mut take)? {
         return Ok(Some(Kind::String));
-    };
+    }
     if entry.exists() && entry.kind == Kind::String {
         entry.read_string(view, 0..entry.string_len(), take)?;
     }

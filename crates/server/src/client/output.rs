@@ -164,6 +164,10 @@ impl Output {
                 own.stop(*now.get_or_insert_with(Instant::now), std::mem::take(&mut writes));
             }
         }
+        if self.holds.is_empty() {
+            // The next ones then go at the start of the ring, which is in the cache.
+            self.holds.clear();
+        }
     }
 
     /// Replaces every held reply with its error.

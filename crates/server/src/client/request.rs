@@ -10,6 +10,8 @@ use arrayvec::ArrayVec;
 
 /// A request with no more arguments than this has them listed on the stack.
 const USUAL_ARGS: usize = 32;
+/// Most have no more than this, and are listed with no call.
+const FEWEST_ARGS: usize = 6;
 
 /// The memory that an argument takes besides its bytes: its place, and its entry in such a list.
 pub(crate) const ARG_BYTES: usize = size_of::<Range<usize>>() + size_of::<&[u8]>();
@@ -101,22 +103,36 @@ impl<'a> Request<'a> {
     /// [wraps](Self::inside_at) a request that is.
     #[inline(always)]
     pub(crate) fn with_args<T>(&self, take: impl FnOnce(&[&'a [u8]]) -> T) -> T {
-        let (mut few, many): (ArrayVec<_, USUAL_ARGS>, Vec<_>);
-        let args = self.places.iter().map(|place| &self.bytes[place.clone()]);
-        take(if (1..=USUAL_ARGS).contains(&self.places.len()) {
-            few = ArrayVec::new();
-            args.for_each(|arg| few.push(arg));
-            &few
-        } else if !self.places.is_empty() {
-            many = args.collect();
-            &many
-        } else if self.unlisted <= USUAL_ARGS || self.is_streamed() {
-            few = self.words().take(USUAL_ARGS).collect();
-            &few
+        let (mut fewest, mut few, mut many): ([&[u8]; FEWEST_ARGS], _, _);
+        take(if (1..=FEWEST_ARGS).contains(&self.places.len()) {
+            fewest = [self.bytes; FEWEST_ARGS];
+            let args = &mut fewest[..self.places.len()];
+            for (arg, place) in args.iter_mut().zip(self.places) {
+                *arg = &self.bytes[place.clone()];
+            }
+            args
         } else {
-            many = self.words().collect();
-            &many
+            (few, many) = (ArrayVec::new(), Vec::new());
+            self.list_in(&mut few, &mut many)
         })
+    }
+
+    #[inline(never)]
+    fn list_in<'b>(
+        self,
+        few: &'b mut ArrayVec<&'a [u8], USUAL_ARGS>,
+        many: &'b mut Vec<&'a [u8]>,
+    ) -> &'b [&'a [u8]] {
+        let args = self.places.iter().map(|place| &self.bytes[place.clone()]);
+        match self.places.len() {
+            0 if self.unlisted <= USUAL_ARGS || self.is_streamed() => {
+                few.extend(self.words().take(USUAL_ARGS));
+            }
+            0 => many.extend(self.words()),
+            1..=USUAL_ARGS => few.extend(args),
+            _ => many.extend(args),
+        }
+        if many.is_empty() { few } else { many }
     }
 
     /// What its handler gets. `listed` is what [`Self::with_args`] has shown.

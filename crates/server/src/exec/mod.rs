@@ -280,7 +280,7 @@ fn closed<J: Job>(job: &J) -> Outcome<J::Effect> {
 #[inline]
 fn commit<J: Job>(
     job: &J,
-    transaction: Transaction<'_>,
+    transaction: &mut Transaction<'_>,
     effect: J::Effect,
     Limits { disks, clock }: Limits<'_>,
     is_due: impl FnOnce() -> bool,
@@ -343,7 +343,7 @@ pub(crate) fn transact<J: Job>(
             ran => ran?,
         };
         transaction.check_reservations()?;
-        commit(job, transaction, effect, limits, || true)
+        commit(job, &mut transaction, effect, limits, || true)
     };
     // Most jobs find their hot keys soon free. One that is not in stages can make all the others
     // give up, so if they followed it there would be no end.

@@ -124,7 +124,8 @@ pub(super) fn transact<J: Job>(
             wait_for(Duration::ZERO)
         };
         let held_at_ms = aim_ms.map_or(u64::MAX, |_| transaction.now_ms());
-        match sequencer.hold_time(held_at_ms, || commit(job, transaction, effect, limits, is_due)) {
+        let commit = || commit(job, &mut transaction, effect, limits, is_due);
+        match sequencer.hold_time(held_at_ms, commit) {
             Err(Interrupted::Retry) => outdated += 1,
             outcome => {
                 if let Ok(Outcome::Tentative(..)) = outcome {

@@ -83,19 +83,24 @@ enum Edge {
 fn add(
     prefetch: &mut GroupPrefetch<'_>,
     (client, context): (&Client, &Context),
-    request: Request<'_>,
+    mut request: Request<'_>,
     hashes: &mut Vec<u64>,
 ) -> Option<Edge> {
-    let request = request.inside_at().unwrap_or(request);
-    let count = request.count();
-    let command = request.command.filter(|command| count <= MAX_ARGS && command.accepts(count))?;
-    match command.server() {
-        None => {}
-        Some(ServerCommand::Multi) => return Some(Edge::Opens),
-        Some(ServerCommand::Exec | ServerCommand::Discard) => return Some(Edge::Ends),
-        Some(_) => return command.has(Flags::CHANGES_CONTEXT).then_some(Edge::ChangesContext),
+    while let Some(id) = request.command?.server() {
+        match id {
+            ServerCommand::Multi => return Some(Edge::Opens),
+            ServerCommand::Exec | ServerCommand::Discard => return Some(Edge::Ends),
+            ServerCommand::At if request.count() <= MAX_ARGS => request = request.inside_at()?,
+            _ => {
+                return request
+                    .command?
+                    .has(Flags::CHANGES_CONTEXT)
+                    .then_some(Edge::ChangesContext);
+            }
+        }
     }
-    if !client.may_touch_data(&request) {
+    let (command, count) = (request.command?, request.count());
+    if count > MAX_ARGS || !client.may_touch_data(&request) {
         return None;
     }
     request.in_context(context, |args| {

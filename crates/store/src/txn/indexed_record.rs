@@ -7,10 +7,9 @@
 //! first entry stays behind as *garbage*, and the record has to be encoded again from the index.
 
 use abreast_budget::{Charge, OverBudget};
-use abreast_log::{Position, Record, RecordBuilder, Span, Write};
+use abreast_log::{Parts, Position, Record, RecordBuilder, Span, Write};
 use abreast_view::HEADER;
 use hashbrown::HashTable;
-use smallvec::SmallVec;
 
 use crate::key::{Key, shard_of};
 use crate::mvcc::install::apply;
@@ -26,8 +25,8 @@ const FEW_KEYS: usize = 8;
 const MOST_MEMBERS: usize = 4 << 10;
 /// Replay installs this many members of a key, or more, much faster if the record has them in order.
 const BULK_MEMBERS: usize = 32;
-/// The memory that a key takes in the hash table, and then in the order of installing.
-const KEY_BYTES: usize = 24;
+/// The memory that a key takes in the hash table.
+const KEY_BYTES: usize = 16;
 /// The buffers are kept for the next transaction unless they have room for more than these.
 const KEEP_KEYS: usize = 32;
 const KEEP_MEMBERS: usize = 64;
@@ -180,16 +179,15 @@ impl IndexedRecord {
         (writes.cleared, WrittenMembers { record, members: &writes.members[places] })
     }
 
-    /// Sets an object to `parts`, laid end to end, or with `None` deletes it. The key, the field and
-    /// the parts have `len` bytes in all.
+    /// Sets an object to `parts`, laid end to end, or with `None` deletes it.
     #[inline(always)]
     pub(super) fn set(
         &mut self,
         key: Key<'_>,
         field: &[u8],
-        parts: Option<&[&[u8]]>,
-        len: usize,
+        parts: Option<Parts<'_>>,
     ) -> Result<(), OverBudget> {
+        let len = key.bytes.len() + field.len() + parts.map_or(0, Parts::size);
         let place = self.prepare_entry(key, len)?;
         let Self { record, keys, charge, .. } = self;
         let writes = &mut keys[place];
@@ -284,28 +282,19 @@ impl IndexedRecord {
         }
     }
 
-    /// Applies the writes of the record at `position`, and unlocks every shard.
-    #[inline]
+    /// Applies the writes of the record at `position`. It unlocks only the shards that others want:
+    /// unlocking waits for all that has been written to reach the cache, so the rest are best done together.
     pub(super) fn install(&self, locks: &mut Locks<'_>, position: Position, context: Context<'_>) {
-        let (keys, mut installed) = (self.keys(), 0);
-        let mut install = |shard: &mut Shard, writes| {
-            self.install_key(shard, writes, position, context);
-            installed += 1;
-        };
-        let mut by_shard = SmallVec::<[&KeyWrites; 4 * FEW_KEYS]>::new();
-        if keys.len() > FEW_KEYS {
-            by_shard.extend(keys);
-            by_shard.sort_unstable_by_key(|writes| shard_of(writes.hash));
-        }
-        locks.release(|index, shard| {
-            let is_here = |writes: &&KeyWrites| shard_of(writes.hash) == index;
-            if keys.len() <= FEW_KEYS {
-                return keys.iter().filter(is_here).for_each(|writes| install(shard, writes));
+        locks.release_wanted(&mut |index, shard| {
+            for writes in self.keys().iter().filter(|writes| shard_of(writes.hash) == index) {
+                self.install_key(shard, writes, position, context);
             }
-            let rest = &by_shard[by_shard.partition_point(|it| shard_of(it.hash) < index)..];
-            rest.iter().copied().take_while(is_here).for_each(|writes| install(shard, writes));
         });
-        assert_eq!(installed, keys.len(), "a transaction writes only the keys that it has locked");
+        for writes in self.keys() {
+            if let Some(shard) = locks.get_if_held(shard_of(writes.hash)) {
+                self.install_key(shard, writes, position, context);
+            }
+        }
     }
 
     #[inline(never)]
@@ -317,14 +306,12 @@ impl IndexedRecord {
         context: Context<'_>,
     ) {
         let key = self.key(writes);
-        let install = |shard: &mut Shard| {
-            self.each_of(writes, |write| apply(shard, key, position, write, context));
-        };
         if writes.has_header() == Some(false) && !writes.was_put {
-            shard.delete_installed(key, install);
-        } else {
-            install(shard);
+            return shard.delete_installed(key, |shard| {
+                self.each_of(writes, |write| apply(shard, key, position, write, context));
+            });
         }
+        self.each_of(writes, |write| apply(shard, key, position, write, context));
     }
 }
 

@@ -87,7 +87,7 @@ impl LockSet {
             (true, IoMode::NonBlocking) => return Err(Interrupted::TooMuchWork),
         }
         self.shards.dedup();
-        let mut locks = Locks(SmallVec::new());
+        let mut locks = Locks(Vec::with_capacity(self.shards.len()));
         for &index in &self.shards {
             let heat =
                 if self.in_stages { memory.thermometer.note(index.into()) } else { Heat::Cold };
@@ -113,8 +113,9 @@ struct Claim<'a> {
     shard: Option<ShardGuard<'a>>,
 }
 
-/// A transaction's shards, in order of their index.
-pub(crate) struct Locks<'a>(SmallVec<[Claim<'a>; 6]>);
+/// A transaction's shards, in order of their index. Allocating the list costs less than copying it
+/// each time that the transaction is moved.
+pub(crate) struct Locks<'a>(Vec<Claim<'a>>);
 
 impl<'a> Locks<'a> {
     /// Whoever waits with a shard in hand makes others wait too. So the first attempts wait for one
@@ -206,10 +207,12 @@ impl<'a> Locks<'a> {
         self.0.len() == SHARDS
     }
 
+    #[inline]
     pub(crate) fn holds_all(&self) -> bool {
         self.0.iter().all(|claim| claim.shard.is_some())
     }
 
+    #[inline]
     pub(crate) fn holds(&self, index: usize) -> bool {
         self.0[self.place_of(index)].shard.is_some()
     }
@@ -233,28 +236,33 @@ impl<'a> Locks<'a> {
         self.0.iter_mut().filter_map(|claim| claim.shard.as_mut())
     }
 
-    /// Shows each shard to `change`, and unlocks it. Those that others want most go first.
+    /// One of its shards, unless that has been released.
     #[inline]
-    pub(crate) fn release(&mut self, mut change: impl FnMut(usize, &mut Shard)) {
-        for least in [Heat::Hottest, Heat::Hot] {
-            for Claim { index, heat, shard } in &mut self.0 {
-                let is_due = |shard: &mut ShardGuard<'_>| {
-                    *heat >= least || least == Heat::Hot && shard.is_wanted()
-                };
-                if let Some(mut shard) = shard.take_if(is_due) {
-                    change((*index).into(), &mut shard);
+    pub(crate) fn get_if_held(&mut self, index: usize) -> Option<&mut Shard> {
+        let place = self.place_of(index);
+        self.0[place].shard.as_deref_mut()
+    }
+
+    /// Shows `change` each shard that is hot or that somebody waits for, hottest first, and unlocks it.
+    #[inline]
+    pub(crate) fn release_wanted(&mut self, change: &mut dyn FnMut(usize, &mut Shard)) {
+        let is_wanted = |claim: &Claim<'_>| {
+            claim.heat > Heat::Cold || claim.shard.as_ref().is_some_and(ShardGuard::is_wanted)
+        };
+        if !self.0.iter().any(is_wanted) {
+            return;
+        }
+        for least in [Heat::Hottest, Heat::Cold] {
+            for claim in self.0.iter_mut().filter(|claim| claim.heat >= least && is_wanted(claim)) {
+                if let Some(mut shard) = claim.shard.take() {
+                    change(claim.index.into(), &mut shard);
                 }
             }
         }
-        // Unlocking waits for all that has been written to reach the cache, so the rest do so together.
-        for Claim { index, shard, .. } in &mut self.0 {
-            shard.iter_mut().for_each(|shard| change((*index).into(), shard));
-        }
-        self.0.clear();
     }
 
-    /// The same for changes that take long, and say how many writes they were. No shard waits for
-    /// another's, and those that are most in demand go first.
+    /// Shows each shard to `change`, which takes long and says how many writes it made, and unlocks it.
+    /// No shard waits for another's, and those that are most in demand go first.
     pub(crate) fn release_one_by_one(
         &mut self,
         mut change: impl FnMut(usize, &mut Shard) -> usize,

@@ -13,29 +13,39 @@ const ENTRY_BYTES: usize = 64;
 /// the same work should start with them.
 #[derive(Debug, Default)]
 pub struct Undeclared {
-    keys: BTreeSet<Box<[u8]>>,
+    /// Most transactions have none, and should not pay for making and dropping a set.
+    keys: Option<Box<Keys>>,
     pub(crate) everything: bool,
+}
+
+#[derive(Debug, Default)]
+struct Keys {
+    names: BTreeSet<Box<[u8]>>,
     charge: Charge,
 }
 
 impl Undeclared {
     pub(crate) fn add(&mut self, key: &[u8]) -> Result<(), OverBudget> {
-        if !self.keys.contains(key) {
-            self.charge.add(ENTRY_BYTES + key.len())?;
-            self.keys.insert(key.into());
+        let Keys { names, charge } = &mut **self.keys.get_or_insert_default();
+        if !names.contains(key) {
+            charge.add(ENTRY_BYTES + key.len())?;
+            names.insert(key.into());
         }
         Ok(())
     }
 
     /// Shows `visit` each key.
+    #[inline]
     pub fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
-        self.keys.iter().for_each(|key| visit(key));
+        if let Some(keys) = &self.keys {
+            keys.names.iter().for_each(|key| visit(key));
+        }
     }
 
     /// Returns `lock_set` with these keys too.
     #[inline]
     pub fn widen(&self, mut lock_set: LockSet) -> LockSet {
-        self.keys.iter().for_each(|key| lock_set.add(key));
+        self.keys(&mut |key| lock_set.add(key));
         if self.everything {
             lock_set.add_everything();
         }

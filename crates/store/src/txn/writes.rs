@@ -5,9 +5,10 @@
 //! [compact](super::compact) form, which takes less memory and never has to be copied in order to grow.
 
 use std::cell::Cell;
+use std::ops::{Deref, DerefMut};
 
 use abreast_budget::{FREE_BYTES, OverBudget};
-use abreast_log::{MAX_RECORD_BYTES, Position, Record, RecordBuilder, Refusal, Write};
+use abreast_log::{MAX_RECORD_BYTES, Parts, Position, Record, RecordBuilder, Refusal, Write};
 use abreast_view::{Direction, HEADER, HashSecret};
 
 use crate::key::Key;
@@ -30,8 +31,6 @@ const LEAST_GARBAGE: usize = 4 << 10;
 /// A field, and its value unless it is deleted.
 pub(crate) type Member<'a> = (&'a [u8], Option<&'a [u8]>);
 
-/// Each thread reuses one of these. New buffers would be cold, and waiting for them was a tenth
-/// of what a transaction cost, all of it with its keys locked.
 #[derive(Default)]
 pub(crate) struct Writes {
     /// Everything that the store had before the transaction is gone.
@@ -48,24 +47,50 @@ pub(crate) struct Writes {
 
 thread_local!(static SPARE: Cell<Option<Box<Writes>>> = const { Cell::new(None) });
 
-impl Writes {
-    #[inline]
-    pub(crate) fn take_spare() -> Box<Self> {
-        SPARE.take().unwrap_or_default()
-    }
+/// A transaction's [`Writes`], whose buffers go to the thread's next transaction unless they have grown
+/// large. New ones would be cold, and waiting for them was a tenth of what a transaction cost.
+pub(crate) struct PooledWrites(Option<Box<Writes>>);
 
-    /// Keeps the buffers for this thread's next transaction, unless they have grown large.
+const UNTIL_DROPPED: &str = "they are taken only when it is dropped";
+
+impl PooledWrites {
     #[inline]
-    pub(crate) fn give_back(mut self: Box<Self>) {
-        if self.compact.is_none() && self.encoded.capacity() <= KEEP_BYTES {
-            (self.wiped, self.count) = (false, 0);
-            self.events.clear();
-            self.loose.clear();
-            self.encoded.clear();
-            SPARE.set(Some(self));
+    pub(crate) fn new() -> Self {
+        Self(Some(SPARE.take().unwrap_or_default()))
+    }
+}
+
+impl Deref for PooledWrites {
+    type Target = Writes;
+
+    #[inline(always)]
+    fn deref(&self) -> &Writes {
+        self.0.as_ref().expect(UNTIL_DROPPED)
+    }
+}
+
+impl DerefMut for PooledWrites {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut Writes {
+        self.0.as_mut().expect(UNTIL_DROPPED)
+    }
+}
+
+impl Drop for PooledWrites {
+    #[inline]
+    fn drop(&mut self) {
+        let writes = &mut **self;
+        if writes.compact.is_none() && writes.encoded.capacity() <= KEEP_BYTES {
+            (writes.wiped, writes.count) = (false, 0);
+            writes.events.clear();
+            writes.loose.clear();
+            writes.encoded.clear();
+            SPARE.set(self.0.take());
         }
     }
+}
 
+impl Writes {
     /// Each key that has been written and, if its header has, whether there is one.
     #[inline]
     pub(crate) fn keys(&self) -> impl Iterator<Item = (Key<'_>, Option<bool>)> + Clone {
@@ -153,7 +178,7 @@ impl Writes {
         self.loose.record().filter(|_| self.is_plain()).unwrap_or(self.encoded.record())
     }
 
-    /// Applies the writes of the record at `position`, and unlocks every shard.
+    /// Applies the writes of the record at `position`. It may unlock shards as it goes.
     #[inline]
     pub(crate) fn install(&self, locks: &mut Locks<'_>, position: Position, context: Context<'_>) {
         match &self.compact {
@@ -208,12 +233,11 @@ impl Writes {
         field: &[u8],
         parts: Option<&[&[u8]]>,
     ) -> Result<(), OverBudget> {
-        let value_len: usize = parts.unwrap_or_default().iter().map(|part| part.len()).sum();
-        let len = key.bytes.len() + field.len() + value_len;
-        self.make_room(secret, len)?;
+        let measured = parts.map(Parts::new);
+        self.make_room(secret, key.bytes.len() + field.len() + measured.map_or(0, Parts::size))?;
         match &mut self.compact {
             Some(compact) => compact.set(key, field, parts),
-            None => self.loose.set(key, field, parts, len),
+            None => self.loose.set(key, field, measured),
         }
     }
 

@@ -84,8 +84,9 @@ fn the_compact_form_answers_and_encodes_as_the_loose_one_does() {
 
 #[test]
 fn a_record_has_each_objects_last_write_once() {
-    let (mut logged_as_written, mut writes) = (0, Box::<Writes>::default());
+    let mut logged_as_written = 0;
     for seed in 0..3000 {
+        let mut writes = PooledWrites::new();
         let rng = &mut StdRng::seed_from_u64(seed);
         let (keys, count) = (rng.random_range(1..20), [3, 8, 60, 400][seed as usize % 4]);
         // A field of `None` stands for the key's clear.
@@ -116,8 +117,6 @@ fn a_record_has_each_objects_last_write_once() {
             assert_eq!(expected, Some(value.map(<[u8]>::to_vec)), "seed {seed}");
         }
         assert!(model.is_empty(), "seed {seed}");
-        writes.give_back();
-        writes = Writes::take_spare();
     }
     assert!(logged_as_written > 300);
 }
