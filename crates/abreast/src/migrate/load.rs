@@ -93,9 +93,9 @@ fn feed_all(file: &File, wanted: &Selection, mut feeds: Vec<Feed>) -> anyhow::Re
 /// Gathers one lane's commands into blocks, and those into parcels for its thread.
 struct Feed {
     /// The block that is being filled for each database.
-    open: [Block; Database::COUNT as u8 as usize],
+    open: [Block; Database::COUNT],
     /// How many keys start in each of those.
-    new_keys: [u64; Database::COUNT as u8 as usize],
+    new_keys: [u64; Database::COUNT],
     /// That of the current key.
     database: u8,
     /// After the last block that was closed.
