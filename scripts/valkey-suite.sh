@@ -6,7 +6,7 @@ set -euo pipefail
 
 source=${1:?the folder of a checkout of Valkey 8.0.1}
 port=${2:-7000}
-units=(type/string type/incr type/hash type/set type/zset type/list type/stream type/stream-cgroups sort expire scan keyspace multi protocol scripting functions)
+units=(type/string type/incr type/hash type/set type/zset type/list type/stream type/stream-cgroups sort expire scan keyspace multi protocol pubsub tracking scripting functions)
 (($# < 3)) || units=("${@:3}")
 
 work=$(mktemp -d)
@@ -21,7 +21,7 @@ printf '%-12s %7s %12s %7s\n' unit passed unsupported failed
 for unit in "${units[@]}"; do
     log=${unit#*/}.log
     TERM=dumb tclsh tests/test_helper.tcl --host 127.0.0.1 --port "$port" --single "unit/$unit" \
-        --singledb --ignore-encoding --ignore-digest --durable --timeout 1200 >"$log" 2>&1 || true
+        --ignore-encoding --ignore-digest --durable --timeout "${TIMEOUT:-1200}" >"$log" 2>&1 || true
     # The suite ends by repeating its failures.
     sed -i '/The End/,$d' "$log"
     grep -q ' done\]' "$log" || echo "[err]: $unit did not finish" >>"$log"

@@ -17,9 +17,8 @@ set ::tuning [join {
     "config .et (save|hash-|set-|zset-|list-|stream-)"
 } |]
 set ::lacking [join {
-    blpop brpop brpoplpush blmove blmpop bzpopmin bzpopmax bzmpop
-    dump restore move swapdb object memory debug
-    sync replicaof slaveof save bgsave bgrewriteaof shutdown monitor "config set" "config resetstat"
+    object memory debug
+    sync replicaof slaveof save bgsave bgrewriteaof shutdown monitor "config set(?! notify)" "config resetstat"
 } |]
 set ::lacked ""
 set ::protocol 2
