@@ -8,15 +8,12 @@ every write. redis-benchmark cannot follow a script with WAITAOF, so Redis does 
 in its favour. For each case it prints the calls a second, and the primary's CPU time for each call.
 """
 
-import os
 import subprocess
 import sys
-import tempfile
-import time
 from contextlib import ExitStack
-from pathlib import Path
 
-PORTS = {"Abreast": 7000, "Redis": 6400}
+from beside_redis import PORTS, ask, rate_and_cpu, start_both
+
 KEY = "key:{__rand_int__}"
 # Each case's script and arguments. The keys are drawn from 100,000.
 CASES: dict[str, tuple[str, list[str]]] = {
@@ -46,52 +43,22 @@ CASES: dict[str, tuple[str, list[str]]] = {
 LOADS = [(1, 1), (64, 1), (64, 16)]
 
 
-def ask(port: int, *words: str) -> str:
-    return subprocess.run(["redis-cli", "-p", str(port), *words], capture_output=True, text=True, check=False).stdout
-
-
-def cpu_seconds(port: int) -> float:
-    pid = ask(port, "INFO", "server").split("process_id:")[1].split()[0]
-    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
 def measure(tool: str, port: int, case: str, load: tuple[int, int], seconds: float) -> tuple[float, float]:
-    """Doubles the number of calls until a run lasts long enough. redis-benchmark fails on any error reply."""
+    """redis-benchmark fails on any error reply."""
     script, arguments = CASES[case]
     sha, (connections, depth) = ask(port, "SCRIPT", "LOAD", script).strip(), load
-    count = connections * depth
-    while True:
-        ask(port, "FLUSHALL")
+
+    def run(count: int) -> None:
         options = f"-p {port} -c {connections} -P {depth} -n {count} -r 100000 -q"
-        cpu, began = cpu_seconds(port), time.monotonic()
         subprocess.run([tool, *options.split(), "EVALSHA", sha, *arguments], capture_output=True, check=True)
-        took = time.monotonic() - began
-        if took >= seconds:
-            return count / took, (cpu_seconds(port) - cpu) / count * 1e6
-        count = int(count * min(8, max(1.5, 1.3 * seconds / took)))
 
-
-def start(stack: ExitStack, *command: str) -> None:
-    process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-    stack.callback(process.terminate)
+    return rate_and_cpu(port, connections * depth, seconds, run)
 
 
 def main() -> None:
     abreast, redis, seconds = sys.argv[1], sys.argv[2], float((sys.argv[3:] or ["3"])[0])
     with ExitStack() as stack:
-        folder = stack.enter_context(tempfile.TemporaryDirectory())
-        start(stack, abreast, "up", "--dir", folder, "--backups", "1", "--", "--memory", "2GiB", "--threads", "4")
-        for port, role in ((6400, ""), (6401, "--replicaof 127.0.0.1 6400")):
-            os.mkdir(f"{folder}/{port}")
-            options = f"--bind 127.0.0.1 --port {port} --dir {folder}/{port} --appendonly yes --appendfsync always"
-            quiet = "--auto-aof-rewrite-percentage 0 --repl-diskless-sync-delay 0"
-            start(stack, f"{redis}/redis-server", "--save", "", *f"{options} {quiet} {role}".split())
-        deadline = time.monotonic() + 60
-        while ask(7000, "SET", "a", "1").strip() != "OK" or "state=online" not in ask(6400, "INFO", "replication"):
-            if time.monotonic() > deadline:
-                sys.exit("the servers did not start")
-            time.sleep(0.1)
+        start_both(stack, abreast, redis)
         print("| script | connections | pipeline | Abreast, a second | CPU µs | Redis, a second | CPU µs | ratio |")
         for case in sys.argv[4:] or CASES:
             for load in LOADS[: 2 if case == "10000-calls" else 3]:

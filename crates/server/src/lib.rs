@@ -197,7 +197,9 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
 fn tidy(server: &Server) {
     loop {
         std::thread::sleep(TIDY_INTERVAL);
-        server.node.service().inspect(|service| server.blocked.release_if_cut_off(service));
+        let service = server.node.service();
+        server.tracking.invalidate_if_stale(server, service.as_deref());
+        service.inspect(|service| server.blocked.release_if_cut_off(service));
         server.tracking.table.lock().tidy();
         pubsub::feed::disconnect_if_full(server);
     }

@@ -271,6 +271,13 @@ fn redis_pys_lock_is_held_by_one_at_a_time() {
 }
 
 #[test]
+fn redis_pys_client_side_cache_is_invalidated_on_the_primary_and_on_a_backup() {
+    let (mut python, cluster) = (python(), Cluster::start(2));
+    python.arg(in_repository("crates/abreast/tests/clients/cached.py"));
+    run(python.args([cluster.address(0), cluster.address(1)])).success();
+}
+
+#[test]
 fn django_redis_loses_no_increment() {
     scripted("django_incr");
 }

@@ -44,6 +44,14 @@ fn waiters_are_served_in_order_of_arrival_and_each_by_one_record() {
 }
 
 #[test]
+fn of_keys_that_are_filled_together_a_waiter_gets_the_one_that_it_named_first() {
+    let cluster = Cluster::start(2);
+    let mut waiters = blocked(&cluster, ["BLPOP high low 0"; 3]);
+    cluster.connect_primary().pipeline(&["MULTI", "RPUSH low c d", "RPUSH high a b", "EXEC"]);
+    assert_eq!(waiters.each_mut().map(|it| it.receive()), ["[high a]", "[high b]", "[low c]"]);
+}
+
+#[test]
 fn a_wait_ends_by_its_timeout_or_by_unblock_and_never_begins_in_a_block_or_a_script() {
     let cluster = Cluster::start(2);
     let (mut client, mut admin) = (cluster.connect_primary(), cluster.connect_primary());

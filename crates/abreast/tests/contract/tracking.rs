@@ -149,6 +149,17 @@ fn reads_that_race_with_writes_miss_no_invalidation_through_changes_of_role_and_
 }
 
 #[test]
+fn a_backup_that_loses_its_primary_empties_its_clients_caches() {
+    let mut cluster = Cluster::start(2);
+    let mut readers = ["", "BCAST"].map(|options| tracker(&cluster, 1, options));
+    readers.iter_mut().for_each(|reader| assert_eq!(reader.ask("GET k"), "nil"));
+    // With no coordinator either, it cannot take over.
+    cluster.pause(0);
+    std::fs::rename(cluster.dir().join("coordinator"), cluster.dir().join("away")).unwrap();
+    readers.iter_mut().for_each(|reader| assert_eq!(reader.receive(), "[invalidate nil]"));
+}
+
+#[test]
 fn a_full_table_invalidates_keys_early() {
     const KEYS: usize = 100_000;
     let cluster = Cluster::start_with(2, &["--memory", "128MiB"]);

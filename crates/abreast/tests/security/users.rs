@@ -39,6 +39,19 @@ fn a_stranger_can_do_nothing_but_sign_in() {
 }
 
 #[test]
+fn only_an_administrator_redirects_invalidations_to_another_user() {
+    let cluster = start_guarded(2, &[]);
+    let (mut target, mut client) = (stranger(&cluster), stranger(&cluster));
+    target.ask("AUTH wes sesame-w");
+    let redirect = format!("CLIENT TRACKING ON REDIRECT {}", target.ask("CLIENT ID"));
+    for (login, expected) in
+        [("rae sesame-r", "OK; ERR"), ("wes sesame-w", "OK; OK"), ("ann sesame-a", "OK; OK")]
+    {
+        assert_eq!(codes(&mut client, &format!("AUTH {login}; {redirect}")), expected);
+    }
+}
+
+#[test]
 fn a_role_holds_however_a_command_is_wrapped() {
     let cluster = start_guarded(2, &[]);
     let mut client = stranger(&cluster);

@@ -145,6 +145,11 @@ const SYNTAX: &str = "
     abreast: STATUS|VERIFY|SWITCHOVER|BACKUP|ACCEPT-LOSS
     abreast: SWITCHOVER|MEMBER-REMOVE|REBUILD|BACKUP-READ x [ i ]
     client: ID|GETNAME|INFO|LIST|SETNAME|SETINFO|MAX-DELAY|NO-EVICT [ x [ x ] ]
+    client: TRACKING ON|ON|OFF [ NOLOOP|OPTIN|OPTOUT ]
+    client: TRACKING ON BCAST [ NOLOOP ] [ ( PREFIX x ) ]
+    client: CACHING|TRACKINGINFO|GETREDIR [ YES|NO ]
+    config: SET notify-keyspace-events KEAn|KEAn|Ex|m|
+    config: SET ( notify-keyspace-events x )
     client: UNBLOCK i [ TIMEOUT|ERROR ]
     client: LIST ID ( i )
     client: KILL ( ID|MAXAGE i )

@@ -213,11 +213,18 @@ impl Queues {
         self.by_key.get(&key)?.get(group)?.turn(key)
     }
 
+    /// A waiter's next turn. Of several keys, it gets the one that it has named first.
+    fn turn_of(&self, id: u64) -> Option<Turn> {
+        let waiter = &self.waiters[&id];
+        let mut turns = waiter.keys.iter().filter_map(|key| self.turn_in(*key, &waiter.group));
+        turns.find_map(|(first, turn)| (first == id).then_some(turn))
+    }
+
     /// Starts the next turn that the caller can run for its client, if it `may_run` any. It wakes the
     /// connections of the others.
     pub(super) fn claim_next(&mut self, may_run: bool) -> Option<(Arc<BlockedRequest>, Turn)> {
         while let Some((key, group)) = self.due.pop_front() {
-            let Some((id, turn)) = self.turn_in(key, &group) else { continue };
+            let Some((id, _)) = self.turn_in(key, &group) else { continue };
             let Waiter { request, state, .. } =
                 self.waiters.get_mut(&id).expect("it is in a queue");
             match state {
@@ -225,7 +232,7 @@ impl Queues {
                     if may_run && !request.is_large && !request.entry.mailbox.is_closed() =>
                 {
                     *state = State::Running { wake_after: false };
-                    return Some((Arc::clone(request), turn));
+                    return Some(Arc::clone(request)).zip(self.turn_of(id));
                 }
                 State::Parked => request.entry.mailbox.wake(),
                 State::HandedOver | State::Running { .. } => {}
@@ -296,10 +303,8 @@ impl Queues {
 
     /// What a blocked connection that has no turn is to do.
     pub(crate) fn next_for(&mut self, id: u64) -> Next {
-        let waiter = &self.waiters[&id];
-        let turns = waiter.keys.iter().filter_map(|key| self.turn_in(*key, &waiter.group));
-        let turn = turns.into_iter().find_map(|(first, turn)| (first == id).then_some(turn));
-        let waiter = self.waiters.get_mut(&id).expect("it was just found");
+        let turn = self.turn_of(id);
+        let waiter = self.waiters.get_mut(&id).expect("its command is blocked");
         if let State::Running { wake_after } = &mut waiter.state {
             *wake_after = true;
             return Next::WaitForOutcome;

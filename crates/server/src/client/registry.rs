@@ -36,6 +36,8 @@ pub(crate) struct Details {
     pub(crate) user: String,
     pub(crate) settings: Settings,
     pub(crate) activity: Activity,
+    /// It has sent `QUIT`, and is only waiting for its socket to close.
+    pub(crate) has_quit: bool,
 }
 
 /// What a connection was doing when it last paused.
@@ -76,7 +78,7 @@ impl Entry {
     /// which only Redis has are 0. A `draft` stands in for the connection's settings.
     pub(crate) fn describe(&self, draft: Option<&Settings>) -> String {
         let Self { id, address, local_address, fd, opened, details, .. } = self;
-        let Details { user, settings, activity } = &*details.lock();
+        let Details { user, settings, activity, .. } = &*details.lock();
         let Settings { name, library, library_version, database, .. } = draft.unwrap_or(settings);
         let (db, redirection) = (database.number(), settings.redirection());
         let Activity { channels, patterns, input_bytes, queued_bytes, output_bytes, .. } = activity;
@@ -125,7 +127,7 @@ impl Registry {
     ) -> std::io::Result<Arc<Entry>> {
         let local_address = socket.local_addr()?;
         let (settings, activity) = Default::default();
-        let details = Details { user: DEFAULT_USER.into(), settings, activity };
+        let details = Details { user: DEFAULT_USER.into(), settings, activity, has_quit: false };
         let mut open = self.0.lock();
         open.last_id += 1;
         let (id, fd, opened) = (open.last_id, socket.as_raw_fd(), Instant::now());

@@ -10,7 +10,7 @@ use crate::Server;
 use crate::commands::sentinel::{self, Port};
 
 /// The version of Redis whose commands we follow. Clients choose features by it.
-pub(crate) const REDIS_VERSION: &str = "7.0.15";
+const REDIS_VERSION: &str = "7.0.15";
 
 /// Makes one line of a section for each `name = value`.
 macro_rules! lines {

@@ -23,6 +23,10 @@ use crate::commands::sentinel::Port;
 use crate::commands::wait::Question;
 use crate::errors;
 
+/// The version that `HELLO` gives. redis-py switches its client-side cache on only from 7.4, though it
+/// needs nothing newer than 6.0. Clients that choose commands by version ask `INFO`, which says 7.0.
+const HELLO_VERSION: &str = "7.4.0";
+
 impl Client {
     /// Runs a command that needs no data.
     pub(crate) fn answer(&mut self, command: &Command, args: &[&[u8]], reply: &mut Reply<'_>) {
@@ -156,7 +160,7 @@ impl Client {
         reply.set_protocol(protocol);
         let is_primary = self.server.node.service().is_some_and(|s| s.sequencer.is_some());
         reply.map(7);
-        for text in ["server", "redis", "version", info::REDIS_VERSION, "proto"] {
+        for text in ["server", "redis", "version", HELLO_VERSION, "proto"] {
             reply.bulk(text);
         }
         reply.integer(if protocol == Protocol::Resp3 { 3 } else { 2 });

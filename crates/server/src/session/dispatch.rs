@@ -109,7 +109,10 @@ impl Session {
             }
             ServerCommand::ReplConf => self.replconf(&args[1..]),
             ServerCommand::Sync => self.begin_sync(),
-            ServerCommand::Quit => self.ok().and(Err(Pause::Close)),
+            ServerCommand::Quit => {
+                self.client.entry.details.lock().has_quit = true;
+                self.ok().and(Err(Pause::Close))
+            }
             ServerCommand::Abreast => {
                 Err(Pause::AdminTask(admin::task(&self.client.server, &self.backup, &args[1..])))
             }
@@ -232,6 +235,9 @@ impl Session {
         self.client.written = position.filter(|_| writes).unwrap_or(self.client.written);
         self.client.position = position.or(self.client.position);
         self.used_primary |= self.met_primary && (self.is_on_primary() || position.is_none());
+        if self.client.tracker.is_some() && position.is_some() {
+            self.client.server.tracking.note_answer();
+        }
         if let Some(service) = &self.service {
             key_changes::pass_on(&self.client.server, service);
         }

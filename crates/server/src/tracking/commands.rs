@@ -5,7 +5,7 @@ use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 
 use abreast_cluster::Service;
-use abreast_commands::{Command, MAX_CHANNEL_BYTES, Tracked, TrackingCommand, keyword};
+use abreast_commands::{Command, MAX_CHANNEL_BYTES, Permission, Tracked, TrackingCommand, keyword};
 use abreast_resp::{Reply, parse_integer};
 use abreast_view::Author;
 use bytes::Bytes;
@@ -123,18 +123,22 @@ impl Client {
                     if options.redirect.is_some() {
                         return Err("ERR A client can only redirect to a single other client");
                     }
-                    let entry = self
-                        .server
-                        .clients
-                        .get(parse_integer(id).ok_or(errors::NOT_AN_INTEGER)? as u64);
-                    options.redirect = Some(
-                        entry.ok_or("ERR The client ID you want redirect to does not exist")?.id,
-                    );
+                    options.redirect = Some(self.redirect_target(id)?);
                 }
                 _ => return Err(errors::SYNTAX),
             }
         }
         Ok((options, prefixes))
+    }
+
+    /// Only an administrator may have pushes sent to another user's connection.
+    fn redirect_target(&self, word: &[u8]) -> Result<u64, &'static str> {
+        let id = parse_integer(word).ok_or(errors::NOT_AN_INTEGER)? as u64;
+        let user = self.entry.details.lock().user.clone();
+        let is_admin = self.permission() == Permission::Admin;
+        let entry =
+            self.server.clients.get(id).filter(|it| is_admin || it.details.lock().user == user);
+        entry.and(Some(id)).ok_or("ERR The client ID you want redirect to does not exist")
     }
 
     fn start_tracking(&mut self, options: Options, mut prefixes: Vec<&[u8]>) -> Result<(), String> {

@@ -15,7 +15,9 @@ mod table;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use abreast_cluster::{Service, Unavailable};
 use abreast_log::Position;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -38,7 +40,8 @@ impl Recipient {
     fn invalidate(&self, server: &Server, keys: Vec<Bytes>, position: Position) {
         let push = |kind, keys| Push::of_kind(kind, keys, 1, &server.broker.backlog);
         let kind = PushKind::Invalidation { position, is_redirected: self.redirect.is_some() };
-        match self.redirect.map(|id| server.clients.get(id).ok_or(id)) {
+        let find = |id| server.clients.get(id).filter(|it| !it.details.lock().has_quit).ok_or(id);
+        match self.redirect.map(find) {
             None => self.entry.mailbox.put(push(kind, keys)),
             Some(Ok(entry)) => entry.mailbox.put(push(kind, keys)),
             Some(Err(id)) => self.entry.mailbox.put(push(PushKind::BrokenRedirect(id), Vec::new())),
@@ -53,9 +56,28 @@ pub(crate) struct Tracking {
     broadcast: Mutex<broadcast::Prefixes>,
     /// The connections, by id, whose next push waits for its position.
     waiting: Mutex<HashMap<u64, Arc<Entry>>>,
+    /// Whether a tracked client may have read anything since the node was last found stale.
+    may_be_cached: AtomicBool,
 }
 
 impl Tracking {
+    /// Invalidates everything if the node can no longer show that it is fresh. It would not hear of writes,
+    /// and its clients' caches must not outlast its own right to answer. Call it several times a second.
+    pub(crate) fn invalidate_if_stale(&self, server: &Server, service: Option<&Service>) {
+        if service.is_none_or(|it| it.may_read() == Err(Unavailable::Stale))
+            && self.may_be_cached.swap(false, Relaxed)
+        {
+            self.table.lock().invalidate_all(server, Position::ZERO);
+        }
+    }
+
+    /// A tracked client's data command has been answered.
+    pub(crate) fn note_answer(&self) {
+        if !self.may_be_cached.load(Relaxed) {
+            self.may_be_cached.store(true, Relaxed);
+        }
+    }
+
     /// Has a connection woken when more of the log is readable.
     pub(crate) fn wake_at_next_batch(&self, entry: &Arc<Entry>) {
         self.waiting.lock().insert(entry.id, Arc::clone(entry));

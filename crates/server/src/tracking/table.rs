@@ -76,7 +76,7 @@ impl Table {
     }
 
     /// Tells every client to drop its whole cache. The entries stay, since there may be millions.
-    fn invalidate_all(&self, server: &Server, position: Position) {
+    pub(super) fn invalidate_all(&self, server: &Server, position: Position) {
         self.clients.values().for_each(|it| it.invalidate(server, Vec::new(), position));
     }
 
