@@ -118,8 +118,9 @@ impl History {
     /// The last position that both logs hold, or start from, and agree on.
     pub(crate) fn common_end(&self, other: &Self) -> Option<Position> {
         let position = self.points().rev().find_map(|ours| {
-            let theirs = other.points().rev().find(|theirs| theirs.shares_epoch_with(ours))?;
-            Some(ours.id.position.min(theirs.id.position))
+            let found = other.ends.binary_search_by_key(&ours.id.epoch, |end| end.id.epoch);
+            let theirs = found.map_or(other.start, |index| other.ends[index]);
+            theirs.shares_epoch_with(ours).then(|| ours.id.position.min(theirs.id.position))
         })?;
         (position >= self.start().position.max(other.start().position)).then_some(position)
     }
@@ -158,6 +159,12 @@ impl History {
             }
         }
         whole
+    }
+
+    /// The log as it would be if all but its newest `epochs` had been trimmed.
+    pub(crate) fn newest(&self, epochs: usize) -> Self {
+        let (older, newest) = self.ends.split_at(self.ends.len().saturating_sub(epochs));
+        Self { start: older.last().copied().unwrap_or(self.start), ends: newest.to_vec() }
     }
 
     /// Drops everything after `position`.
@@ -215,6 +222,16 @@ mod tests {
             assert_eq!(ours.common_end(&theirs), expected.map(Position), "{theirs:?}");
             assert_eq!(theirs.common_end(&ours), expected.map(Position), "{theirs:?}");
         }
+    }
+
+    #[test]
+    fn the_newest_epochs_give_the_same_common_end_or_none() {
+        let ours = log(&[(0, 0), (1, 10), (2, 20), (4, 30), (6, 40)]);
+        let common = |points| log(points).common_end(&ours.newest(2)).map(|end| end.0);
+        assert_eq!(common(&[(0, 0), (1, 10), (2, 20), (4, 25), (5, 50)]), Some(25));
+        assert_eq!(common(&[(0, 0), (1, 10), (2, 20), (3, 50)]), Some(20));
+        assert_eq!(common(&[(0, 0), (1, 10), (2, 15), (3, 50)]), None);
+        assert_eq!(ours.newest(4), ours);
     }
 
     #[test]

@@ -18,6 +18,10 @@ use crate::{
     Footing, History, Install, LogId, Name, Output, Role, Stamp, StoreHealth, StreamId, Time,
 };
 
+/// A request names only so many epochs, to bound its size. A log that parts from its source's before
+/// those is treated as one that was trimmed: it gets a checkpoint.
+const EPOCHS_IN_REQUEST: usize = 1024;
+
 #[derive(Debug)]
 pub(super) struct Follow {
     pub(super) source: Name,
@@ -256,7 +260,7 @@ impl Node {
             self.send(source, Message::Ping { stream, clock: self.now, confirms });
             self.acknowledge();
         } else {
-            let history = self.proven_history().cloned();
+            let history = self.proven_history().map(|history| history.newest(EPOCHS_IN_REQUEST));
             let committed = self.log.committed.max(self.guarded().position);
             let request = Request { epoch: self.config.epoch, history, committed, want };
             self.send(source, Message::Follow(stream, request));
