@@ -242,7 +242,7 @@
 | [B237](237-ioredis-stays-on-stale-backup.md) | ioredis never left a stale backup | mended | [1](../../tests/bugs/clients/ioredis_stays_on_stale_backup.py) |
 | [B238](238-redis-py-retries-dead-sentinel.md) | redis-py 6.0 to 8.1 retried a dead Sentinel | mended | [1](../../tests/bugs/clients/redis_py_retries_dead_sentinel.py) |
 | [B239](239-many-epochs-stop-elections.md) | a log of 19,000 epochs stopped all elections | mended | [1](../../tests/bugs/failover/many_epochs_stop_elections.py) |
-| [B240](240-ready-flickers.md) | a backup that is catching up says that it is ready, and then refuses reads (open) | **open** | [1](../../tests/bugs/failover/ready_flickers.py) |
+| [B240](240-ready-flickers.md) | a backup that is catching up says that it is ready, and then refuses reads | mended | [1](../../tests/bugs/failover/ready_flickers.py) |
 | [B241](241-far-more-epochs-stop-elections.md) | a log of over about 230,000 epochs stops all elections | mended | [1](../../tests/bugs/failover/many_epochs_stop_elections.py) |
 | [B242](242-deadline-pipeline-crawls.md) | a pipeline that sets deadlines crawls, and an idle node refuses it (open with TLS) | **open** | [1](../../tests/bugs/clock/deadline_pipeline_crawls.py) |
 | [B243](243-hang-up-loses-deadline-write.md) | a write with a deadline is dropped if its client hangs up without reading (open, for long pipelines) | **open** | [1](../../tests/bugs/clock/hang_up_loses_tail.py) [2](../../tests/bugs/clock/hang_up_loses_deadline_write.py) |

@@ -15,12 +15,19 @@ use super::Node;
 use super::log::Work;
 use crate::{Output, StoreHealth, Time};
 
+/// A backup serves no reads at this lag.
+const STALE: Duration = Duration::from_secs(2);
+
 #[derive(Debug, Default)]
 pub(super) struct Freshness {
     /// The last time given to the driver.
     as_of: Option<Time>,
     /// Each time, with the position that makes the node fresh as of it. Oldest first.
     expected: VecDeque<(Time, Position)>,
+    /// It has been fresh enough to serve since it started.
+    has_served: bool,
+    /// Until then: since when it has not been [`STALE`], and the latest time that was held back.
+    probation: Option<(Time, Time)>,
 }
 
 impl Freshness {
@@ -32,6 +39,20 @@ impl Freshness {
             self.expected.pop_front();
         }
         self.expected.push_back((as_of, position));
+    }
+
+    /// Whether to keep it from the driver that the node is fresh `as_of` then. The lag of a node that
+    /// catches up falls in steps and rises between them, so it crosses the limit more than once. It
+    /// begins to serve only at half the limit, or once it has stayed below it for a while.
+    fn holds_back(&mut self, now: Time, as_of: Time) -> bool {
+        if self.has_served || now >= as_of + STALE {
+            return false;
+        }
+        let unbroken = self.probation.filter(|(_, last)| now < *last + STALE);
+        let since = unbroken.map_or(now, |(since, _)| since);
+        self.probation = Some((since, as_of));
+        self.has_served = now < as_of + STALE / 2 || now >= since + STALE;
+        !self.has_served
     }
 }
 
@@ -45,12 +66,14 @@ impl Node {
         if !self.trusted || self.store != StoreHealth::Sound || is_installing {
             return;
         }
-        let Freshness { as_of, expected } = &mut self.freshness;
+        let Freshness { as_of, expected, .. } = &mut self.freshness;
         let reached =
             expected.iter().take_while(|(_, needed)| *needed <= self.log.readable).count();
         let newest = expected.drain(..reached).map(|(time, _)| time).max();
-        if let Some(time) = newest.filter(|time| newest > *as_of && *time > self.woke) {
-            *as_of = newest;
+        if let Some(time) = newest.filter(|time| newest > *as_of && *time > self.woke)
+            && !self.freshness.holds_back(self.now, time)
+        {
+            self.freshness.as_of = newest;
             self.outbox.push_back(Output::Fresh(time));
         }
     }

@@ -149,6 +149,19 @@ fn neither_one_bad_link_nor_a_stall_of_every_node_causes_an_election() {
 }
 
 #[test]
+fn a_backup_behind_a_slow_link_begins_to_serve_though_its_lag_stays_over_a_second() {
+    story(3, |world| {
+        [Kill(2), SlowLink(2, ms(600), ms(600)), Start(2)]
+            .into_iter()
+            .for_each(|it| world.inject(it));
+        world.run_for(ms(15_000))?;
+        let lag = world.status(2).unwrap().members[2].report.unwrap().lag;
+        assert!(lag.is_some_and(|lag| ms(1000) < lag && lag < ms(1850)), "{lag:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_primary_with_a_stuck_disk_gives_way() {
     story(3, |world| {
         world.inject(StickDisk(0, ms(60_000)));
