@@ -1,4 +1,4 @@
-# B246: in a slow failover the successor refuses new connections' reads (open)
+# B246: in a slow failover the successor refuses new connections' reads
 
 Found by a tester's runs of `promise_check.py`: `serving` failed after `distant_backup` with seeds 801 and 806. No answer is wrong.
 
@@ -11,11 +11,15 @@ It served all 201 on older ones. That breaks P37. In a quick failover it lasts s
 
 It is the cost of [B149](149-promoted-node-serves-write-port.md)'s fix. After 0.9 s the Sentinels name a leader that is not yet promoted. That node cannot tell a backup's reader from the primary's client, so `may_be_sought` has it refuse both.
 
-## Why it is open
+## Fix
 
-**No fix was tried.** The Sentinels could name no leader before it serves, and the refusal could then go. That changes what every client library sees in a slow failover, and there was no time left to attack it.
-Undoing B149's fix would be worse: the primary's clients would get a backup's reads.
+The Sentinels name the last primary that is known to have *served*, and never a leader that has only been elected. So the successor has nobody to turn away.
+Reports pass that name on, so a node that cannot reach the new primary learns of it too. The old primary turns new clients away until every node in touch has.
 
-## Test
+Naming a leader once it has *taken office* would need no new field. But another node can read that from the coordinator before the leader has the answer to its own swap, which is B149 again.
+Answering nil during the election would break the rule that there is always a master.
 
-`tests/bugs/failover/successor_refuses_new_readers.py` slows the syncs in place of a link, and is expected to fail.
+## Tests
+
+`tests/bugs/failover/successor_refuses_new_readers.py` slows the syncs in place of a link.
+B149's `named_leader_serves_masters_readers.py` took an early naming as the sign that its fault had worked. It now checks that it was answered while a leader was elected and not serving.

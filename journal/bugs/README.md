@@ -248,7 +248,7 @@
 | [B243](243-hang-up-loses-deadline-write.md) | a write with a deadline is dropped if its client hangs up without reading (open, for long pipelines) | **open** | [1](../../tests/bugs/clock/hang_up_loses_tail.py) [2](../../tests/bugs/clock/hang_up_loses_deadline_write.py) |
 | [B244](244-handover-to-node-without-coordinator.md) | a handover went to a backup that could not reach the coordinator | mended | [1](../../tests/bugs/failover/handover_to_node_without_coordinator.py) |
 | [B245](245-accept-loss-elects-distant-holder.md) | B227's fix gave the epoch to a distant node | mended | [1](../../tests/bugs/data_loss/accept_loss_with_distant_holder.py) |
-| [B246](246-successor-refuses-new-readers.md) | in a slow failover the successor refuses new connections' reads (open) | **open** | [1](../../tests/bugs/failover/successor_refuses_new_readers.py) |
+| [B246](246-successor-refuses-new-readers.md) | in a slow failover the successor refuses new connections' reads | mended | [1](../../tests/bugs/failover/successor_refuses_new_readers.py) |
 | [B247](247-removal-after-remade-value.md) | after the value is made anew, a removal can still leave one sound store | mended | [1](../../tests/bugs/data_loss/removal_after_remade_value.py) |
 | [B248](248-many-epochs-stop-search.md) | a log of 19,000 epochs stopped the search for damaged records | mended | [1](../../tests/bugs/failover/many_epochs_stop_search.py) |
 | [B249](249-cursor-overflows-clients-integer.md) | SCAN's cursors did not fit a signed integer | mended | [1](../../tests/bugs/clients/cursor_overflows_clients_integer.py) |

@@ -120,6 +120,9 @@ pub struct Report {
     pub epoch: Epoch,
     /// What it does in that epoch.
     pub role: Role,
+    /// The latest primary that it knows to have served, from any node's word, and its epoch.
+    #[serde(default)]
+    pub last_primary: Option<(Epoch, Name)>,
     /// The last epoch that this process led and has stopped leading.
     pub resigned: Epoch,
     /// It holds everything that it, or any earlier process of its name, has confirmed.

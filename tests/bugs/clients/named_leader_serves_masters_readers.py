@@ -4,7 +4,7 @@ by a bare address. A client that connects there gets a backup's reads, which may
 Should: the node that a Sentinel names as the master answers that client's reads only as the primary. It needs cc.
 usage: named_leader_serves_masters_readers.py ABREAST   (exit 1: the bug shows)"""
 
-import contextlib, tempfile
+import contextlib, json, tempfile
 
 from rewind import *
 
@@ -17,6 +17,11 @@ int fdatasync(int fd) {
     return syscall(SYS_fdatasync, fd);
 }
 """
+
+
+def is_elected_and_not_serving(cl):
+    status = json.loads(cl.conn(1)("ABREAST", "STATUS"))
+    return status["leader"] in ("n1", "n2") and status["primary"] is None
 
 
 def shows():
@@ -32,11 +37,12 @@ def shows():
         end, early = time.time() + 30, 0
         while time.time() < end:
             with contextlib.suppress(OSError):
+                was_elected = is_elected_and_not_serving(cl)
                 address = cl.conn(1)("SENTINEL", "get-master-addr-by-name", "abreast")
+                early += was_elected and is_elected_and_not_serving(cl)
                 value, role = Conn(int(address[1])).pipe([("GET", "balance"), ("ROLE",)]) if address else (Err(), [None])
-                early += role[0] == b"slave"
                 if not isinstance(value, Err):
-                    print(f"named {early} times before it was promoted, and served {value} as a {role[0]}")
+                    print(f"asked {early} times between its election and its promotion, and served {value} as a {role[0]}")
                     assert early, "the promotion was too quick"
                     return role[0] != b"master"
             time.sleep(0.01)

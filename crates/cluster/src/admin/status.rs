@@ -27,6 +27,12 @@ pub struct Status {
     /// It cannot reach the coordinator, so that may be out of date. Others learn this from the troubles.
     #[serde(skip)]
     pub lacks_coordinator: bool,
+    /// The last primary that is known to have served, working or not. Clients are sent to no later one.
+    #[serde(default)]
+    pub last_primary: Option<String>,
+    /// Every member that is in touch has heard of that one.
+    #[serde(skip)]
+    pub all_know_last_primary: bool,
     /// Every member, this one too. Empty until the node has reached the coordinator.
     pub members: Vec<MemberStatus>,
     /// The last few changes of primary that this process has seen, oldest first.
@@ -197,6 +203,11 @@ impl Status {
             let members: Vec<_> =
                 members.map(|member| describe(shared, driver, &seen, member, &own)).collect();
             let troubles = [troubles(driver, &seen, &own), clock_troubles(&members)].concat();
+            let last_primary_of =
+                |member: &abreast_replication::MemberStatus| member.report?.last_primary;
+            let last_primary =
+                seen.members.iter().find(|it| it.name == seen.name).and_then(last_primary_of);
+            let mut in_touch = seen.members.iter().filter(|member| member.reachable);
             let throttle = driver.leadership.as_ref().and_then(|leadership| leadership.throttle());
             Self {
                 name: shared.name.to_string(),
@@ -204,6 +215,8 @@ impl Status {
                 primary: seen.primary.map(|name| name.to_string()),
                 leader: seen.config.as_ref().and_then(|c| c.leader).map(|name| name.to_string()),
                 lacks_coordinator: seen.troubles.contains(&Trouble::NoCoordinator),
+                last_primary: last_primary.map(|(_, name)| name.to_string()),
+                all_know_last_primary: in_touch.all(|it| last_primary_of(it) >= last_primary),
                 members,
                 failovers: driver.failovers.recent.iter().cloned().collect(),
                 troubles,

@@ -97,6 +97,8 @@ pub struct Node {
     state: State,
     /// The last epoch that this process led and has stopped leading.
     resigned: Epoch,
+    /// See [`Report::last_primary`].
+    last_primary: Option<(Epoch, Name)>,
     watch: Watch,
     progress: Progress,
     grounds: Grounds,
@@ -192,6 +194,7 @@ impl Node {
             evidence: Evidence::new(start.seen),
             state: State::Backup,
             resigned: Epoch::default(),
+            last_primary: None,
             watch: Watch::default(),
             progress: Progress::default(),
             grounds: Grounds::default(),

@@ -175,6 +175,8 @@ impl Node {
                 echo.yours.take_if(|_| report.version < self.incarnation.0);
                 peer.link.hear(self.now, echo, &self.timing);
                 self.watch_report(from, &report);
+                let heard_of = report.last_primary.filter(|(epoch, _)| *epoch <= self.config.epoch);
+                self.last_primary = self.last_primary.max(heard_of);
                 self.note_watermark(report.watermark);
                 holdings.into_iter().for_each(|(name, held)| self.note_holding(name, held));
             }
@@ -220,6 +222,7 @@ impl Node {
                 State::Leader(_) if self.is_in_office() => Role::Primary,
                 State::Leader(_) => Role::Elect,
             },
+            last_primary: self.last_primary,
             resigned: self.resigned,
             trusted: self.trusted,
             lost: self.lost,
@@ -254,6 +257,7 @@ impl Node {
 
     /// Reports to every peer, with each heartbeat and whenever more than a measure has changed.
     pub(super) fn announce(&mut self) {
+        self.last_primary = self.last_primary.max(self.primary().map(|it| (self.config.epoch, it)));
         let report = self.report();
         let is_news = |last: Report| {
             let Report { durable, committed, watermark, readable, lag, reach, reception, .. } =

@@ -62,7 +62,7 @@ struct Shard<'a> {
 impl<'a> Shard<'a> {
     /// None if this node cannot tell who the master is, so that clients ask another.
     fn of(status: &'a Status) -> Option<Self> {
-        let name = status.primary.as_ref().or(status.leader.as_ref())?;
+        let name = status.primary.as_ref().or(status.last_primary.as_ref())?;
         let master = Node::of(status.member(name)?).filter(|_| !may_be_left_out(status))?;
         let others = status.members.iter().filter(|member| member.name != *name);
         Some(Self { status, master, replicas: others.filter_map(Node::of).collect() })

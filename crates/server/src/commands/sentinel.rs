@@ -1,6 +1,7 @@
 //! Answers as Redis Sentinel does, so that Redis's clients find the primary and follow a failover.
 //!
-//! Between two primaries the last one is still the master, and is flagged `s_down`. Some clients
+//! Between two primaries the last one is still the master, and is flagged `s_down`. Its successor is
+//! named only once it serves, so until then it can serve its own readers as a backup. Some clients
 //! sleep for a second on hearing that, which is longer than a failover takes. So a question about
 //! the master that comes just after its loss waits for the election.
 //!
@@ -65,8 +66,8 @@ pub(crate) fn primary(status: &Status) -> Option<(&MemberStatus, &str)> {
     Some((member, member.client_address.as_ref()?))
 }
 
-fn leader_address(status: &Status) -> Option<String> {
-    status.member(status.leader.as_ref()?)?.client_address.clone()
+fn last_primary_address(status: &Status) -> Option<String> {
+    status.member(status.last_primary.as_ref()?)?.client_address.clone()
 }
 
 /// Every other member that has ever started, and its address.
@@ -79,15 +80,14 @@ pub(crate) fn is_primary(status: &Status) -> bool {
     status.primary.as_ref() == Some(&status.name)
 }
 
-/// Whether this node gives its own address as the master's, working or not.
-pub(crate) fn names_itself(status: &Status) -> bool {
+/// Whether this node is the primary, or has been elected and is about to be.
+pub(crate) fn is_leader(status: &Status) -> bool {
     status.primary.as_ref().or(status.leader.as_ref()) == Some(&status.name)
 }
 
-/// Whether another node is the primary, and all that are in touch have got as far as its epoch.
+/// Whether another node is the primary, and all that are in touch have heard that.
 fn is_superseded(status: &Status) -> bool {
-    let has_heard = |member: &MemberStatus| !member.reachable || member.epoch >= status.epoch;
-    primary(status).is_some() && !is_primary(status) && status.members.iter().all(has_heard)
+    primary(status).is_some() && !is_primary(status) && status.all_know_last_primary
 }
 
 /// Whether this node hears too few members to take part in an election, which needs all but one.
@@ -131,7 +131,7 @@ pub(crate) fn serves_reads(member: &MemberStatus) -> bool {
 pub(crate) fn info(service: &str, status: &Status) -> String {
     let working = primary(status).map(|(_, address)| address.to_owned());
     let state = if working.is_some() { "ok" } else { "sdown" };
-    let address = working.or_else(|| leader_address(status)).unwrap_or(NOWHERE.to_owned());
+    let address = working.or_else(|| last_primary_address(status)).unwrap_or(NOWHERE.to_owned());
     let members = status.members.len();
     format!(
         "sentinel_masters:1\r\nsentinel_tilt:0\r\n\
@@ -146,8 +146,7 @@ pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Re
     let service = &server.sentinel_name;
     let is_ours = |name: &[u8]| name == service.as_bytes();
     let working = primary(status).map(|(_, address)| address.to_owned());
-    let leader = || leader_address(status);
-    let known = working.clone().or_else(leader).or_else(|| server.primary_watch.last_address());
+    let known = working.clone().or_else(|| last_primary_address(status));
     let master = known.as_deref().unwrap_or(NOWHERE);
     // A bare address has no flags, and clients believe the first one that they get. So a node that
     // is cut off, and would give the old one for ever, sends them to the next Sentinel.
@@ -316,8 +315,7 @@ impl PrimaryWatch {
             return true;
         }
         if !self.is_named.load(SeqCst) {
-            // Once questions no longer wait, another node may name it before the next look.
-            return !self.saw_primary_lately() && names_itself(&node.status());
+            return false;
         }
         let (last, stall) = *self.looks.lock();
         last.elapsed() > STALL
@@ -356,17 +354,13 @@ impl PrimaryWatch {
         }
         *last = now;
         let has_backlog = stall.is_some_and(|at| now - at < STALL);
-        let is_named = names_itself(status) || was_named && (has_backlog || !is_superseded(status));
+        let is_named = is_primary(status) || was_named && (has_backlog || !is_superseded(status));
         self.is_named.store(is_named, SeqCst);
         let is_stranded = status.lacks_coordinator && may_be_left_out(status);
         self.is_stranded.store(is_stranded && !self.saw_primary_lately(), SeqCst);
         self.is_outgoing.store(is_named && !is_primary(status), SeqCst);
         let mut since = self.left_out_since.lock();
         *since = lacks_primary_alone(status).then(|| since.unwrap_or(now));
-    }
-
-    fn last_address(&self) -> Option<String> {
-        self.last_seen.lock().as_ref().map(|(address, _)| address.clone())
     }
 
     fn saw_primary_lately(&self) -> bool {
@@ -379,7 +373,7 @@ impl PrimaryWatch {
         loop {
             let status = node.status();
             self.note_naming(&status);
-            first_named = first_named.or_else(|| leader_address(&status));
+            first_named = first_named.or_else(|| last_primary_address(&status));
             if let Some((_, address)) = primary(&status) {
                 let before = self.last_seen.lock().replace((address.to_owned(), Instant::now()));
                 let old = before.map(|(old, _)| old).or_else(|| first_named.clone());

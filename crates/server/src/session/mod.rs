@@ -296,8 +296,7 @@ impl Session {
         let node = &self.client.server.node;
         let would_read = self.client.may_seek_primary && service.may_read().is_ok();
         // A node that is about to be promoted keeps those clients, and has them try again until then.
-        self.met_primary =
-            self.met_primary || would_read && !sentinel::names_itself(&node.status());
+        self.met_primary = self.met_primary || would_read && !sentinel::is_leader(&node.status());
         self.met_primary
             || would_read
             || self.client.may_seek_primary && node.is_balancers_primary()
