@@ -6,7 +6,7 @@ This is what remains of B239, and was found while mending that.
 The request is repeated every 50 ms until it is answered, so on a slow link a shorter list can hold up elections too. That was not measured.
 
 **Fix.** A request names only the newest 1,024 epochs. That is exactly the request of a node whose log was trimmed there, so no rule changes: the source finds the same common end, or none and sends a checkpoint.
-Logs are now matched by binary search, since the nested scan was quadratic in the epochs.
+That alone did not pass the test: a start looked up each epoch's id by a scan, which took over 20 s. That and the matching of two logs now use binary search.
 
 **What is left.** Two rarer exchanges still list every epoch, and fail at the same size: the search for damaged records (B248), and the first election after a recovery. Both look for where logs part, so neither may drop the old epochs.
 

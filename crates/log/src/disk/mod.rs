@@ -188,7 +188,10 @@ impl Log {
     /// The id of `epoch`, if that is in the [`Self::history`].
     pub fn id_of(&self, epoch: Epoch) -> Option<EpochId> {
         let segments = self.segments.lock();
-        segments.iter().flat_map(|s| &s.epochs).find(|it| it.0 == epoch).map(|(_, id, _)| *id)
+        segments.iter().find_map(|segment| {
+            let index = segment.epochs.binary_search_by_key(&epoch, |it| it.0).ok()?;
+            Some(segment.epochs[index].1)
+        })
     }
 
     fn start(&self, segments: &VecDeque<Segment>) -> Mark {
