@@ -103,8 +103,11 @@ impl History {
 
     /// The record at `position`, unless that is before the start or after the end.
     pub(crate) fn stamp_at(&self, position: Position) -> Option<Stamp> {
-        let end = self.points().find(|point| point.id.position >= position)?;
-        (position >= self.start.id.position).then_some(end.at(position))
+        if position <= self.start.id.position {
+            return (position == self.start.id.position).then_some(self.start);
+        }
+        let index = self.ends.partition_point(|end| end.id.position < position);
+        Some(self.ends.get(index)?.at(position))
     }
 
     pub(crate) fn id_at(&self, position: Position) -> Option<LogId> {
