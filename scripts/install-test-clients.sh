@@ -10,6 +10,9 @@ mkdir -p $into
 exec 9>$into/lock
 flock 9
 
+# Debian 12 has Sidekiq 6.4.1.
+command -v sidekiq >/dev/null || scripts/install-packages.sh ruby-sidekiq 9>&-
+
 wanted=$(cat "$pins/requirements.txt" "$pins/package.json")
 [ "$(cat $into/installed 2>/dev/null)" != "$wanted" ] || exit 0
 

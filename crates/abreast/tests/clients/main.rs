@@ -1,5 +1,6 @@
 //! Real client libraries follow the primary from node to node, and so does our Python package.
 
+mod applications;
 #[path = "../common/mod.rs"]
 mod common;
 

@@ -167,3 +167,47 @@ fn no_acknowledged_job_is_lost_or_given_out_twice() {
     }
     assert!(unclaimed.len() <= in_flight, "{unclaimed:?}");
 }
+
+#[test]
+fn an_entry_goes_to_every_reader_and_to_the_longest_waiter_of_each_group() {
+    let cluster = Cluster::start(2);
+    let mut writer = cluster.connect_primary();
+    writer.pipeline(&["XADD s 1 old 1", "XGROUP CREATE s g $", "XGROUP CREATE s h $"]);
+    let [mut reader, mut ann, mut bob, mut cy, mut other] = blocked(
+        &cluster,
+        [
+            "XREAD BLOCK 0 STREAMS absent s $ $",
+            "XREADGROUP GROUP g ann BLOCK 0 STREAMS s >",
+            "XREADGROUP GROUP g bob BLOCK 0 STREAMS s >",
+            "XREADGROUP GROUP g cy BLOCK 0 STREAMS s >",
+            "XREADGROUP GROUP h di BLOCK 0 STREAMS s >",
+        ],
+    );
+    let mut backup = cluster.connect_backup();
+    assert_eq!(after(&mut writer, &mut backup, "XLEN s"), "1");
+    backup.queue("XREAD BLOCK 0 STREAMS s $").flush().unwrap();
+    wait_for_blocked(&mut cluster.connect_backup(), 1);
+    writer.ask("XADD s 2 n 2");
+    for served in [&mut reader, &mut backup, &mut ann, &mut other] {
+        assert_eq!(served.receive(), "[[s [[2-0 [n 2]]]]]");
+    }
+    writer.ask("XADD s 3 n 3");
+    assert_eq!(bob.receive(), "[[s [[3-0 [n 3]]]]]");
+    assert_eq!(after(&mut bob, &mut backup, "XPENDING s g"), "[2 2-0 3-0 [[ann 1] [bob 1]]]");
+    writer.ask("XGROUP DESTROY s g");
+    assert_eq!(cy.receive().code(), "NOGROUP");
+    assert_eq!(writer.ask("XREAD BLOCK 10 STREAMS s $"), "nil");
+}
+
+#[test]
+fn deleting_a_stream_releases_its_consumers_and_its_readers_wait_on() {
+    let cluster = Cluster::start(2);
+    let mut writer = cluster.connect_primary();
+    writer.ask("XGROUP CREATE s g $ MKSTREAM");
+    let requests = ["XREAD BLOCK 0 STREAMS s $", "XREADGROUP GROUP g ann BLOCK 0 STREAMS s >"];
+    let [mut reader, mut consumer] = blocked(&cluster, requests);
+    writer.ask("SET s text");
+    assert_eq!(consumer.receive(), "-UNBLOCKED the stream key no longer exists");
+    writer.pipeline(&["DEL s", "XADD s 1 n 1"]);
+    assert_eq!(reader.receive(), "[[s [[1-0 [n 1]]]]]");
+}

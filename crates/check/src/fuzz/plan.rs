@@ -412,19 +412,20 @@ impl<'a> Planner<'a> {
     }
 }
 
-/// A blocking pop rightly waits for as long as it is told, so a valid timeout becomes a short one.
+/// A blocking command rightly waits for as long as it is told, so a valid timeout becomes a short one.
 fn shorten_blocking(words: &mut [Word]) {
     let start = if *words[0] == *b"at" { words.len().min(3) } else { 0 };
     let [name, arguments @ ..] = &mut words[start..] else { return };
     let timeout = match &**name {
         b"blmpop" | b"bzmpop" => arguments.first_mut(),
         [b'b', b'l' | b'r' | b'z', ..] => arguments.last_mut(),
+        b"xread" | b"xreadgroup" => arguments.iter_mut().skip_while(|it| ***it != *b"BLOCK").nth(1),
         _ => None,
     };
     let seconds = |word: &Word| str::from_utf8(word).ok()?.parse::<f64>().ok();
     if let Some(timeout) = timeout.filter(|it| seconds(it).is_some_and(|it| -1.0 < it && it < 1e20))
     {
-        *timeout = word("0.001");
+        *timeout = word(if name.starts_with(b"x") { "1" } else { "0.001" });
     }
 }
 

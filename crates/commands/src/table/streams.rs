@@ -2,6 +2,7 @@
 
 use super::{Group, delete, read, server, write};
 use crate::command::Command;
+use crate::flags::Flags;
 use crate::handlers::streams::read::{key_places, xread, xreadgroup};
 use crate::handlers::streams::{claims, entries, groups, info, pending};
 use crate::key_spec::{KeySpec, ONE};
@@ -30,8 +31,8 @@ const COMMANDS: &[Command] = &[
     read("xlen", 2, ONE, entries::xlen, "Counts the entries."),
     read("xpending", -3, ONE, pending::xpending, "Counts or lists the entries that were delivered and not acknowledged."),
     read("xrange", -4, ONE, entries::xrange, "Reads the entries between two IDs."),
-    read("xread", -4, AFTER_STREAMS, xread, "Reads the entries after an ID, from each of some streams."),
-    write("xreadgroup", -7, AFTER_STREAMS, xreadgroup, "Delivers new entries to a consumer, or its pending ones again."),
+    read("xread", -4, AFTER_STREAMS, xread, "Reads the entries after an ID, from each of some streams. With BLOCK it waits for one.").with(Flags::BLOCKING),
+    write("xreadgroup", -7, AFTER_STREAMS, xreadgroup, "Delivers new entries to a consumer, or its pending ones again. With BLOCK it waits for one.").with(Flags::BLOCKING),
     read("xrevrange", -4, ONE, entries::xrevrange, "Reads the entries between two IDs, newest first.").at(Back),
     write("xsetid", -3, ONE, entries::xsetid, "Sets a stream's last ID and its counters."),
     delete("xtrim", -4, ONE, entries::xtrim, "Deletes the oldest entries.").costs(TRIMS),

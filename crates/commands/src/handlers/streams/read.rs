@@ -2,18 +2,23 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
+use std::time::Duration;
 
 use abreast_budget::Charge;
 use abreast_resp::{Aggregate, Protocol, Reply, parse_integer};
-use abreast_view::Direction::Forward;
+use abreast_view::Direction::{Backward, Forward};
 use abreast_view::View;
 
 use super::ids::{self, reply_id};
-use super::{find_entry, lag, no_key_or_group, or_unlimited, reply_entry, time_of_day_ms};
+use super::{
+    find_entry, first_entry, lag, no_key_or_group, or_unlimited, reply_entry, time_of_day_ms,
+};
 use crate::args::{Rest, integer, keyword, value};
+use crate::blocking::Wait;
 use crate::failure::{Failure, Outcome, SYNTAX, error, formatted};
 use crate::key_spec::KeyPlaces;
 use crate::layout::stream::{ConsumerId, Delivery, Group, Id, Stream};
+use crate::layout::{Head, Kind};
 use crate::request::Args;
 
 const UNBALANCED: Failure = error(
@@ -28,6 +33,14 @@ const NEW_WITHOUT_GROUP: Failure = error(
     "ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> \
      option.",
 );
+const STREAM_GONE: Failure = error("UNBLOCKED the stream key no longer exists");
+const GROUP_GONE: Failure =
+    error("NOGROUP the consumer group this client was blocked on no longer exists");
+
+/// The most entries that end a wait, unless `COUNT` is given.
+const USUAL_COUNT_AFTER_WAIT: usize = 1000;
+/// The memory that it takes to put an ID in the place of `$`.
+const NEW_WORD_BYTES: usize = 128;
 
 /// The keys are the first half of what follows `STREAMS`. A group or a consumer may have that name too.
 pub(crate) fn key_places(words: &[&[u8]]) -> KeyPlaces {
@@ -52,6 +65,8 @@ struct Read<'a> {
     /// The names of a group and of a consumer.
     member: Option<(&'a [u8], &'a [u8])>,
     no_ack: bool,
+    /// What follows `BLOCK`. Zero is for ever.
+    block_ms: Option<u64>,
 }
 
 /// One of the streams that it names.
@@ -64,7 +79,8 @@ struct Source<'a> {
 
 impl<'a> Read<'a> {
     fn parse(args: Rest<'a>, has_group: bool) -> Outcome<Self> {
-        let mut read = Self { keys: 0..0, limit: usize::MAX, member: None, no_ack: false };
+        let mut read =
+            Self { keys: 0..0, limit: usize::MAX, member: None, no_ack: false, block_ms: None };
         let only_in_groups = |option| {
             formatted(format!(
                 "ERR The {option} option is only supported by XREADGROUP. You called XREAD instead."
@@ -73,7 +89,7 @@ impl<'a> Read<'a> {
         let mut rest = &args[1..];
         loop {
             match (&keyword(value(&mut rest)?)[..], rest.len()) {
-                (b"block", 1..) => _ = timeout_ms(value(&mut rest)?)?,
+                (b"block", 1..) => read.block_ms = Some(timeout_ms(value(&mut rest)?)?),
                 (b"count", 1..) => read.limit = or_unlimited(integer(value(&mut rest)?)?),
                 (b"group", 2..) if !has_group => return Err(only_in_groups("GROUP")),
                 (b"group", 2..) => read.member = Some((value(&mut rest)?, value(&mut rest)?)),
@@ -192,17 +208,27 @@ impl<'a> Read<'a> {
         Ok(())
     }
 
-    fn run(&self, view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    fn run(mut self, view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+        let mut places = self.keys.clone();
+        if let Some(place) = args.ready_key() {
+            places = place..place + usize::from(self.is_still_stream(view, args, place)?);
+            if self.limit == usize::MAX {
+                self.limit = USUAL_COUNT_AFTER_WAIT;
+            }
+        }
         // Every stream is checked before any is served. Only the first stays open, since a key may come twice.
         let mut first = None;
-        for place in self.keys.clone() {
+        for place in places.clone() {
             first.get_or_insert(self.open(view, args, place)?);
         }
         let is_map = reply.protocol() == Protocol::Resp3;
         let streams = reply.begin(if is_map { Aggregate::Map } else { Aggregate::Array });
         let mut served = 0;
-        for place in self.keys.clone() {
-            let source = first.take().map_or_else(|| self.open(view, args, place), Ok)?;
+        for place in places {
+            let mut source = first.take().map_or_else(|| self.open(view, args, place), Ok)?;
+            if self.must_queue(view, args, place, &mut source)? {
+                continue;
+            }
             let start = reply.mark();
             if !is_map {
                 reply.array(2);
@@ -213,11 +239,54 @@ impl<'a> Read<'a> {
                 false => reply.rewind(start),
             }
         }
-        match served {
-            0 => reply.null_array(),
+        match (served, self.block_ms) {
+            (0, Some(timeout_ms)) => return Err(self.wait(view, args, timeout_ms)?.into()),
+            (0, None) => reply.null_array(),
             _ => reply.end(streams, served),
         }
         Ok(())
+    }
+
+    /// After a write to an awaited key. `XREAD` waits for a stream to come back, but a group cannot.
+    fn is_still_stream(&self, view: &mut dyn View, args: &Args, place: usize) -> Outcome<bool> {
+        let is_stream = Head::load(view, args.key(place))?.kind() == Some(Kind::Stream);
+        let Some((name, _)) = self.member else { return Ok(is_stream) };
+        if !is_stream {
+            return Err(STREAM_GONE);
+        }
+        Stream::open(view, args.key(place))?.group(view, name)?.map(|_| true).ok_or(GROUP_GONE)
+    }
+
+    /// Whether a group's new entries are for consumers that began to wait before this one came.
+    fn must_queue(
+        &self,
+        view: &mut dyn View,
+        args: &Args,
+        place: usize,
+        Source { stream, group, after }: &mut Source,
+    ) -> Outcome<bool> {
+        let start = group.as_ref().and_then(|group| group.last_id().next());
+        let Some((start, (name, _))) = start.zip(self.member) else { return Ok(false) };
+        Ok(self.block_ms.is_some()
+            && *after == Id::MAX
+            && first_entry(view, stream, (start..=Id::MAX, Backward), None)?.is_some()
+            && args.others_wait(place, name))
+    }
+
+    /// From now on `$` stands for what is the last ID now.
+    fn wait(&self, view: &mut dyn View, args: &Args, timeout_ms: u64) -> Outcome<Wait> {
+        let mut wait = Wait::new((timeout_ms > 0).then(|| Duration::from_millis(timeout_ms)));
+        if let Some((group, _)) = self.member {
+            return Ok(wait.taking(group));
+        }
+        let mut charge = Charge::default();
+        for (key, id) in self.keys.clone().zip(self.keys.end..).filter(|(_, id)| args[*id] == b"$")
+        {
+            charge.add(NEW_WORD_BYTES)?;
+            let Id { ms, seq } = Stream::open(view, args.key(key))?.last_id;
+            wait = wait.with_word(id, format!("{ms}-{seq}").into());
+        }
+        Ok(wait)
     }
 }
 
