@@ -1,7 +1,7 @@
-# Everything is built in the release profile, so that the tests run the code as it is shipped.
+# The tests are built in the release profile, as the program is.
 # docs/testing.md describes the tests, and quicker ways to run some of them.
 
-.PHONY: up build test test-programs next-release promises lint lint-text tools python test-tools
+.PHONY: up build release test test-programs next-release promises lint lint-text tools python test-tools
 
 STAGE := scripts/stage.sh
 # Where install-nextest.sh puts it, if the machine has none.
@@ -12,6 +12,10 @@ up: build
 
 build: tools
 	cargo build --release --locked
+
+# The program to deploy and to measure: target/pgo/abreast, built with profile-guided optimization.
+release: tools
+	scripts/build-pgo.sh
 
 # The stages run in turn, since the tests of real nodes are timed.
 test: test-tools test-programs next-release

@@ -54,6 +54,7 @@
 - [One handover, decided by the state machine](one-handover.md)
 - [One miss path](one-miss-path.md)
 - [Checking histories from outside](outside-check.md)
+- [Profile-guided optimization](pgo.md)
 - [Messages through the log, a cursor and a mailbox](pubsub.md)
 - [A CI that is strict, and runs many tests at once](quick-strict-ci.md)
 - [One analyser caps replay](replay-analyser.md)

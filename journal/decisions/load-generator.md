@@ -73,3 +73,14 @@ traffic to prod it, since at the rates that matter the next write does.
 
 Writes are not retried, and no read uses `AT`. A failover is found by asking every node, rather than
 by subscribing to Sentinel's events, so that the same code serves Valkey.
+
+## A second round
+
+In a profile at 140,000 writes a second, 21% of the generator's time went on making texts, to send or to compare, and 18% on waking the server's threads. Nothing else had 4%.
+
+- Each word was drawn through a table of 512 KiB, which did not stay in the cache. The table is an exponential, so two factors of 2 KiB each give the same distribution.
+  Together with prefetching the next like or picture to be read, that took 7.5 µs a write to 5.4, 6.5 and 6.1 (one backup's reads), and 10.7 to 8.6 on four nodes. The server changed too between those builds, and the parts were not measured apart.
+- Waking is cheaper where the server [sleeps between rounds](rounds.md).
+- It was held to a third of the cores, which at 10 µs is about 1,000,000 writes a second with no slack. It now takes up to half.
+
+Not done: fewer threads or a longer tick, since deeper pipelines would lighten the server's work too; and texts that carry a checksum of themselves, which would change what the store has to compress.

@@ -23,6 +23,22 @@ The rest of the machine was overloaded, so expect 10% of noise.
 So the loop alone gains little: at these rates a round has one request. It is sleeping and moving that fill the rounds. The sender gains too, since waking a thread on another core was its cost.
 With four threads at 40,000, unpipelined, all three took the primary from 37.6 to 27.3 and the backup from 16.9 to 9.9. The price is about 1 ms on the median acknowledgement, under such loads only.
 
+## Ten thousand connections on one machine
+
+250,000 writes a second over 10,000 connections that do not pipeline **is not shown to be fresh.** Four nodes and the load on eight cores, at 40,000 a second, spent these µs on a write, in all their threads:
+
+| | the load | the primary | each backup | together | acks' p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| `b7ed51c` | 56 | 49 | 24 | 178 | 261 |
+| rounds | 49 | 38 | 17 | 137 | 43 |
+
+At 62,500 both were overloaded, at 124 and 122 µs. At that cost 250,000 needs 30 cores, about half of them for the two ends of loopback TCP. Four tries on 32 cores, at 200,000 and 250,000, all failed, while the host took 30% of the machine.
+
+## TLS handshakes
+
+A node that shares its machine had four threads for handshakes on 32 cores, and a small one two. It now has up to half of the cores. 10,000 clients that connected at once, to an RSA-2048 key, were all served in 9.3 s before, and in 4.7 and 3.5 s after
+(`scripts/bench-reconnects.py`). Its Python clients run on the same cores, so that is an upper bound.
+
 ## Choices
 
 | | chosen | not chosen |

@@ -18,7 +18,7 @@ Thousands of `SET`s a second from `redis-benchmark`, on a primary and one backup
 | data in `tmpfs` | 1 client | 50 | 50, pipelines of 16 | 100, pipelines of 16 |
 | --- | --- | --- | --- | --- |
 | the pace alone (`b7ed51c`) | 3.4; 4.1; 3.7; 3.0 | 46; 55; 52; 51 | 306; 316; 314; 319 | 432; 445; 441; 441 |
-| after stalls, seal once no record has come for about 0.1 ms (POLLHASH) | 3.0; 3.5 | 47; 55 | 395; 527 | 486; 631 |
+| after stalls, seal once no record has come for about 0.1 ms (`4e81bd8f`) | 3.0; 3.5 | 47; 55 | 395; 527 | 486; 631 |
 | **after stalls, seal when the last sync has ended** | 2.8; 3.3; 3.0; 3.3 | 43; 55; 50; 55 | 547; 611; 440; 600 | 652; 748; 748; 821 |
 | always do that: the most that detection could give | 3.0; 3.7 | 60; 65 | 684; 671 | 843; 936 |
 
