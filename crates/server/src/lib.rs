@@ -96,6 +96,8 @@ struct Server {
     clients: Registry,
     /// How many callers were refused at `max_clients`, if there is no lobby to count them.
     refused_callers: AtomicU64,
+    /// How often a connection has moved from one worker to another.
+    connection_moves: AtomicU64,
     scripting: scripting::Scripting,
     spaces: databases::SpaceGuesses,
 }
@@ -165,6 +167,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         users: options.users,
         clients: Registry::default(),
         refused_callers: AtomicU64::new(0),
+        connection_moves: AtomicU64::new(0),
         scripting: scripting::Scripting::default(),
         spaces: databases::SpaceGuesses::new(),
     });

@@ -1,5 +1,7 @@
 //! `INFO` and `CONFIG GET`: the fields that Redis's clients and tools look for, and our own.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use abreast_cluster::{Cause, Status, bottleneck_label};
 use abreast_commands::{Classes, Glob};
 use abreast_resp::Reply;
@@ -67,6 +69,7 @@ pub(crate) fn text(server: &Server, port: Port, wanted: &[&[u8]]) -> String {
         total_connections_received = server.clients.total(),
         tracking_total_items = tracked_items,
         rejected_connections = server.rejected_connections(),
+        connection_moves = server.connection_moves.load(Relaxed),
         cache_fills = stats.fills,
         cache_evictions = stats.evictions,
     );

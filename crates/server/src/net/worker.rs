@@ -43,6 +43,7 @@ const INBOX: Token = Token(usize::MAX);
 
 /// What all of a node's workers share.
 struct Team {
+    server: Arc<Server>,
     inboxes: Vec<Arc<Inbox>>,
     balancer: Mutex<Balancer>,
     /// It has the threads that may block, closes connections, and drives the timers and sockets of
@@ -51,7 +52,7 @@ struct Team {
 }
 
 /// Starts `count` workers, and returns where to hand them connections.
-pub(crate) fn start(server: &Server, count: usize) -> io::Result<Vec<Arc<Inbox>>> {
+pub(crate) fn start(server: &Arc<Server>, count: usize) -> io::Result<Vec<Arc<Inbox>>> {
     let patient_threads = (server.memory / MEMORY_A_PATIENT_THREAD) as usize;
     let is_first = AtomicBool::new(true);
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -66,7 +67,7 @@ pub(crate) fn start(server: &Server, count: usize) -> io::Result<Vec<Arc<Inbox>>
     let inboxes = polls.iter().map(|poll| mio::Waker::new(poll.registry(), INBOX).map(Inbox::new));
     let inboxes = inboxes.collect::<io::Result<_>>()?;
     let balancer = Balancer::new(count, Instant::now()).into();
-    let team = Arc::new(Team { inboxes, balancer, runtime });
+    let team = Arc::new(Team { server: server.clone(), inboxes, balancer, runtime });
     for (number, poll) in polls.into_iter().enumerate() {
         let worker = Worker::new(team.clone(), number, poll, CommitWatch::new(server.node.clone()));
         std::thread::Builder::new().name("clients".into()).spawn(move || worker.run())?;
@@ -232,7 +233,10 @@ impl Worker {
             match (slots.all[number].connection.finish(&visit), moves_to) {
                 (Err(error), _) => slots.fail(number, poll, &error),
                 (Ok(Next::Close), _) => slots.remove(number, poll).close(),
-                (Ok(_), Some(to)) => team.inboxes[to].hand_over(slots.remove(number, poll)),
+                (Ok(_), Some(to)) => {
+                    team.server.connection_moves.fetch_add(1, Relaxed);
+                    team.inboxes[to].hand_over(slots.remove(number, poll));
+                }
                 (Ok(Next::Round), None) => slots.wake(number),
                 (Ok(Next::Wait(position, deadline)), None) => {
                     slots.set_waits(number, position, deadline);
