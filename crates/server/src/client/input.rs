@@ -287,11 +287,6 @@ impl Input {
         self.behind_since = self.behind_since.map(|since| since + wait);
     }
 
-    /// Whether the last read has probably left more in the socket.
-    pub(crate) fn read_much(&self) -> bool {
-        self.read_much
-    }
-
     /// Whether the client seems to be in the middle of sending, and so may not read yet.
     pub(crate) fn is_mid_pipeline(&self) -> bool {
         self.backlog() >= FEW_BYTES || self.backlog() > 0 && self.read_much

@@ -1,6 +1,5 @@
 //! What the node remembers of a connection's client.
 
-pub(crate) mod hangups;
 pub(crate) mod input;
 pub(crate) mod latency;
 pub(crate) mod mailbox;

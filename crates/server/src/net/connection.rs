@@ -139,7 +139,7 @@ impl Connection {
             held_since: None,
             tenure: EvictionTimer::new(client.server.budget),
         };
-        let session = Session::new(client, link.stream.is_plain());
+        let session = Session::new(client);
         let state = Box::new(State { input, session, pause: Pause::Turn });
         Self { state: Some(state), errand: None, link }
     }

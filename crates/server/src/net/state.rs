@@ -23,6 +23,9 @@ const READ_AHEAD_AFTER: Duration = Duration::from_millis(200);
 /// And before the connection fails, if it has read ahead as far as it may.
 const DEADLOCKED_AFTER: Duration = Duration::from_secs(10);
 
+/// The most input that a connection reads while it waits for a check of the clock.
+const CHECK_READ_AHEAD: usize = 4 << 20;
+
 pub(super) struct State {
     pub(super) input: Input,
     pub(super) session: Session,
@@ -82,6 +85,9 @@ impl State {
     /// could not be told from the next. The client has taken no replies for `unread_for`.
     #[inline]
     pub(super) fn account_for_input(&mut self, unread_for: Duration) -> bool {
+        if matches!(self.pause, Pause::Check(_)) && self.make_room_during_check() {
+            return true;
+        }
         let Self { input, session, pause } = self;
         let reads_ahead = unread_for >= READ_AHEAD_AFTER;
         if !reads_ahead && !matches!(pause, Pause::Input) {
@@ -124,6 +130,21 @@ impl State {
             Ok(error) => self.abandon(error),
         }
         false
+    }
+
+    /// A check of the clock takes a round trip to a peer, and serves the requests that were read before
+    /// it began. So the next lot is read during this one's wait. That is optional: it uses only a part
+    /// of a fair share, and never queues for memory.
+    fn make_room_during_check(&mut self) -> bool {
+        let Self { input, session, .. } = self;
+        if session.account.is_queued() || session.account.holds_reserve() {
+            return false;
+        }
+        let most = (session.account.budget().fair_share() / 4).clamp(KEEP_BYTES, CHECK_READ_AHEAD);
+        let ask = |footprint| {
+            (footprint <= most).then(|| session.set_input(footprint)).ok_or(OverBudget::Request)
+        };
+        input.make_room(ask).is_ok()
     }
 
     /// Evicts the client if it must give way. It is told so, unless that would have to wait behind

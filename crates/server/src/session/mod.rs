@@ -86,8 +86,6 @@ pub(crate) struct Session {
     /// The next so many bytes of input had come by that moment. So one check of the clock serves
     /// a whole pipeline, and more input does not put it off.
     arrived: (usize, Moment),
-    /// The socket carries requests as they are, with no TLS.
-    is_plain: bool,
     /// When the session paused, if that was for a check of the clock.
     check_began: Option<Instant>,
     /// For all that the connection [holds](Self::held), and for the request that is running.
@@ -103,7 +101,7 @@ pub(crate) struct Session {
 type Handled = Result<(), Pause>;
 
 impl Session {
-    pub(crate) fn new(client: Client, is_plain: bool) -> Self {
+    pub(crate) fn new(client: Client) -> Self {
         let (output, multi, queue, watched) = Default::default();
         Self {
             account: Account::new(client.server.budget),
@@ -129,7 +127,6 @@ impl Session {
             held_back: HeldBack::default(),
             admission: Admission::default(),
             arrived: Default::default(),
-            is_plain,
             check_began: None,
             last_active: None,
             last_command: None,
@@ -221,10 +218,8 @@ impl Session {
             let block = self.whole_block(&request, plan);
             let len = block.as_ref().map_or(request.bytes.len(), |block| block.len);
             if self.arrived.0 < len {
-                // Counted before the moment is taken, so that all of them had come by then.
-                let bytes = input.backlog() + self.known_in_socket(input, flags.patience);
                 flags.arrival = Moment::now();
-                self.arrived = (bytes, flags.arrival);
+                self.arrived = (input.backlog(), flags.arrival);
                 self.end_group();
             }
             let before_last = block.as_ref().map_or(0, |block| 1 + block.commands.steps.len());
@@ -266,19 +261,6 @@ impl Session {
     fn end_group(&mut self) {
         self.admission = Admission::default();
         self.output.waits.flush();
-    }
-
-    /// How many bytes of requests have surely come, and wait in the socket. Beneath TLS that is not
-    /// known. It takes a system call, so only a long pipeline that needs checks of the clock asks.
-    #[inline]
-    fn known_in_socket(&self, input: &Input, patience: IoMode) -> usize {
-        // A patient thread does not own the socket, which may be closed meanwhile.
-        let may_ask = self.is_plain && patience == IoMode::NonBlocking;
-        if may_ask && self.held_back.has_awaited_check() && input.read_much() {
-            crate::client::hangups::unread_bytes(&self.client.entry)
-        } else {
-            0
-        }
     }
 
     /// Whether the request that has paused may write.
