@@ -26,8 +26,10 @@ use std::ops::Bound::{Included, Unbounded};
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use abreast_view::prefetch::prefetch;
 use abreast_view::{
-    Direction, Expiry, HEADER, HashedKey, Interrupted, RESERVED_PREFIX, Totals, View, is_reserved,
+    Direction, Expiry, HEADER, HashSecret, HashedKey, Interrupted, RESERVED_PREFIX, Totals, View,
+    is_reserved,
 };
 
 use crate::key::{Key, SHARDS};
@@ -125,34 +127,52 @@ pub(crate) fn likely_goals(key: Key<'_>, old_ms: Option<u64>) -> impl Iterator<I
 ///
 /// A writer lowers a bound and a sweep raises it, each with the shard locked. Replay does neither,
 /// so a node that becomes primary starts again from zero.
-pub(crate) struct LowerBounds(Box<[AtomicU64]>);
+pub(crate) struct LowerBounds(Box<[LowerBound]>);
+
+struct LowerBound {
+    place: AtomicU64,
+    /// That of the shard's reserved key. A writer needs both, so they share a cache line.
+    key_hash: u64,
+}
 
 impl LowerBounds {
-    pub(crate) fn new() -> Self {
-        Self((0..SHARDS).map(|_| AtomicU64::new(0)).collect())
+    pub(crate) fn new(secret: &HashSecret) -> Self {
+        let hashes = (0..SHARDS).map(|shard| Key::new(secret, &IndexShard(shard).key()).hash);
+        Self(hashes.map(|key_hash| LowerBound { place: 0.into(), key_hash }).collect())
+    }
+
+    /// The hash of [`IndexShard::key`].
+    #[inline]
+    pub(crate) fn key_hash(&self, shard: IndexShard) -> u64 {
+        self.0[shard.0].key_hash
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, shard: IndexShard) {
+        prefetch(&self.0[shard.0]);
     }
 
     pub(crate) fn reset(&self) {
-        self.0.iter().for_each(|bound| bound.store(0, Ordering::Relaxed));
+        self.0.iter().for_each(|bound| bound.place.store(0, Ordering::Relaxed));
     }
 
     pub(crate) fn get(&self, shard: IndexShard) -> Place {
-        Place(self.0[shard.0].load(Ordering::Relaxed))
+        Place(self.0[shard.0].place.load(Ordering::Relaxed))
     }
 
     pub(crate) fn set(&self, shard: IndexShard, place: Place) {
-        self.0[shard.0].store(place.0, Ordering::Relaxed);
+        self.0[shard.0].place.store(place.0, Ordering::Relaxed);
     }
 
     /// Most new entries come after the bound, and then its cache line is only read.
     pub(crate) fn lower(&self, shard: IndexShard, place: Place) {
         if place.0 < self.get(shard).0 {
-            self.0[shard.0].fetch_min(place.0, Ordering::Relaxed);
+            self.0[shard.0].place.fetch_min(place.0, Ordering::Relaxed);
         }
     }
 
     pub(crate) fn earliest_ms(&self) -> u64 {
-        let bounds = self.0.iter().map(|bound| bound.load(Ordering::Relaxed));
+        let bounds = self.0.iter().map(|bound| bound.place.load(Ordering::Relaxed));
         Place(bounds.fold(u64::MAX, u64::min)).first_ms()
     }
 

@@ -102,7 +102,7 @@ impl Store {
             evictions: CachePadded::default(),
             eviction_hand: CachePadded::default(),
             hot_keys: CachePadded::default(),
-            expiry_bounds: expiry::LowerBounds::new(),
+            expiry_bounds: expiry::LowerBounds::new(&options.hash_secret),
             awaited: Default::default(),
             catalogs: match has_catalog {
                 true => Catalogs::load(&*engine, &options.hash_secret)?,

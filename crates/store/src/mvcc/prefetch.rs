@@ -61,6 +61,8 @@ pub struct GroupPrefetch<'a> {
     /// A key that comes up often is in a cache already, and its shard is wanted by others. Its
     /// members may be anywhere, so they are fetched, but with that shard held for no others.
     of_busy_keys: List<(Object, Wanted)>,
+    /// Keys that will be given deadlines. Their old ones can be read only once their headers have come.
+    expiring: List<(Object, Wanted)>,
     names: ArrayVec<u8, NAME_BYTES>,
     /// The hash of the key of the last member that was added, and whether that key is busy.
     last_collection: (u64, bool),
@@ -76,6 +78,7 @@ impl<'a> GroupPrefetch<'a> {
             headers: List::new(),
             members: List::new(),
             of_busy_keys: List::new(),
+            expiring: List::new(),
             names: ArrayVec::new(),
             last_collection: (0, false),
             last_is_written: false,
@@ -91,8 +94,10 @@ impl<'a> GroupPrefetch<'a> {
     pub fn add_with_expiry(&mut self, key: HashedKey<'_>, deadline_of: DeadlineOf) {
         let key = Key::from(key);
         if self.add_header(key, true) {
+            self.store.memory.prefetch_whole(key.shard());
+            self.store.expiry_bounds.prefetch(IndexShard(key.shard()));
             let object = self.object(key, HEADER);
-            self.members.push((object, Wanted::IndexPages(deadline_of)));
+            self.expiring.push((object, Wanted::IndexPages(deadline_of)));
         }
     }
 
@@ -145,7 +150,7 @@ impl<'a> GroupPrefetch<'a> {
 
     #[inline]
     fn len(&self) -> usize {
-        self.headers.len() + self.members.len() + self.of_busy_keys.len()
+        self.headers.len() + self.members.len() + self.of_busy_keys.len() + self.expiring.len()
     }
 
     /// Whether the keys of one more transaction would probably not be fetched with these.
@@ -162,6 +167,7 @@ impl<'a> GroupPrefetch<'a> {
         self.headers.clear();
         self.members.clear();
         self.of_busy_keys.clear();
+        self.expiring.clear();
         self.names.clear();
     }
 
@@ -210,8 +216,10 @@ impl<'a> GroupPrefetch<'a> {
         }
         drop(trails);
         drop(locked);
-        if !self.of_busy_keys.is_empty() {
-            self.fetch_of_busy_keys(&mut missing);
+        for members in [&self.of_busy_keys, &self.expiring] {
+            if !members.is_empty() {
+                self.fetch_apart(members, &mut missing);
+            }
         }
         if !missing.is_empty() {
             self.ask_engine(&missing);
@@ -231,9 +239,9 @@ impl<'a> GroupPrefetch<'a> {
     }
 
     #[inline(never)]
-    fn fetch_of_busy_keys<'s>(&'s self, missing: &mut Missing<'s>) {
+    fn fetch_apart<'s>(&'s self, members: &'s [(Object, Wanted)], missing: &mut Missing<'s>) {
         let mut locked = List::new();
-        self.lock(&self.of_busy_keys, &mut locked);
+        self.lock(members, &mut locked);
         let mut trails = Trails::new();
         self.begin_trails(&locked, &mut trails);
         trails.finish();
@@ -275,7 +283,8 @@ impl<'a> GroupPrefetch<'a> {
                     Wanted::IndexPages(deadline_of) => {
                         let Some((key, _)) = self.name_of(object) else { continue };
                         let header = shard.get(key, HEADER, Position::MAX).ok().flatten();
-                        let index = self.store.memory.key(&IndexShard(key.shard()).key()).tag();
+                        let index =
+                            Tag::of(self.store.expiry_bounds.key_hash(IndexShard(key.shard())));
                         let pages = expiry::likely_goals(key, header.and_then(deadline_of));
                         pages.for_each(|goal| trails.add(shard, index, goal));
                     }

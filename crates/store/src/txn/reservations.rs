@@ -216,16 +216,16 @@ impl Reservations {
 
     /// Whether one besides `own` has a key with one of these `hashes`, or with none, any key.
     #[inline]
-    pub(crate) fn has_any_of(
+    pub(crate) fn has_any_of<I: Iterator<Item = u64> + Clone>(
         &self,
-        hashes: Option<impl Iterator<Item = u64> + Clone>,
+        hashes: impl Fn() -> Option<I>,
         own: Option<&Reservation<'_>>,
     ) -> bool {
         self.any.load(Relaxed)
             && self.claims.load().iter().any(|claim| {
                 claim.is_granted.load(Relaxed)
                     && !own.is_some_and(|own| Arc::ptr_eq(&own.claim, claim))
-                    && claim.has_any_of(hashes.clone())
+                    && claim.has_any_of(hashes())
             })
     }
 
@@ -273,7 +273,7 @@ mod tests {
         let reserve = |key: &[u8]| store.reserve(sequencer, |add| add(key)).unwrap();
         let widen = |it: &Reservation<'_>, key| it.widen(memory, sequencer, memory.key(key).hash);
         let holds_back = |key, own| {
-            store.shared.reservations.has_any_of(Some([memory.key(key).hash].into_iter()), own)
+            store.shared.reservations.has_any_of(|| Some([memory.key(key).hash].into_iter()), own)
         };
         let (older, younger) = (reserve(b"a"), reserve(b"b"));
         assert_eq!(widen(&younger, b"c"), Ok(()));
