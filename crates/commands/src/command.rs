@@ -225,7 +225,9 @@ impl Command {
             return Ok(None);
         }
         let mut longest_key = 0;
-        self.key_names(args, |_, key| longest_key = longest_key.max(key.len()));
+        if args.kept_hashes().is_none() {
+            self.key_names(args, |_, key| longest_key = longest_key.max(key.len()));
+        }
         if longest_key > MAX_KEY_BYTES {
             reply.error(KEY_TOO_LONG);
             return Ok(None);

@@ -2,6 +2,8 @@
 
 use std::ops::{Deref, Range};
 
+use abreast_view::Space;
+
 use crate::args::Words;
 use crate::context::Context;
 use crate::layout::Key;
@@ -63,6 +65,12 @@ impl<'a> Args<'a> {
     /// The same request in another context.
     pub(crate) fn in_context(self, context: &'a Context) -> Self {
         Self { context, ..self }
+    }
+
+    /// The hashes of its keys, if all were kept and are right in its context. No key is then long.
+    #[inline(always)]
+    pub fn kept_hashes(&self) -> Option<impl Iterator<Item = u64> + use<'a>> {
+        kept_hashes(self.hashes, self.len(), self.context)
     }
 
     /// On whose behalf it runs, and where.
@@ -137,10 +145,14 @@ pub(crate) fn keep_hash(hashes: &mut Vec<u64>, first: usize, place: usize, key: 
 }
 
 /// The hashes of the keys of a request of `argc` words, if
-/// [`Command::hash_keys`](crate::Command::hash_keys) has kept them all.
+/// [`Command::hash_keys`](crate::Command::hash_keys) has kept them all, and they are right in `context`.
 #[inline(always)]
-pub fn kept_hashes(hashes: &[u64], argc: usize) -> Option<impl Iterator<Item = u64>> {
-    let has_all = !hashes.is_empty() && argc <= MOST_HASHES + 1;
+pub fn kept_hashes<'a>(
+    hashes: &'a [u64],
+    argc: usize,
+    context: &Context,
+) -> Option<impl Iterator<Item = u64> + use<'a>> {
+    let has_all = !hashes.is_empty() && argc <= MOST_HASHES + 1 && context.space == Space::ZERO;
     has_all.then(|| hashes.iter().copied().filter(|hash| *hash != UNKNOWN))
 }
 

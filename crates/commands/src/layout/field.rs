@@ -70,11 +70,14 @@ pub(super) fn order_field(generation: u64, sort_key: &[u8]) -> Field {
 /// This is several times quicker than extending a `SmallVec`, and a command makes many.
 #[inline(always)]
 fn joined(parts: &[&[u8]]) -> Field {
-    let (mut bytes, mut len) = ([0; USUAL_FIELD], 0);
-    for part in parts {
-        let Some(room) = bytes[len..].get_mut(..part.len()) else { return parts.concat().into() };
-        room.copy_from_slice(part);
-        len += part.len();
+    let len = parts.iter().map(|part| part.len()).sum();
+    if len > USUAL_FIELD {
+        return parts.concat().into();
     }
-    Field::from_buf_and_len(bytes, len)
+    let mut field = Field::from_buf_and_len([0; USUAL_FIELD], len);
+    let mut rest = &mut field[..];
+    for part in parts {
+        rest.split_off_mut(..part.len()).expect("they were measured").copy_from_slice(part);
+    }
+    field
 }

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply};
+use abreast_view::prefetch::prefetch_for_writing;
 
 use crate::client::latency::{CommitTimer, PipelineWaits};
 use crate::client::memory::{KEEP_BYTES, footprint, trim};
@@ -112,6 +113,26 @@ impl Output {
             write_bytes: 0,
             timer: None,
         });
+        self.prefetch_holds();
+    }
+
+    /// Asks for the memory that the next replies will take. The connection has not run for a round or
+    /// more, so that has left the cache.
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        if self.bytes.capacity() > 0 {
+            prefetch_for_writing(self.bytes.as_ptr_range().end, SHORT_REPLY_BYTES / 2);
+        }
+        if self.holds.capacity() > 0 {
+            self.prefetch_holds();
+        }
+    }
+
+    #[inline]
+    fn prefetch_holds(&self) {
+        let (front, back) = self.holds.as_slices();
+        let last = if back.is_empty() { front } else { back };
+        prefetch_for_writing(last.as_ptr_range().end, size_of::<Hold>());
     }
 
     /// Takes back the reply at `offset`, the last one, whether or not it is held.
@@ -127,7 +148,7 @@ impl Output {
     /// store have copies of it meanwhile, and a pipeline of huge writes must not run ahead of them.
     pub(crate) fn count_write(&mut self, bytes: usize) {
         let hold = self.holds.back_mut().expect("a write's reply is held");
-        hold.write_bytes += bytes;
+        hold.write_bytes = bytes;
         hold.timer = Some(self.waits.record_write());
         self.write_bytes += bytes;
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use abreast_commands::{Args, Command, Context, Flags, ServerCommand, Unlisted, kept_hashes};
 use abreast_log::varint;
 use abreast_resp::{MOST_LISTED_ARGS, Reply, take_unlisted};
-use abreast_view::{Interrupted, Space, View};
+use abreast_view::{Interrupted, View};
 use arrayvec::ArrayVec;
 
 /// A request with no more arguments than this has them listed on the stack.
@@ -166,9 +166,9 @@ impl<'a> Request<'a> {
     /// Shows `each` the hash of each of its keys.
     #[inline(always)]
     pub(crate) fn key_hashes(&self, context: &Context, mut each: impl FnMut(u64)) {
-        match kept_hashes(self.hashes, self.count()) {
-            Some(hashes) if context.space == Space::ZERO => hashes.for_each(each),
-            _ => self.hash_keys_again(context, &mut each),
+        match kept_hashes(self.hashes, self.count(), context) {
+            Some(hashes) => hashes.for_each(each),
+            None => self.hash_keys_again(context, &mut each),
         }
     }
 

@@ -154,7 +154,7 @@ impl Session {
         let runner = Runner { service, output, protocol, account, held_back, admission, max_cpu };
         let (position, settings) = runner.run(&job, load, flags)?.unzip();
         if let Some(settings) = settings.flatten() {
-            self.client.adopt(settings);
+            self.client.adopt(*settings);
         }
         self.note_data_command(position, self.queue.writes());
         self.end_block();

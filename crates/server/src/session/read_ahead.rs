@@ -81,6 +81,7 @@ impl Session {
     /// caller can then fetch for several connections at once, before it has any of them work.
     pub(crate) fn plan_ahead(&self, input: &mut Input, prefetch: &mut GroupPrefetch<'_>) {
         if input.needs_parsing() {
+            self.output.prefetch();
             let open_block = (self.multi != Multi::No).then_some(&self.queue);
             planner::plan_group(input, &self.client, prefetch, open_block);
         }

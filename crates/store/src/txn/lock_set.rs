@@ -1,5 +1,7 @@
 //! The keys that a transaction declares, and the locks that it takes for them.
 
+use std::cell::Cell;
+
 use abreast_view::{HashSecret, Interrupted};
 use smallvec::SmallVec;
 
@@ -17,6 +19,8 @@ const RETREATS: usize = 8;
 /// How many shards or writes a long install goes through between two looks for those in demand.
 const SHARDS_A_LOOK: usize = 16;
 const WRITES_A_LOOK: usize = 512;
+/// A thread keeps room for this many claims between transactions.
+const KEEP_CLAIMS: usize = 64;
 const UNDECLARED: &str = "a transaction touches only the keys that it has locked";
 
 /// The keys that a transaction may touch.
@@ -87,7 +91,7 @@ impl LockSet {
             (true, IoMode::NonBlocking) => return Err(Interrupted::TooMuchWork),
         }
         self.shards.dedup();
-        let mut locks = Locks(Vec::with_capacity(self.shards.len()));
+        let mut locks = Locks(SPARE.take());
         for &index in &self.shards {
             let heat =
                 if self.in_stages { memory.thermometer.note(index.into()) } else { Heat::Cold };
@@ -113,9 +117,21 @@ struct Claim<'a> {
     shard: Option<ShardGuard<'a>>,
 }
 
-/// A transaction's shards, in order of their index. Allocating the list costs less than copying it
-/// each time that the transaction is moved.
+/// A transaction's shards, in order of their index. An inline list would be copied each time that the
+/// transaction is moved, so each thread reuses an allocation.
 pub(crate) struct Locks<'a>(Vec<Claim<'a>>);
+
+thread_local!(static SPARE: Cell<Vec<Claim<'static>>> = const { Cell::new(Vec::new()) });
+
+impl Drop for Locks<'_> {
+    fn drop(&mut self) {
+        self.0.clear();
+        if self.0.capacity() <= KEEP_CLAIMS {
+            // This keeps the allocation, and changes only the lifetime.
+            SPARE.set(std::mem::take(&mut self.0).into_iter().map_while(|_| None).collect());
+        }
+    }
+}
 
 impl<'a> Locks<'a> {
     /// Whoever waits with a shard in hand makes others wait too. So the first attempts wait for one

@@ -31,7 +31,7 @@ pub(crate) struct Block<'a> {
 
 impl Job for Block<'_> {
     /// The client's new settings, if the block has set any.
-    type Effect = Option<Settings>;
+    type Effect = Option<Box<Settings>>;
 
     fn writes(&self) -> bool {
         self.queue.writes()
@@ -201,7 +201,7 @@ impl Block<'_> {
         early_places: &[Option<Range<usize>>],
         early_replies: &[u8],
         reply: &mut Reply<'_>,
-    ) -> Result<Option<Settings>, Interrupted> {
+    ) -> Result<Option<Box<Settings>>, Interrupted> {
         if self.watched.has_changed(view, self.context)? {
             reply.null_array();
             return Ok(None);
@@ -240,6 +240,6 @@ impl Block<'_> {
                 Access::Read | Access::Write => command.run(view, args, reply),
             })
         })?;
-        Ok(changed(draft))
+        Ok(changed(draft).map(Box::new))
     }
 }

@@ -34,7 +34,10 @@ impl Job for Single<'_> {
         if self.command.needs_whole_keyspace() {
             lock_set.add_everything();
         }
-        self.command.keys(&self.args, |key| lock_set.add_hash(key.hashed().hash()));
+        match self.args.kept_hashes() {
+            Some(hashes) => hashes.for_each(|hash| lock_set.add_hash(hash)),
+            None => self.command.keys(&self.args, |key| lock_set.add_hash(key.hashed().hash())),
+        }
         lock_set
     }
 
