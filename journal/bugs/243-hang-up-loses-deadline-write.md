@@ -1,4 +1,4 @@
-# B243: a write with a deadline is dropped if its client hangs up without reading (open, for long pipelines)
+# B243: a write with a deadline is dropped if its client hangs up without reading
 
 A tester found it in attacking the fix of [B205](205-unseen-pause-ends-keys-early.md), which caused it. No acknowledged write is lost.
 
@@ -24,9 +24,14 @@ Such a connection keeps its memory for about 1 s more at most.
 
 `tests/bugs/clock/hang_up_loses_deadline_write.py`: none of 20 blocks ran without the fix, and all do with it.
 
-## The attack, and what remains
+## The attack, and what remained
 
 540 connections were reset during a check, beside handovers, cuts and `CLIENT KILL`. All were gone within 1.3 s, with no busy loop, leaked descriptor or half-run block. TLS was not tried.
 
 But with backups 40 ms away, 3 to 14 of 20 pipelines of 500 such writes lost their tail. 200 always ran. Without deadlines none did there, though on quick links those are cut short too.
-By reading, the connection tries to send at every fourth turn, and fails there. Leaving out those sends once the socket has failed **was not tried.** `hang_up_loses_tail.py` is expected to fail.
+By reading, the connection tries to send at every fourth turn, and fails there.
+
+## The second fix
+
+The [connection loop of rounds](../decisions/rounds.md) makes no more sends once the socket has failed. With that alone, all 20 pipelines of `hang_up_loses_tail.py` ran to their ends.
+The connection also [reads ahead](242-deadline-pipeline-crawls.md#the-second-fix) during the check, so less is left in the socket.

@@ -244,8 +244,8 @@
 | [B239](239-many-epochs-stop-elections.md) | a log of 19,000 epochs stopped all elections | mended | [1](../../tests/bugs/failover/many_epochs_stop_elections.py) |
 | [B240](240-ready-flickers.md) | a backup that is catching up says that it is ready, and then refuses reads | mended | [1](../../tests/bugs/failover/ready_flickers.py) |
 | [B241](241-far-more-epochs-stop-elections.md) | a log of over about 230,000 epochs stops all elections | mended | [1](../../tests/bugs/failover/many_epochs_stop_elections.py) |
-| [B242](242-deadline-pipeline-crawls.md) | a pipeline that sets deadlines crawls, and an idle node refuses it (open with TLS) | **open** | [1](../../tests/bugs/clock/deadline_pipeline_crawls.py) |
-| [B243](243-hang-up-loses-deadline-write.md) | a write with a deadline is dropped if its client hangs up without reading (open, for long pipelines) | **open** | [1](../../tests/bugs/clock/hang_up_loses_tail.py) [2](../../tests/bugs/clock/hang_up_loses_deadline_write.py) |
+| [B242](242-deadline-pipeline-crawls.md) | a pipeline that sets deadlines crawls, and an idle node refuses it | mended | [1](../../tests/bugs/clock/deadline_pipeline_crawls.py) |
+| [B243](243-hang-up-loses-deadline-write.md) | a write with a deadline is dropped if its client hangs up without reading | mended | [1](../../tests/bugs/clock/hang_up_loses_tail.py) [2](../../tests/bugs/clock/hang_up_loses_deadline_write.py) |
 | [B244](244-handover-to-node-without-coordinator.md) | a handover went to a backup that could not reach the coordinator | mended | [1](../../tests/bugs/failover/handover_to_node_without_coordinator.py) |
 | [B245](245-accept-loss-elects-distant-holder.md) | B227's fix gave the epoch to a distant node | mended | [1](../../tests/bugs/data_loss/accept_loss_with_distant_holder.py) |
 | [B246](246-successor-refuses-new-readers.md) | in a slow failover the successor refuses new connections' reads | mended | [1](../../tests/bugs/failover/successor_refuses_new_readers.py) |
