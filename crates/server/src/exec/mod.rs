@@ -20,13 +20,18 @@ use abreast_budget::OverBudget;
 use abreast_cluster::{ClockDoubt, ClockTrust, Moment, Service, Unavailable};
 use abreast_log::{Draft, Position, Refusal, Sequencer};
 use abreast_resp::Reply;
-use abreast_store::{IoMode, LockSet, Misses, Store, Transaction, Undeclared, Versioned};
+use abreast_store::{
+    CheckpointSource, IoMode, LockSet, Misses, Store, Transaction, Undeclared, Versioned,
+};
 use abreast_view::Interrupted;
 
 use crate::errors;
 use crate::exec::admission::Admission;
 use crate::exec::backoff::poll_interval;
 
+/// A read that has outlasted a checkpoint this often reads the last checkpoint instead. That is no
+/// older than what its first attempt could read, and so is fresh enough.
+const OVERTAKINGS: usize = 2;
 /// A patient job is interrupted only by a checkpoint that it outlasts. If that happens this often,
 /// it will go on happening.
 const PATIENT_ATTEMPTS: usize = 4;
@@ -151,7 +156,7 @@ pub(crate) fn execute<J: Job>(
     io_mode: IoMode,
     reply: &mut Reply<'_>,
 ) -> Outcome<J::Effect> {
-    let start = reply.mark();
+    let (start, mut overtaken, mut first_readable) = (reply.mark(), 0, None);
     for _ in 0..if io_mode == IoMode::NonBlocking { 1 } else { PATIENT_ATTEMPTS } {
         if io_mode == IoMode::Blocking {
             *admission = Admission::default();
@@ -163,12 +168,31 @@ pub(crate) fn execute<J: Job>(
             Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
         };
         let (store, now_ms) = (&*service.store, || admission.now_ms(service));
+        if io_mode == IoMode::Blocking {
+            first_readable.get_or_insert_with(|| store.readable().position);
+        }
         let attempt = match &service.sequencer {
             Some(sequencer) if job.writes() || after_own_writes => {
                 let limits = Limits { disks: job.writes().then_some(service), clock };
                 transact(job, store, sequencer, now_ms, io_mode, limits, reply)
             }
-            sequencer => read(job, store, sequencer.as_deref(), now_ms, io_mode, clock, reply),
+            sequencer => {
+                let mut read = |checkpoint: Option<&CheckpointSource<'_>>| {
+                    read_from(
+                        job,
+                        (store, checkpoint),
+                        sequencer.as_deref(),
+                        now_ms,
+                        io_mode,
+                        clock,
+                        reply,
+                    )
+                };
+                let least = first_readable.filter(|_| overtaken >= OVERTAKINGS);
+                let of_checkpoint =
+                    least.and_then(|it| store.read_checkpoint(it, |it| read(Some(it))));
+                of_checkpoint.unwrap_or_else(|| read(None))
+            }
         };
         let attempt = match (attempt, abreast_budget::check()) {
             // A transaction checks the budget before it commits, and asks for nothing afterwards.
@@ -188,7 +212,7 @@ pub(crate) fn execute<J: Job>(
             }
             Err(Interrupted::MustWrite) => return Outcome::MustWrite,
             Err(Interrupted::Aborted(why)) => return Outcome::Refused(errors::aborted(why)),
-            Err(_) => {}
+            Err(why) => overtaken += usize::from(why == Interrupted::SnapshotTooOld),
         }
     }
     if io_mode == IoMode::NonBlocking {
@@ -202,9 +226,9 @@ pub(crate) fn execute<J: Job>(
 /// made a difference on the primary, the job runs again as a transaction, which logs the expiry.
 /// One that walks all the keys is not worth stopping every writer for. Nor is a slow one worth any
 /// locks: it has the log's time moved on to when it began, and reads a new snapshot.
-pub(crate) fn read<J: Job>(
+fn read_from<J: Job>(
     job: &J,
-    store: &Store,
+    (store, checkpoint): (&Store, Option<&CheckpointSource<'_>>),
     sequencer: Option<&Sequencer>,
     now_ms: impl Fn() -> u64 + Copy,
     io_mode: IoMode,
@@ -212,7 +236,8 @@ pub(crate) fn read<J: Job>(
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     let count_from_ms = || now_ms().max(clock.count_from_ms());
-    let (start, mut snapshot) = (reply.mark(), store.snapshot(io_mode).with_clock(&count_from_ms));
+    let snapshot = checkpoint.map_or_else(|| store.snapshot(io_mode), CheckpointSource::snapshot);
+    let (start, mut snapshot) = (reply.mark(), snapshot.with_clock(&count_from_ms));
     // A slow read is judged by when it began.
     let began_ms = (io_mode == IoMode::Blocking).then(now_ms);
     let mut effect = match job.run(&mut snapshot, reply) {
@@ -243,6 +268,19 @@ pub(crate) fn read<J: Job>(
         return Ok(Outcome::Refused(errors::unavailable(Unavailable::Stale, false)));
     }
     Ok(Outcome::Read(snapshot.end().position, effect))
+}
+
+#[cfg(test)]
+fn read<J: Job>(
+    job: &J,
+    store: &Store,
+    sequencer: Option<&Sequencer>,
+    now_ms: impl Fn() -> u64 + Copy,
+    io_mode: IoMode,
+    clock: ClockTrust,
+    reply: &mut Reply<'_>,
+) -> Result<Outcome<J::Effect>, Interrupted> {
+    read_from(job, (store, None), sequencer, now_ms, io_mode, clock, reply)
 }
 
 fn distrusted<E>(doubt: ClockDoubt) -> Outcome<E> {

@@ -102,7 +102,6 @@ impl std::ops::Deref for ShardFilter {
     }
 }
 
-#[cfg(test)]
 impl From<Filter> for ShardFilter {
     fn from(filter: Filter) -> Self {
         Self { all: Arc::new([filter]), shard: 0 }

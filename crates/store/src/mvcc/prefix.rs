@@ -32,6 +32,11 @@ pub(crate) struct Prefix {
 }
 
 impl Prefix {
+    /// One with no older readers.
+    pub(crate) fn alone(end: Mark) -> Self {
+        Self { end, ..Self::default() }
+    }
+
     /// Whether anybody may still read a version that holds from `from` until `replaced`. An
     /// out-of-date prefix errs on the side of yes.
     #[inline]
@@ -53,7 +58,7 @@ pub(crate) struct Prefixes {
 
 impl Prefixes {
     pub(crate) fn new(end: Mark) -> Self {
-        let first = Arc::new(Prefix { end, ..Prefix::default() });
+        let first = Arc::new(Prefix::alone(end));
         let held = Mutex::new(vec![(end.position, Arc::downgrade(&first))]);
         Self { current: ArcSwap::new(first), held }
     }

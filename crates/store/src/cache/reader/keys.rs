@@ -182,7 +182,12 @@ impl Reader<'_> {
                 (first_hash(first).max(start)..first_hash(first + run.len()), 0);
             if run[0].is_based_on_engine {
                 self.with_engine(|engine| {
-                    engine.snapshot().keys(hashes, &mut |key| {
+                    let mut current = None;
+                    let files = match self.checkpoint {
+                        Some(checkpoint) => checkpoint.files,
+                        None => &**current.insert(engine.snapshot()),
+                    };
+                    files.keys(hashes, &mut |key| {
                         let place = Cursor::of(key.hash);
                         if added >= limit && last != Some(place) {
                             stopped_at = Some(place.hashes().start);
