@@ -74,7 +74,8 @@ impl Changes {
         let (memory, prefix) = (&store.memory, store.prefixes.current());
         // The collections stay marked, so that writers do not list them again meanwhile.
         let (chunks, listed) = memory.take_turn(shard, span.urgent, |shard| {
-            let chunks: Vec<_> = shard.headers.chunks().newer_than(span.from).collect();
+            let chunks = shard.headers.chunks();
+            let chunks = chunks.prefetched(chunks.newer_than(span.from));
             let next = Vec::with_capacity(shard.collections.listed.len());
             (chunks, std::mem::replace(&mut shard.collections.listed, next))
         });

@@ -227,6 +227,20 @@ impl Chunks {
         self.rest[number].serial = std::mem::replace(&mut self.free, number as u32);
     }
 
+    /// Prefetches a version's links.
+    #[inline(always)]
+    pub(crate) fn prefetch_links(&self, at: Address, burst: &mut Burst) {
+        self.get(at.chunk()).buffer.prefetch_at(at.offset(), Intent::Write, burst);
+    }
+
+    /// Lists some chunks' `numbers`, and prefetches their starts, since they are about to be read.
+    pub(crate) fn prefetched(&self, numbers: impl IntoIterator<Item = usize>) -> Vec<usize> {
+        let (numbers, mut burst) = (Vec::from_iter(numbers), Burst::new());
+        numbers.iter().for_each(|it| self.get(*it).buffer.prefetch_at(0, Intent::Read, &mut burst));
+        burst.issue();
+        numbers
+    }
+
     /// Prefetches what changes in a version's chunk when the version is replaced.
     #[inline(always)]
     pub(crate) fn prefetch_chunk_of(&self, version: Stored<'_>, burst: &mut Burst) {

@@ -323,7 +323,10 @@ impl Headers {
         for version in chunk.versions().inspect(|_| count += 1) {
             if version.links().replaced > checkpointed {
                 let key = Key::new(secret, version.key());
-                self.buckets().prefetch(key.tag(), Intent::Write, &mut burst);
+                match version.links().newer {
+                    Some(newer) => self.chunks.prefetch_links(newer, &mut burst),
+                    None => self.buckets().prefetch(key.tag(), Intent::Write, &mut burst),
+                }
                 wanted.push(Candidate { key, version, place: None, was_read: false });
             }
         }

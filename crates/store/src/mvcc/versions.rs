@@ -349,17 +349,23 @@ impl Buffer {
     /// Each version says where the next begins, so this prefetches ahead of them.
     #[inline]
     pub(crate) fn versions(&self) -> impl Iterator<Item = Stored<'_>> {
-        const AHEAD: usize = 1024;
+        const AHEAD: usize = 2048;
         let (mut offset, mut fetched) = (0, 0);
         std::iter::from_fn(move || {
             while fetched < self.len().min(offset + AHEAD) {
-                Intent::Read.prefetch_bytes(self.start.as_ptr().wrapping_add(fetched), AHEAD / 2);
-                fetched += AHEAD / 2;
+                Intent::Read.prefetch_bytes(self.start.as_ptr().wrapping_add(fetched), AHEAD / 4);
+                fetched += AHEAD / 4;
             }
             let version = (offset < self.len()).then(|| self.at(offset))?;
             offset += version.size();
             Some(version)
         })
+    }
+
+    /// Prefetches the front of the version at `offset`.
+    #[inline(always)]
+    pub(crate) fn prefetch_at(&self, offset: usize, intent: Intent, burst: &mut Burst) {
+        burst.add_bytes(self.start.as_ptr().wrapping_add(offset), size_of::<Front>(), intent);
     }
 
     /// Prefetches where a version with `payload` bytes of key and value will go.
