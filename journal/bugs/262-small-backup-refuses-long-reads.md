@@ -1,4 +1,4 @@
-# B262: a small backup refuses most long reads under heavy writes (open)
+# B262: a small backup refuses most long reads under heavy writes
 
 Found by the check of the promises. It came with the changes that ended the stall of replay.
 
@@ -23,8 +23,15 @@ So the guess explains about half, and the second change nothing. Neither was kep
 With both in the release profile, side by side on an idle machine, `dd71895` refused 52%, 85% and 71%, and 0.2 refused 7%, 54% and 29%. So it is worse in every pair, but 0.2 has the fault too when writes are fast enough.
 The script did not show it in one whole CI run, so its verdict varies with the machine's load.
 
-**Next:** log why each checkpoint stopped waiting. The other reason is a backlog above `NO_SLACK`. Replay now goes on where it used to stop, so a backup's backlog may stay above that under overload.
+## Outcome
+
+Mended. Any rule for how long a checkpoint waits has to choose between the reader and the node's memory. So a read that has been overtaken twice now
+[reads the last checkpoint's files](../../crates/store/src/cache/reader/checkpoint.rs), which are immutable. That checkpoint is no older than what the first attempt could read, so `AT` and the order of a connection's reads hold.
+Such a read pins no versions and delays no checkpoint. It keeps the files' space from being reused until it ends.
+
+In three runs of 15 s on six busy cores, 0 of 28, 21 and 34 reads were refused. The price is time: with no cache, each took about a second, counting its first two attempts.
+It is still refused if the engine does not have such a checkpoint within a second, as on a full disk.
 
 ## Test
 
-`tests/bugs/replay/small_backup_refuses_long_reads.py` is expected to fail.
+`tests/bugs/replay/small_backup_refuses_long_reads.py`, and `a_reader_of_a_checkpoint_outlasts_later_ones` in the store.

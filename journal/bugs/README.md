@@ -264,5 +264,5 @@
 | [B259](259-slow-patterns-delay-messages.md) | slow patterns delay every subscriber of a node (open) | **open** | [1](../../tests/bugs/clients/slow_patterns_delay_messages.py) |
 | [B260](260-script-overruns-cpu-limit.md) | a script can overrun the CPU limit inside one instruction (open) | **open** | [1](../../tests/bugs/clients/script_overruns_cpu_limit.py) |
 | [B261](261-steady-subscriber-sets-pace.md) | a subscriber that nearly keeps up delays the others without end (open) | **open** | [1](../../tests/bugs/clients/steady_subscriber_sets_pace.py) |
-| [B262](262-small-backup-refuses-long-reads.md) | a small backup refuses most long reads under heavy writes (open) | **open** | [1](../../tests/bugs/replay/small_backup_refuses_long_reads.py) |
+| [B262](262-small-backup-refuses-long-reads.md) | a small backup refuses most long reads under heavy writes | mended | [1](../../tests/bugs/replay/small_backup_refuses_long_reads.py) |
 | [B263](263-tls-refusal-is-silent.md) | TLS clients beyond `--max-clients` were refused without a trace | mended | [1](../../tests/bugs/clients/tls_refusal_is_silent.py) |
