@@ -73,7 +73,7 @@ pub enum Error {
     /// Something was written by an earlier version of the program.
     #[error(
         "{0} is from an earlier version of Abreast, and has been left as it is. Serve it with that \
-        version, and copy the data into a new cluster with `scripts/copy-keys.py`, as \
+        version, and copy the data into a new cluster with `abreast import`, as \
         docs/upgrading.md says"
     )]
     OldFormat(String),

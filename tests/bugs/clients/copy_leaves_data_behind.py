@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""scripts/copy-keys.py copies database 0, and reports success though the source has more.
+"""An import copies database 0, and reports success though the source has more.
 Should: each thing is either usable at the target, or is named and makes the script fail. The rest is copied.
-usage: SCRIPT ABREAST [COPY-KEYS]   (exit 1: the bug shows). Needs redis-py and redis-server."""
+usage: SCRIPT ABREAST   (exit 1: the bug shows). Needs redis-server."""
 
 import atexit
 import os
@@ -10,7 +10,6 @@ import sys
 import time
 
 from cluster import Cluster, Conn
-from paths import ROOT
 from rewind import judge
 
 REDIS_PORT = 7490
@@ -28,21 +27,21 @@ def shows() -> bool:
     cluster = Cluster(sys.argv[1], 7400, n=2, memory="256MiB")
     target = cluster.base + cluster.ready()
     options = ["--bind", "127.0.0.1", "--port", str(REDIS_PORT), "--save", "", "--dir", cluster.dir]
+    options += ["--repl-diskless-sync-delay", "0"]
     socket = f"{cluster.dir}/redis.sock"
     redis = subprocess.Popen(["redis-server", *options, "--unixsocket", socket], stdout=subprocess.DEVNULL)
     atexit.register(redis.kill)
     while not os.path.exists(socket):
         assert redis.poll() is None
         time.sleep(0.02)
-    script = [sys.executable, *(sys.argv[2:] or [f"{ROOT}/scripts/copy-keys.py"])]
     is_wrong = False
     for name, make, use, answer in THINGS:
         Conn(target)("FLUSHALL")
         plain = [["SET", f"photo:{number}", "x"] for number in range(50)]
         Conn(REDIS_PORT).pipe([["FLUSHALL"], *plain, *make])
         assert Conn(REDIS_PORT).pipe(use)[-1] == answer
-        urls = [f"redis://127.0.0.1:{port}" for port in (REDIS_PORT, target)]
-        copy = subprocess.run([*script, *urls], capture_output=True, text=True, check=False)
+        command = [sys.argv[1], "import", f"redis://127.0.0.1:{REDIS_PORT}", f"127.0.0.1:{target}"]
+        copy = subprocess.run(command, capture_output=True, text=True, check=False)
         is_usable = Conn(target).pipe(use)[-1] == answer
         is_honest = copy.returncode == 0 if is_usable else copy.returncode == 1 and name in copy.stderr
         copied = Conn(target)("EXISTS", *(request[1] for request in plain))

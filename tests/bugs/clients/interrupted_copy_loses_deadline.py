@@ -1,62 +1,95 @@
 #!/usr/bin/env python3
-"""scripts/copy-keys.py sends a key's deadline only after its contents. If the copy is cut short in between, and the key expires
-at the source before the copy is run again, it lasts for ever at the target.
-Should: wherever the copy is cut, a key that is at the target has its deadline.
-usage: SCRIPT ABREAST   (exit 1: the bug shows). Needs redis-py."""
+"""An import sends a key's deadline only after its contents. If it is cut short in between, and the key expires
+at the source before it is run again, the key lasts for ever at the target.
+Should: wherever the import is cut, a key that is at the target has its deadline.
+usage: SCRIPT ABREAST   (exit 1: the bug shows)"""
 
 import itertools
+import socket
+import subprocess
+import sys
+import threading
+import time
+from contextlib import suppress
+from io import BufferedIOBase
 
-from rewind import *
-from paths import ROOT
+from cluster import Cluster, Conn
+from rewind import judge
 
-SCRIPT, PROXY = f"{ROOT}/scripts/copy-keys.py", 7490
+PROXY = 7490
 
 
-def copy(source, target, limit):
-    """Whether a copy succeeds if the target's connection is cut after `limit` requests."""
+def read_request(stream: BufferedIOBase) -> bytes:
+    """Empty at the end. No word here has a line break."""
+    first = stream.readline()
+    return first + b"".join(stream.readline() for _ in range(2 * int(first[1:] or 0)))
+
+
+def pass_replies(far: socket.socket, near: socket.socket) -> None:
+    while replies := far.recv(1 << 16):
+        with suppress(OSError):
+            near.sendall(replies)
+
+
+def succeeds(file: str, target: int, limit: int) -> bool:
+    """Whether an import succeeds if it is killed in place of its request number `limit`."""
+    numbers = itertools.count()
+
+    def pass_requests(near: socket.socket) -> None:
+        with near, near.makefile("rb") as requests, socket.create_connection(("127.0.0.1", target)) as far:
+            for end in near, far:
+                end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            replies = threading.Thread(target=pass_replies, args=(far, near))
+            replies.start()
+            with suppress(ConnectionError):
+                while request := read_request(requests):
+                    if next(numbers) >= limit:
+                        importer.kill()
+                        break
+                    far.sendall(request)
+            far.shutdown(socket.SHUT_WR)
+            replies.join()
+
     with socket.create_server(("127.0.0.1", PROXY)) as listener:
-        listener.settimeout(20)
-        urls = [f"redis://127.0.0.1:{port}" for port in (source, PROXY)]
-        script = subprocess.Popen([sys.executable, SCRIPT, *urls], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        near, far = Conn.__new__(Conn), Conn(target)
-        with listener.accept()[0] as caller, caller.makefile("rb") as near.f:
-            for _ in range(limit):
-                if not near.f.peek(1):
-                    break
-                request = near.read()
-                far.s.sendall(enc(request))
-                # No reply here has a bulk string, so each is one line, and one more for each element.
-                reply = far.f.readline()
-                reply += b"".join(far.f.readline() for _ in range(int(reply[1:]) if reply[:1] == b"*" else 0))
-                caller.sendall(reply)
-    return script.wait(20) == 0
+        listener.settimeout(0.005)
+        importer = subprocess.Popen([sys.argv[1], "import", file, f"127.0.0.1:{PROXY}"], stdout=subprocess.DEVNULL)
+        threads = []
+        while importer.poll() is None:
+            with suppress(TimeoutError):
+                threads.append(threading.Thread(target=pass_requests, args=(listener.accept()[0],)))
+                threads[-1].start()
+    for thread in threads:
+        thread.join()
+    return importer.returncode == 0
 
 
-def shows():
-    clusters = [Cluster(sys.argv[1], base, n=2) for base in (7400, 7440)]
-    ports = [cl.base + cl.ready() for cl in clusters]
-    old, new = map(Conn, ports)
+def shows() -> bool:
+    cluster = Cluster(sys.argv[1], 7400, n=2)
+    target, file = cluster.base + cluster.ready(), f"{cluster.dir}/key.rdb"
+    node, is_wrong = Conn(target), False
     for _ in range(200):  # Nodes that have just started may refuse deadlines.
-        if all(c("SET", "k", 1, "EX", 3600) == "OK" for c in (old, new)):
+        if node("SET", "k", 1, "EX", 3600) == "OK":
             break
         time.sleep(0.05)
-    immortal = []
-    for write in ["SET", "k", "v"], ["RPUSH", "k", *range(600)]:
-        for limit in itertools.count(1):
-            assert limit < 30
-            new("DEL", "k")
-            old.pipe([["DEL", "k"], write, ["EXPIRE", "k", 3600]])
-            deadline = old("PEXPIRETIME", "k")
-            assert deadline > 0
-            if copy(*ports, limit):
-                assert new("PEXPIRETIME", "k") == deadline
+    # The list takes more than one block.
+    for write in ["SET", "k", "v"], ["RPUSH", "k", *map(str, range(3000))]:
+        node.pipe([["FLUSHALL"], write, ["EXPIRE", "k", 3600]])
+        deadline, partial_lengths = node("PEXPIRETIME", "k"), set()
+        subprocess.run([sys.argv[1], "export", f"127.0.0.1:{target}", file], check=True)
+        for limit in range(1000):
+            node("FLUSHALL")
+            if succeeds(file, target, limit):
                 break
-            if new("PEXPIRETIME", "k") == -1:
-                assert old("PEXPIRE", "k", 0) == 1
-                subprocess.run([sys.executable, SCRIPT, *(f"redis://127.0.0.1:{port}" for port in ports)], check=True)
-                print(f"{write[0]}, cut after {limit} requests and run again: TTL {old('TTL', 'k')} at the source, {new('TTL', 'k')} at the target")
-                immortal.append(new("TTL", "k") == -1)
-    return any(immortal)
+            if node("PEXPIRETIME", "k") not in (-2, deadline):
+                print(f"{write[0]}, cut after {limit} requests: TTL {node('TTL', 'k')} at the target")
+                is_wrong = True
+            if write[0] == "RPUSH":
+                partial_lengths |= {node("LLEN", "k")} - {0, 3000}
+        print(f"{write[0]}: cut at each of {limit} requests")
+        assert limit < 999
+        assert node("PEXPIRETIME", "k") == deadline
+        assert partial_lengths or write[0] == "SET", "no cut fell within the list"
+    return is_wrong
 
 
 judge(shows)

@@ -18,7 +18,8 @@ use super::source::backlog::{Backlog, CANNOT_RESUME};
 use super::source::{Server, Source, SourceArgs};
 use super::survey::{self, OnlyDatabase, Selection, Survey};
 use super::target::Cluster;
-use super::target::lane::{Block, Destination, Lane, Stored};
+use super::target::block::Block;
+use super::target::lane::{Destination, Lane, Stored};
 use crate::target::Target;
 
 const HOLD_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);

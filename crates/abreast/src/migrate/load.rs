@@ -8,13 +8,14 @@ use std::sync::mpsc::{self, SyncSender};
 
 use abreast_commands::{Database, IMPORT_LANES};
 use abreast_rdb::{Item, Part, StreamId, StreamPart};
-use abreast_resp::{Double, Protocol, Reply};
+use abreast_resp::Double;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::survey::{Selection, begin_pass, obstacle};
-use super::target::lane::{BLOCK_BYTES, Block, Destination, PARCEL_BYTES, Stored};
+use super::target::block::{BLOCK_BYTES, BLOCK_COMMANDS, Block, Words};
+use super::target::lane::{Destination, PARCEL_BYTES, Stored};
 
 /// Lane 0 is for the import as a whole.
 pub(super) const LANES: std::ops::Range<usize> = 1..IMPORT_LANES as usize;
@@ -23,9 +24,14 @@ const STRING_PART_BYTES: usize = 4 << 20;
 /// A collection is added by commands of about so many words.
 const COMMAND_WORDS: usize = 256;
 
-/// A lane's mark: the run that began the load, and how many blocks and keys the lane has written.
+/// How far a lane has come.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Mark(u32, u64, u64);
+struct Mark {
+    /// The run of the program that began the load.
+    run: u32,
+    blocks: u64,
+    keys: u64,
+}
 
 impl Mark {
     fn of(lane: &Stored) -> Self {
@@ -39,12 +45,12 @@ impl Mark {
 
 /// The mark that each lane has to be given before a load.
 pub(super) fn first_mark(run: u32) -> String {
-    Mark(run, 0, 0).encode()
+    Mark { run, ..Mark::default() }.encode()
 }
 
 /// How many keys a load has written so far.
 pub(super) fn written_keys(lanes: &[Stored]) -> u64 {
-    lanes[LANES].iter().map(|lane| Mark::of(lane).2).sum()
+    lanes[LANES].iter().map(|lane| Mark::of(lane).keys).sum()
 }
 
 /// Writes what the lanes' marks do not show to be written already.
@@ -90,12 +96,20 @@ fn feed_all(file: &File, wanted: &Selection, mut feeds: Vec<Feed>) -> anyhow::Re
     feeds.into_iter().try_for_each(Feed::finish)
 }
 
+/// A block that is being filled.
+#[derive(Default)]
+struct OpenBlock {
+    block: Block,
+    /// Strings with no deadline, which will be one `MSET`.
+    strings: Words,
+    /// How many keys start in it.
+    new_keys: u64,
+}
+
 /// Gathers one lane's commands into blocks, and those into parcels for its thread.
 struct Feed {
-    /// The block that is being filled for each database.
-    open: [Block; Database::COUNT],
-    /// How many keys start in each of those.
-    new_keys: [u64; Database::COUNT],
+    /// One for each database.
+    open: [OpenBlock; Database::COUNT],
     /// That of the current key.
     database: u8,
     /// After the last block that was closed.
@@ -107,30 +121,37 @@ struct Feed {
 }
 
 impl Feed {
-    fn new(Mark(run, saved_blocks, _): Mark, sender: SyncSender<Vec<Block>>) -> Self {
-        let (open, new_keys, database, parcel, parcel_bytes) = Default::default();
-        Self {
-            open,
-            new_keys,
-            database,
-            mark: Mark(run, 0, 0),
-            saved_blocks,
-            parcel,
-            parcel_bytes,
-            sender,
-        }
+    fn new(saved: Mark, sender: SyncSender<Vec<Block>>) -> Self {
+        let (open, database, parcel, parcel_bytes) = Default::default();
+        let (mark, saved_blocks) = (Mark { run: saved.run, ..Mark::default() }, saved.blocks);
+        Self { open, database, mark, saved_blocks, parcel, parcel_bytes, sender }
     }
 
-    fn block(&mut self) -> &mut Block {
+    fn open(&mut self) -> &mut OpenBlock {
         &mut self.open[usize::from(self.database)]
     }
 
+    fn close_if_full(&mut self) -> anyhow::Result<()> {
+        let OpenBlock { block, strings, .. } = self.open();
+        // A string of the `MSET` is two words, and half the work of a command.
+        let is_full = block.count + strings.count / 4 >= BLOCK_COMMANDS
+            || block.commands.len() + strings.bytes.len() >= BLOCK_BYTES;
+        if is_full { self.close_block() } else { Ok(()) }
+    }
+
     fn close_block(&mut self) -> anyhow::Result<()> {
-        let block = std::mem::take(self.block());
-        self.block().commands.reserve(block.commands.len().min(BLOCK_BYTES));
-        self.mark.1 += 1;
-        self.mark.2 += std::mem::take(&mut self.new_keys[usize::from(self.database)]);
-        if self.mark.1 > self.saved_blocks {
+        let open = self.open();
+        if open.strings.count > 0 {
+            open.block.push_with(&[b"MSET"], &mut open.strings);
+        }
+        let (block, new_keys) =
+            (std::mem::take(&mut open.block), std::mem::take(&mut open.new_keys));
+        if block.count == 0 {
+            return Ok(());
+        }
+        self.mark.blocks += 1;
+        self.mark.keys += new_keys;
+        if self.mark.blocks > self.saved_blocks {
             self.parcel_bytes += block.commands.len();
             self.parcel.push(Block { database: self.database, mark: self.mark.encode(), ..block });
         }
@@ -145,9 +166,7 @@ impl Feed {
     fn finish(mut self) -> anyhow::Result<()> {
         for database in 0..Database::COUNT as u8 {
             self.database = database;
-            if self.block().count > 0 {
-                self.close_block()?;
-            }
+            self.close_block()?;
         }
         self.send_parcel()
     }
@@ -162,10 +181,9 @@ struct KeyWriter {
     group: Vec<u8>,
     /// Whether a command for it has been made.
     has_begun: bool,
-    /// The command that is being gathered, and its words after the key: their number and their encoding.
+    /// The command that is being gathered, and its words after the key.
     command: &'static str,
-    word_count: usize,
-    words: Vec<u8>,
+    words: Words,
 }
 
 impl KeyWriter {
@@ -187,11 +205,16 @@ impl KeyWriter {
             Part::Stream(part) => return self.add_stream_part(part, feed),
             Part::Omitted(_) => {}
         }
-        let is_full = self.word_count >= COMMAND_WORDS || self.words.len() >= BLOCK_BYTES;
+        let is_full = self.words.count >= COMMAND_WORDS || self.words.bytes.len() >= BLOCK_BYTES;
         if is_full { self.end_command(feed) } else { Ok(()) }
     }
 
     fn add_string(&mut self, value: &[u8], feed: &mut Feed) -> anyhow::Result<()> {
+        if self.deadline_ms.is_none() && value.len() <= STRING_PART_BYTES {
+            feed.open().strings.extend(&[&self.name, value]);
+            feed.open().new_keys += 1;
+            return feed.close_if_full();
+        }
         let (first, rest) = value.split_at(value.len().min(STRING_PART_BYTES));
         self.gather("SET", &[first]);
         if let Some(deadline_ms) = self.deadline_ms {
@@ -243,31 +266,29 @@ impl KeyWriter {
     }
 
     fn gather(&mut self, command: &'static str, words: &[&[u8]]) {
-        (self.command, self.word_count) = (command, self.word_count + words.len());
-        let mut out = Reply::new(&mut self.words, Protocol::Resp2);
-        words.iter().for_each(|word| out.bulk(word));
+        self.command = command;
+        self.words.extend(words);
     }
 
     /// Adds the gathered command, if any, to the open block. Every block that writes to a key also sets its
     /// deadline, so that no interruption can leave the key without one.
     fn end_command(&mut self, feed: &mut Feed) -> anyhow::Result<()> {
-        if self.word_count == 0 {
+        if self.words.count == 0 {
             return Ok(());
         }
         let is_first = !std::mem::replace(&mut self.has_begun, true);
-        feed.new_keys[usize::from(feed.database)] += u64::from(is_first);
-        let (block, is_set) = (feed.block(), self.command == "SET");
+        feed.open().new_keys += u64::from(is_first);
+        let (block, is_set) = (&mut feed.open().block, self.command == "SET");
         if is_first && !is_set {
             block.push(&[b"DEL", &self.name]);
         }
-        let rest = (std::mem::take(&mut self.word_count), &self.words[..]);
+        let rest = &mut self.words;
         match self.command.split_once(' ') {
             Some((name, subcommand)) => {
                 block.push_with(&[name.as_bytes(), subcommand.as_bytes(), &self.name], rest)
             }
             None => block.push_with(&[self.command.as_bytes(), &self.name], rest),
         }
-        self.words.clear();
         if let Some(deadline_ms) = self.deadline_ms.filter(|_| !is_set) {
             block.push(&[
                 b"PEXPIREAT",
@@ -275,6 +296,6 @@ impl KeyWriter {
                 itoa::Buffer::new().format(deadline_ms).as_bytes(),
             ]);
         }
-        if block.is_full() { feed.close_block() } else { Ok(()) }
+        feed.close_if_full()
     }
 }

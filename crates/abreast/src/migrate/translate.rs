@@ -133,3 +133,41 @@ fn msetex<'a>(count: &[u8], rest: &[&'a [u8]]) -> Option<Step<'a>> {
     let sets = pairs.chunks(2).map(|pair| [&[&b"SET"[..]], pair, &options].concat());
     Some(Step::Replace(sets.collect(), None))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The commands are as Redis 8.8 and Valkey 9.1 send them. `!` stands for a shortfall.
+    #[test]
+    fn later_versions_commands_become_ours_or_are_named() {
+        for (theirs, ours) in [
+            ("incr z", "incr z"),
+            ("SET a 4 IFNE 2 KEEPTTL", "SET a 4 KEEPTTL"),
+            ("SET IFEQ IFEQ PXAT 9", "SET IFEQ IFEQ PXAT 9"),
+            ("MSETEX 2 b NX c 2 NX PXAT 9", "SET b NX PXAT 9;SET c 2 PXAT 9"),
+            ("HSETEX h KEEPTTL FIELDS 1 EX v", "HSET h EX v"),
+            ("HSETEX h FNX PXAT 9 FIELDS 1 f v", "HSET h f v!"),
+            ("HPEXPIREAT h 9 FIELDS 1 f", "!"),
+            ("HGETDEL h FIELDS 2 f g", "HDEL h f g"),
+            ("XADD s KEEPREF MAXLEN = 1 1-0 KEEPREF 1", "XADD s MAXLEN = 1 1-0 KEEPREF 1"),
+            ("XADD s IDMP p 1 1-2 a 1", "XADD s 1-2 a 1!"),
+            ("XTRIM s MAXLEN 3 KEEPREF", "XTRIM s MAXLEN 3"),
+            ("XDELEX s KEEPREF IDS 1 1-2", "XDEL s 1-2"),
+            ("XDELEX s DELREF IDS 1 1-2", "!"),
+            ("JSON.SET j $ 1", "!"),
+            ("SUBSCRIBE news", "!"),
+            ("MSETEX 9 a", "!"),
+        ] {
+            let found = match translate(&Vec::from_iter(theirs.split(' ').map(str::as_bytes))) {
+                Step::PassOn => theirs.to_owned(),
+                Step::Replace(commands, shortfall) => {
+                    let commands = Vec::from_iter(commands.iter().map(|words| words.join(&b' ')));
+                    String::from_utf8(commands.join(&b';')).unwrap() + shortfall.map_or("", |_| "!")
+                }
+                other => panic!("{theirs}: {other:?}"),
+            };
+            assert_eq!(found, ours);
+        }
+    }
+}

@@ -237,29 +237,6 @@ fn the_python_package_passes_its_own_tests() {
         .success();
 }
 
-/// This is what the refusal of an earlier version's data advises.
-#[test]
-fn the_script_that_copies_keys_brings_over_every_type_and_deadline() {
-    let clusters = [(); 2].map(|()| Cluster::start(2));
-    let [mut old, mut new] = clusters.each_ref().map(Cluster::connect_primary);
-    for request in ["HSET h # v#", "SADD s #", "ZADD z #.1 m#", "RPUSH l #"] {
-        old.pipeline(&(0..1200).map(|n| request.replace('#', &n.to_string())).collect::<Vec<_>>());
-    }
-    old.pipeline(&["SET text abc EX 1000", "EXPIRE l 2000", "ZADD z inf top"]);
-    // More than one write may have, in fewer members than a page.
-    for _ in 0..9 {
-        old.ask(&format!("RPUSH wide {}", "w".repeat(8 << 20)));
-    }
-    new.ask("RPUSH l from-an-earlier-attempt");
-    let urls = clusters.each_ref().map(|it| format!("redis://{}", it.address(it.primary())));
-    run(python().arg(in_repository("scripts/copy-keys.py")).args(urls)).success();
-    let reads = "DBSIZE; GET text; PEXPIRETIME text; PEXPIRETIME l; TTL s; LRANGE l 0 -1; \
-        ZRANGE z 0 -1 WITHSCORES; HLEN h; HGET h 1199; SCARD s; SISMEMBER s 1199; LLEN wide";
-    for read in reads.split("; ") {
-        assert_eq!(new.ask(read).to_string(), old.ask(read).to_string(), "{read}");
-    }
-}
-
 fn scripted(check: &str) {
     let (mut python, cluster) = (python(), Cluster::start(2));
     python.arg(in_repository("crates/abreast/tests/clients/scripted.py"));

@@ -11,7 +11,7 @@ fn assert_refused(dir: &Path, (name, json): (&str, &str), attempt: impl Fn() -> 
     fs::create_dir(dir).unwrap();
     fs::write(dir.join(name), json).unwrap();
     let complaint = attempt().failure();
-    assert!(complaint.contains("`scripts/copy-keys.py`"), "{complaint}");
+    assert!(complaint.contains("`abreast import`"), "{complaint}");
     assert_eq!(fs::read_dir(dir).unwrap().count(), 1);
     assert_eq!(fs::read_to_string(dir.join(name)).unwrap(), json);
 }

@@ -6,6 +6,7 @@ mod export;
 mod follow;
 mod import;
 mod valve;
+mod versions;
 
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};

@@ -4,6 +4,7 @@
 mod common;
 mod configuration;
 mod fuzz;
+mod migration;
 mod peers;
 mod tls;
 mod users;

@@ -34,7 +34,7 @@ impl Certificates {
         }
     }
 
-    fn options(&self) -> Vec<String> {
+    pub(crate) fn options(&self) -> Vec<String> {
         let Self { authority, certificate, key } = self;
         strings(&["--tls-ca", authority, "--tls-cert", certificate, "--tls-key", key])
     }

@@ -26,18 +26,18 @@ const FILE_BYTES: u64 = 64 << 20;
 const ACK_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
 
-pub(in crate::migrate) const CANNOT_RESUME: &str = "the source cannot go on from where this import got to: \
+pub(crate) const CANNOT_RESUME: &str = "the source cannot go on from where this import got to: \
     it has restarted, or its repl-backlog-size is too small. The cluster keeps what it has. \
     To copy everything again, run this with --flush";
 
 /// How far following has come, in bytes of the source's commands.
 #[derive(Default)]
-pub(in crate::migrate) struct Progress {
-    pub(in crate::migrate) received: AtomicU64,
+pub(crate) struct Progress {
+    pub(crate) received: AtomicU64,
     /// What the cluster has confirmed. It is zero until the snapshot has been loaded.
-    pub(in crate::migrate) saved: AtomicU64,
+    pub(crate) saved: AtomicU64,
     /// Why the source is not connected, if it is not.
-    pub(in crate::migrate) trouble: Mutex<Option<String>>,
+    pub(crate) trouble: Mutex<Option<String>>,
 }
 
 /// Some bytes in a spool file.
@@ -50,17 +50,14 @@ struct Chunk {
 }
 
 /// The reader's end. Dropping it stops the thread.
-pub(in crate::migrate) struct Backlog {
+pub(crate) struct Backlog {
     chunks: mpsc::Receiver<anyhow::Result<Chunk>>,
-    pub(in crate::migrate) progress: Arc<Progress>,
+    pub(crate) progress: Arc<Progress>,
 }
 
 impl Backlog {
     /// Starts receiving. Any snapshot must have been taken from the link.
-    pub(in crate::migrate) fn start(
-        server: Arc<Server>,
-        replication: Replication,
-    ) -> anyhow::Result<Self> {
+    pub(crate) fn start(server: Arc<Server>, replication: Replication) -> anyhow::Result<Self> {
         let Replication { link, offset, .. } = replication;
         let (sender, chunks) = mpsc::channel();
         let progress = Arc::new(Progress { received: offset.bytes.into(), ..Progress::default() });
@@ -76,7 +73,7 @@ impl Backlog {
     }
 
     /// Adds the next bytes to `out`, if any come within `wait`. Returns when they came, and their history.
-    pub(in crate::migrate) fn read(
+    pub(crate) fn read(
         &self,
         out: &mut Vec<u8>,
         wait: Duration,

@@ -14,7 +14,7 @@ use crate::access::Access;
 use crate::migrate::report;
 
 /// A snapshot of unknown length comes between two random marks of this size.
-pub(in crate::migrate) const EOF_MARK_BYTES: usize = 40;
+pub(crate) const EOF_MARK_BYTES: usize = 40;
 const CONNECT_WITHIN: Duration = Duration::from_secs(5);
 /// A server sends a line feed each second while it prepares a snapshot, and later a `PING` every ten.
 const MAX_SILENCE: Duration = Duration::from_secs(60);
@@ -27,7 +27,7 @@ impl<T: Read + Write + Send> Stream for T {}
 
 /// An error that the server has answered with.
 #[derive(Debug)]
-pub(in crate::migrate) struct Refusal(String);
+pub(crate) struct Refusal(String);
 
 impl Refusal {
     pub(super) fn code(&self) -> &str {
@@ -43,7 +43,7 @@ impl fmt::Display for Refusal {
 
 impl std::error::Error for Refusal {}
 
-pub(in crate::migrate) struct Link {
+pub(crate) struct Link {
     stream: BufReader<Box<dyn Stream>>,
     /// The socket beneath, for its timeouts.
     socket: TcpStream,
@@ -52,7 +52,7 @@ pub(in crate::migrate) struct Link {
 
 impl Link {
     /// Connects, and signs in.
-    pub(in crate::migrate) fn open(access: &Access, address: &str) -> anyhow::Result<Self> {
+    pub(crate) fn open(access: &Access, address: &str) -> anyhow::Result<Self> {
         let mut link =
             Self::connect(access, address).with_context(|| format!("cannot reach {address}"))?;
         if let Some(credentials) = &access.credentials {
@@ -97,7 +97,7 @@ impl Link {
     }
 
     /// Sends a request, and returns the first line of its answer.
-    pub(in crate::migrate) fn ask(
+    pub(crate) fn ask(
         &mut self,
         words: &[impl ToRedisArgs],
     ) -> anyhow::Result<Result<String, Refusal>> {
@@ -121,11 +121,7 @@ impl Link {
     }
 
     /// Copies the snapshot that follows the line `header` to a file.
-    pub(in crate::migrate) fn receive_snapshot(
-        &mut self,
-        header: &str,
-        mut file: &File,
-    ) -> anyhow::Result<()> {
+    pub(crate) fn receive_snapshot(&mut self, header: &str, mut file: &File) -> anyhow::Result<()> {
         let (mark, mut left) =
             match (header.strip_prefix("$EOF:"), header.strip_prefix('$').map(str::parse)) {
                 (Some(mark), _) if mark.len() == EOF_MARK_BYTES => (Some(mark), usize::MAX),

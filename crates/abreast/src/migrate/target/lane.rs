@@ -7,86 +7,24 @@
 use std::collections::VecDeque;
 
 use abreast_commands::IMPORT_LANES;
-use abreast_resp::{Limits, Parser, Protocol, Reply};
 use anyhow::{Context, bail};
 use redis::{Connection, Value};
 
+use super::block::{Block, encode};
 use super::{Cluster, Primary, explained, is_transient};
 use crate::access::explain;
-use crate::migrate::report::{Omissions, command_in};
+use crate::migrate::report::Omissions;
 
-/// A block of this size runs at once on a node's thread, and seldom waits for another's locks.
-pub(in crate::migrate) const BLOCK_COMMANDS: usize = 32;
-pub(in crate::migrate) const BLOCK_BYTES: usize = 16 << 10;
 /// How much to send at once. A lane has twice this under way.
-pub(in crate::migrate) const PARCEL_BYTES: usize = 256 << 10;
+pub(crate) const PARCEL_BYTES: usize = 256 << 10;
 /// `SELECT`, `MULTI`, `IMPORT BEGIN` and `IMPORT END`.
 const FRAMING_COMMANDS: usize = 4;
 
-pub(in crate::migrate) const NO_LIMITS: Limits =
-    Limits { max_request_bytes: usize::MAX, max_args: usize::MAX };
-
-/// Commands that are to be one record.
-#[derive(Default)]
-pub(in crate::migrate) struct Block {
-    /// The one that they start in.
-    pub(in crate::migrate) database: u8,
-    /// As they are sent.
-    pub(in crate::migrate) commands: Vec<u8>,
-    pub(in crate::migrate) count: usize,
-    /// The lane's mark afterwards. It differs from all the earlier ones.
-    pub(in crate::migrate) mark: String,
-}
-
-fn encode(out: &mut Vec<u8>, words: &[&[u8]], more_words: usize) {
-    // A request has the form of a reply that is an array of strings.
-    let mut out = Reply::new(out, Protocol::Resp2);
-    out.array(words.len() + more_words);
-    words.iter().for_each(|word| out.bulk(word));
-}
-
-impl Block {
-    pub(in crate::migrate) fn push(&mut self, words: &[&[u8]]) {
-        self.push_with(words, (0, &[]));
-    }
-
-    /// Adds a command whose last words are already encoded, and are given with their number.
-    pub(in crate::migrate) fn push_with(
-        &mut self,
-        words: &[&[u8]],
-        (count, encoded): (usize, &[u8]),
-    ) {
-        encode(&mut self.commands, words, count);
-        self.commands.extend_from_slice(encoded);
-        self.count += 1;
-    }
-
-    pub(in crate::migrate) fn is_full(&self) -> bool {
-        self.count >= BLOCK_COMMANDS || self.commands.len() >= BLOCK_BYTES
-    }
-
-    /// Names each of its commands.
-    fn describe(&mut self) -> Vec<String> {
-        let (mut parser, mut rest) = (Parser::new(NO_LIMITS), &mut self.commands[..]);
-        let (mut database, mut names) = (self.database.into(), Vec::new());
-        while let Ok(Some(len)) = parser.parse(rest) {
-            let words = Vec::from_iter(parser.args().iter().take(2).map(|it| &rest[it.clone()]));
-            if let [b"SELECT", number] = words[..] {
-                database = abreast_resp::parse_integer(number).unwrap_or(0) as u64;
-            }
-            names.push(command_in(database, &words));
-            parser.forget_args();
-            rest = &mut rest[len..];
-        }
-        names
-    }
-}
-
 /// What the cluster has stored for a lane.
 #[derive(Clone, Debug, Default)]
-pub(in crate::migrate) struct Stored {
+pub(crate) struct Stored {
     /// Empty if there is no such lane.
-    pub(in crate::migrate) mark: String,
+    pub(crate) mark: String,
     /// In how many of its blocks a command has failed.
     faulty_blocks: u64,
 }
@@ -106,20 +44,20 @@ fn read_lanes(node: &mut Connection, import: &str) -> anyhow::Result<Vec<Stored>
 
 /// What all the lanes of one import share.
 #[derive(Clone, Copy)]
-pub(in crate::migrate) struct Destination<'a> {
-    pub(in crate::migrate) cluster: &'a Cluster,
+pub(crate) struct Destination<'a> {
+    pub(crate) cluster: &'a Cluster,
     /// The name under which the cluster keeps the import's marks.
-    pub(in crate::migrate) import: &'a str,
-    pub(in crate::migrate) omissions: &'a Omissions,
+    pub(crate) import: &'a str,
+    pub(crate) omissions: &'a Omissions,
 }
 
 impl<'a> Destination<'a> {
-    pub(in crate::migrate) fn read_lanes(self) -> anyhow::Result<Vec<Stored>> {
+    pub(crate) fn read_lanes(self) -> anyhow::Result<Vec<Stored>> {
         self.cluster.primary().retry(|node| read_lanes(node, self.import))
     }
 
     /// Goes on with a lane whose mark is `saved_mark`.
-    pub(in crate::migrate) fn lane(self, number: usize, saved_mark: String) -> Lane<'a> {
+    pub(crate) fn lane(self, number: usize, saved_mark: String) -> Lane<'a> {
         let (blocks, sent, faulty_blocks, is_in_doubt) = Default::default();
         let window =
             Window { to: self, number, saved_mark, blocks, sent, faulty_blocks, is_in_doubt };
@@ -127,30 +65,30 @@ impl<'a> Destination<'a> {
     }
 }
 
-pub(in crate::migrate) struct Lane<'a> {
+pub(crate) struct Lane<'a> {
     primary: Primary<'a>,
     window: Window<'a>,
 }
 
 impl Lane<'_> {
     /// Sends `blocks`, and waits until all the earlier ones are saved.
-    pub(in crate::migrate) fn send(&mut self, blocks: Vec<Block>) -> anyhow::Result<()> {
+    pub(crate) fn send(&mut self, blocks: Vec<Block>) -> anyhow::Result<()> {
         let unsaved = blocks.len();
         self.window.blocks.extend(blocks);
         self.primary.retry(|node| self.window.advance(node, unsaved))
     }
 
     /// Waits until every block is saved.
-    pub(in crate::migrate) fn drain(&mut self) -> anyhow::Result<()> {
+    pub(crate) fn drain(&mut self) -> anyhow::Result<()> {
         if self.window.blocks.is_empty() { Ok(()) } else { self.send(Vec::new()) }
     }
 
-    pub(in crate::migrate) fn saved_mark(&self) -> &str {
+    pub(crate) fn saved_mark(&self) -> &str {
         &self.window.saved_mark
     }
 
     /// Drains it, and reports any failures that it has not seen.
-    pub(in crate::migrate) fn finish(mut self) -> anyhow::Result<()> {
+    pub(crate) fn finish(mut self) -> anyhow::Result<()> {
         self.drain()?;
         let Window { to, number, faulty_blocks, .. } = self.window;
         let lanes = self.primary.retry(|node| read_lanes(node, to.import))?;

@@ -1,5 +1,6 @@
 //! The cluster that an import writes to, whichever node is its primary.
 
+pub(super) mod block;
 pub(super) mod lane;
 
 use std::time::{Duration, Instant};

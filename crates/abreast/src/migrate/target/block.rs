@@ -1,0 +1,78 @@
+//! Commands, encoded and gathered into blocks.
+
+use abreast_resp::{Limits, Parser, Protocol, Reply};
+
+use crate::migrate::report::command_in;
+
+/// A block of this size runs at once on a node's thread, and seldom waits for another's locks.
+pub(crate) const BLOCK_COMMANDS: usize = 16;
+pub(crate) const BLOCK_BYTES: usize = 16 << 10;
+
+pub(crate) const NO_LIMITS: Limits = Limits { max_request_bytes: usize::MAX, max_args: usize::MAX };
+
+/// Some of a command's words, already encoded.
+#[derive(Default)]
+pub(crate) struct Words {
+    pub(crate) count: usize,
+    pub(crate) bytes: Vec<u8>,
+}
+
+impl Words {
+    pub(crate) fn extend(&mut self, words: &[&[u8]]) {
+        let mut out = Reply::new(&mut self.bytes, Protocol::Resp2);
+        words.iter().for_each(|word| out.bulk(word));
+        self.count += words.len();
+    }
+}
+
+/// Commands that are to be one record.
+#[derive(Default)]
+pub(crate) struct Block {
+    /// The one that they start in.
+    pub(crate) database: u8,
+    /// As they are sent.
+    pub(crate) commands: Vec<u8>,
+    pub(crate) count: usize,
+    /// The lane's mark afterwards. It differs from all the earlier ones.
+    pub(crate) mark: String,
+}
+
+pub(super) fn encode(out: &mut Vec<u8>, words: &[&[u8]], more_words: usize) {
+    // A request has the form of a reply that is an array of strings.
+    let mut out = Reply::new(out, Protocol::Resp2);
+    out.array(words.len() + more_words);
+    words.iter().for_each(|word| out.bulk(word));
+}
+
+impl Block {
+    pub(crate) fn push(&mut self, words: &[&[u8]]) {
+        self.push_with(words, &mut Words::default());
+    }
+
+    /// Adds a command that ends with the words of `rest`, and empties that.
+    pub(crate) fn push_with(&mut self, words: &[&[u8]], rest: &mut Words) {
+        encode(&mut self.commands, words, std::mem::take(&mut rest.count));
+        self.commands.append(&mut rest.bytes);
+        self.count += 1;
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.count >= BLOCK_COMMANDS || self.commands.len() >= BLOCK_BYTES
+    }
+
+    /// Names each of its commands.
+    pub(super) fn describe(&mut self) -> Vec<String> {
+        let (mut parser, mut rest) = (Parser::new(NO_LIMITS), &mut self.commands[..]);
+        let (mut database, mut names) = (self.database.into(), Vec::new());
+        while let Ok(Some(len)) = parser.parse(rest) {
+            let words = Vec::from_iter(parser.args().iter().take(2).map(|it| &rest[it.clone()]));
+            if let [b"SELECT", number] = words[..] {
+                database = abreast_resp::parse_integer(number).unwrap_or(0) as u64;
+            }
+            names.push(command_in(database, &words));
+            parser.forget_args();
+            rest = &mut rest[len..];
+        }
+        names
+    }
+}

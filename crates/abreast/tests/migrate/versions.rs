@@ -1,0 +1,111 @@
+//! Files that other versions of Redis and Valkey wrote.
+//!
+//! To record those of another version, run these tests with `RECORD=NAME` and `REDIS_SERVER=PROGRAM`.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::common::Cluster;
+use crate::common::redis::Redis;
+use crate::{assert_has, assert_same, fill, import, source, write};
+
+/// `redis-next` is Redis's main branch of December 2026, with RDB version 17.
+const VERSIONS: [&str; 6] =
+    ["redis-6.2", "redis-7.4", "redis-8.8", "redis-next", "valkey-8.1", "valkey-9.1"];
+
+fn file(version: &str, suffix: &str) -> PathBuf {
+    format!("{}/tests/migrate/files/{version}{suffix}.rdb", env!("CARGO_MANIFEST_DIR")).into()
+}
+
+fn record_if_asked(redis: &Redis, suffix: &str) {
+    if let Ok(version) = std::env::var("RECORD") {
+        fs::copy(redis.save(), file(&version, suffix)).unwrap();
+    }
+}
+
+#[test]
+fn the_same_data_is_read_from_the_file_of_every_version() {
+    let cluster = Cluster::start(2);
+    let redis = source(&cluster, &[]);
+    redis.connect().ask("CONFIG SET hash-min-template-entries 1");
+    fill(&mut redis.connect());
+    record_if_asked(&redis, "");
+    for version in VERSIONS {
+        import(file(version, ""), &cluster, &["--flush"]).success();
+        assert_same(&redis, &cluster);
+    }
+}
+
+#[test]
+fn what_later_versions_have_added_is_named_and_the_rest_is_copied() {
+    let cluster = Cluster::start(2);
+    let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());
+    let (long, mut client) = ("v".repeat(100), redis.connect());
+    let usual = format!(
+        "HSET small f 1 g 2;HSET large f 1 g {long};SADD few f g;SADD many f {long};\
+        XADD jobs 1-1 f 1;XGROUP CREATE jobs g 0;XREADGROUP GROUP g ann STREAMS jobs >;SET plain 1"
+    );
+    write(&mut client, usual.split(';'));
+    // Each version does those that it can. The module is Redis's example `hellotype`.
+    let later = "HEXPIREAT small 4000000000 FIELDS 1 f;HEXPIREAT large 4000000000 FIELDS 1 f;\
+        SEXPIREAT few 4000000000 MEMBERS 1 f;SEXPIREAT many 4000000000 MEMBERS 1 f;HELLOTYPE.INSERT module 1;\
+        XNACK jobs g FAIL IDS 1 1-1;XADD orders IDMP shop 1 * f 1;ARSET array 5 a 1 1.5 a-long-element;\
+        CONFIG SET bitmap-default-roaring yes;SETBIT bitmap 9 1";
+    client.pipeline(&Vec::from_iter(later.split(';')));
+    record_if_asked(&redis, "-later");
+
+    let named = [
+        "\"small\" in database 0: deadlines on single fields",
+        "\"large\" in database 0: deadlines on single fields",
+        "\"module\" in database 0: it has the module type hellotype",
+        "\"orders\" in database 0: the ids of idempotent producers",
+        "\"array\" in database 0: it has the type array",
+        "\"few\" in database 0: deadlines on single fields or members",
+        "\"many\" in database 0: deadlines on single fields or members",
+        "\"bitmap\" in database 0: it has the type bitmap",
+    ];
+    for (version, count) in [("valkey-9.1", 3), ("redis-8.8", 5), ("redis-next", 8)] {
+        let complaint = import(file(version, "-later"), &cluster, &["--flush"]).failure();
+        assert_has(&complaint, &named[..count]);
+        assert_eq!(complaint.matches("not copied").count(), count, "{complaint}");
+        let reads = [
+            "HMGET small f g",
+            "HLEN large",
+            "SCARD few",
+            "SCARD many",
+            "GET plain",
+            "XACK jobs g 1-1",
+        ];
+        assert_eq!(primary.pipeline(&reads), "[[1 2] 2 2 2 1 1]");
+    }
+}
+
+/// `SEED` and `ROUNDS` choose other damage, and more.
+#[test]
+fn damage_to_any_file_is_an_error_and_never_a_panic() {
+    use abreast_rdb::{Error, FileReader, Item};
+    use rand::prelude::*;
+
+    let read = |bytes: &[u8]| {
+        let mut reader = FileReader::new(bytes)?;
+        while let Some(item) = reader.next_item()? {
+            if let Item::Key(_) = item {
+                reader.read_value(|_| Ok::<_, Error>(()))?;
+            }
+        }
+        Ok::<_, Error>(reader.position())
+    };
+    let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
+    let mut rng = StdRng::seed_from_u64(number("SEED", 0));
+    let files = VERSIONS.iter().flat_map(|version| [file(version, ""), file(version, "-later")]);
+    for sound in files.flat_map(fs::read) {
+        assert_eq!(read(&sound).unwrap(), sound.len() as u64);
+        for _ in 0..number("ROUNDS", 2000) {
+            let mut bytes = sound.clone();
+            for _ in 0..rng.random_range(1..4) {
+                bytes[rng.random_range(9..sound.len())] = rng.random();
+            }
+            assert!(bytes == sound || read(&bytes).ok() != Some(sound.len() as u64));
+        }
+    }
+}
