@@ -67,6 +67,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
             report::note("abreast: stopped before the copy was whole. Run it again to go on.");
             std::process::exit(1);
         }
+        report::note("Applying the source's last writes. To give up, press Ctrl-C again.");
     })?;
     let cluster = &Cluster::find(&args.node)?;
     match source {
@@ -142,7 +143,7 @@ impl<'a> Import<'a> {
     }
 
     fn copy_and_follow(&self, server: &Arc<Server>) -> anyhow::Result<()> {
-        let earlier = self.take_over()?;
+        let earlier = if self.args.flush { None } else { self.take_over()? };
         let waiting = report::progress("waiting for the source, {elapsed}", 0);
         let mut replication = server.replicate(earlier.as_ref().map(|state| &state.offset))?;
         drop(waiting);
@@ -152,6 +153,7 @@ impl<'a> Import<'a> {
                 println!("Going on from offset {} of the source.", state.offset.bytes);
                 let (lane, keys) =
                     (self.to.lane(0, state.encode()), self.to.cluster.primary().count_keys()?);
+                state.was_empty &= state.keys_at_stop.is_none_or(|then| keys <= then);
                 if state.keys_at_stop.take() != Some(keys) && !was_held {
                     state.doubtful_until = server.latest_offset()?.bytes;
                 }
@@ -161,7 +163,7 @@ impl<'a> Import<'a> {
                 self.follow((server, &backlog), lane, state)
             });
         }
-        ensure!(earlier.is_none() || self.args.flush || self.args.replace, CANNOT_RESUME);
+        ensure!(earlier.is_none() || self.args.replace, CANNOT_RESUME);
         let (file, offset) =
             (server.receive_snapshot(&mut replication.link)?, replication.offset.clone());
         let backlog = Backlog::start(Arc::clone(server), replication)?;
@@ -209,7 +211,9 @@ impl<'a> Import<'a> {
                 block.push(&[b"FUNCTION", b"FLUSH"]);
             }
             _ if keys == 0 => {}
-            Some(earlier) if earlier.snapshot == identity && !self.args.replace => {
+            Some(earlier)
+                if earlier.snapshot == identity && keys >= written && !self.args.replace =>
+            {
                 println!("Going on after the {written} keys that an earlier run wrote.");
                 snapshot.wanted.now_ms = earlier.now_ms;
                 return Ok((earlier, lanes));
@@ -273,7 +277,7 @@ impl<'a> Import<'a> {
             mark: Following { keys_at_stop, ..state }.encode(),
             ..Block::default()
         }])?;
-        lane.finish()?;
+        self.to.report_unseen_failures(lane.finish()?)?;
         println!("Stopped at offset {offset}: the cluster has caught up with the source.");
         Ok(())
     }

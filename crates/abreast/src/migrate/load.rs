@@ -73,7 +73,9 @@ pub(super) fn load(
         let (feeds, threads): (Vec<_>, Vec<_>) = LANES.map(start).unzip();
         let fed = feed_all(file, wanted, feeds);
         // If a lane has failed, its error is the cause of any other.
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a lane panicked")).and(fed)
+        let outcomes = threads.into_iter().map(|thread| thread.join().expect("a lane panicked"));
+        let seen_failures = outcomes.sum::<anyhow::Result<u64>>()?;
+        fed.and_then(|()| to.report_unseen_failures(seen_failures))
     })
 }
 

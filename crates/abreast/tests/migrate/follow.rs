@@ -34,6 +34,9 @@ fn write_at_random(client: &mut Connection, rng: &mut StdRng) {
         "MULTI;INCR credit;DECR debit;EXEC",
         "EVAL redis.call('incr','credit')redis.call('decr','debit') 0",
         "XADD events MAXLEN ~ 500 * f #;XREADGROUP GROUP h c# STREAMS events >;XAUTOCLAIM events h c# 0 0 COUNT #",
+        "SELECT #;INCR n#;RPUSH moved #;MOVE moved 1;SELECT 0",
+        "MULTI;SELECT #;INCR n#;SELECT 0;INCR n#;EXEC",
+        "SWAPDB 1 #",
         "INCR brief#;PEXPIRE brief# 1#;PERSIST brief#",
     ];
     let shapes = Vec::from_iter((0..20).map(|_| *SHAPES.choose(rng).unwrap())).join(";");
@@ -60,6 +63,8 @@ fn a_busy_source_is_copied_exactly_through_failovers_restarts_and_lost_links() {
         let _stop = RaiseOnDrop(&stop);
         let mut import = follow(&redis, &cluster, &[]);
         for fault in 0..6 {
+            // These take a cluster milliseconds each. So they come in bursts, which the fault falls into.
+            write(&mut redis.connect(), ["SELECT 2", "INCR n", "FLUSHDB", "SWAPDB 2 3"].repeat(50));
             match fault % 3 {
                 0 => {
                     let primary = cluster.primary();

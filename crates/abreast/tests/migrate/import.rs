@@ -13,6 +13,7 @@ fn every_way_of_reading_a_server_brings_all_its_data() {
     let redis = source(&cluster, &[]);
     let (mut client, mut primary) = (redis.connect(), cluster.connect_primary());
     fill(&mut client);
+    write(&mut client, ["SELECT 15", "RPUSH l1 elsewhere", "EXPIRE l1 9000", "SELECT 0"]);
     let has_functions = client.queue_words(&["FUNCTION", "LOAD", LIBRARY]).receive() == "greetings";
     for (setting, is_key_by_key) in [
         ("CONFIG SET repl-diskless-sync yes", false),
@@ -85,6 +86,17 @@ fn the_clusters_own_keys_stay_unless_it_is_told_otherwise() {
     assert_eq!(primary.pipeline(&["DBSIZE", "LRANGE shared 0 -1"]), "[3 [a b]]");
     import(&file, &cluster, &["--flush"]).success();
     assert_same(&redis, &cluster);
+}
+
+#[test]
+fn a_database_that_a_cluster_lacks_is_named_and_can_be_copied_into_another() {
+    let cluster = Cluster::start(2);
+    let (redis, mut primary) =
+        (source(&cluster, &["--databases", "32"]), cluster.connect_primary());
+    write(&mut redis.connect(), ["SET a 0", "SELECT 20", "SET a 20"]);
+    assert_has(&import(redis.url(), &cluster, &[]).failure(), &["\"a\" in database 20"]);
+    import(redis.url(), &cluster, &["--database", "20:3"]).success();
+    assert_eq!(primary.pipeline(&["GET a", "SELECT 3", "GET a"]), "[0 OK 20]");
 }
 
 #[test]

@@ -126,7 +126,7 @@ const SYNTAX: &str = "
     flushall flushdb: [ SYNC|ASYNC ]
     keys: g
     restore: k i v [ REPLACE ] [ ABSTTL ] [ IDLETIME|FREQ i ]
-    import: BEGIN|END x i x
+    import: BEGIN|END x i x [ i ]
     import: CONSUMER k m m i [ ( i i i ) ]
     import: MARK x i
     replconf: capa|version x

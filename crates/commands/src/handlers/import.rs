@@ -5,9 +5,9 @@
 //!
 //! ```text
 //! MULTI
-//! IMPORT BEGIN name lane old-mark      ends the block, unless that is the lane's mark
+//! IMPORT BEGIN name lane old-mark database     ends the block, unless both are the current ones
 //! any commands
-//! IMPORT END name lane new-mark        is in the same record as their writes
+//! IMPORT END name lane new-mark                is in the same record as their writes
 //! EXEC
 //! ```
 //!
@@ -68,7 +68,9 @@ fn check_sizes(args: &Args) -> Outcome {
 }
 
 pub(crate) fn begin(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-    if Lane::load(view, args)?.1.mark != args[4] {
+    // The database is another if a `SELECT` that was pipelined before the block has been refused.
+    let is_elsewhere = integer(args[5])? != args.context().database.number().into();
+    if Lane::load(view, args)?.1.mark != args[4] || is_elsewhere {
         // The view may only have missed the block before this one.
         let out_of_turn = Interrupted::Aborted(Abort::OutOfTurn);
         return Err(if view.is_provisional() { Interrupted::Retry } else { out_of_turn }.into());

@@ -27,7 +27,7 @@ const COMMANDS: &[Command] = &[
 
 #[rustfmt::skip]
 const IMPORT: &[Command] = &[
-    write("import|begin", 5, KeySpec::None, import::begin, "Ends its block unless a lane has the given mark.").with(IMPORTS),
+    write("import|begin", 6, KeySpec::None, import::begin, "Ends its block unless a lane has the given mark.").with(IMPORTS),
     write("import|consumer", -6, KeySpec::Range { first: 2, last: 2, step: 1 }, streams::import::consumer, "Gives a stream's consumer its time and its pending entries.").with(IMPORTS),
     write("import|end", 5, KeySpec::None, import::end, "Sets a lane's mark.").with(IMPORTS),
     server("import|help", 2, Help, "Lists the subcommands."),

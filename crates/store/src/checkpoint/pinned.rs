@@ -3,15 +3,15 @@
 //! It reads only the engine's immutable files. So it takes no locks, leaves the cache alone, and keeps
 //! no versions in memory. Its cost is that the disk space of those files is not reused meanwhile.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::{ControlFlow, RangeBounds};
 
 use abreast_engine::{ALL_HASHES, Bytes, Found, Lookup, Snapshot, Target};
 use abreast_log::{Mark, Totals};
 use abreast_view::{
-    Borrower, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted, View,
-    Visitor,
+    Borrower, Catalog, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted,
+    View, Visitor,
 };
 
 use crate::Error;
@@ -28,6 +28,7 @@ pub struct PinnedCheckpoint<'a> {
     pub mark: Mark,
     secret: &'a HashSecret,
     go_on: &'a dyn Fn() -> bool,
+    catalog: OnceCell<Catalog>,
     /// Why a read was interrupted, if the engine failed.
     failure: Cell<Option<Error>>,
 }
@@ -39,7 +40,7 @@ impl<'a> PinnedCheckpoint<'a> {
         secret: &'a HashSecret,
         go_on: &'a dyn Fn() -> bool,
     ) -> Self {
-        Self { snapshot, mark, secret, go_on, failure: Cell::new(None) }
+        Self { snapshot, mark, secret, go_on, catalog: OnceCell::new(), failure: Cell::new(None) }
     }
 
     pub(crate) fn into_error(self) -> Error {
@@ -172,6 +173,15 @@ impl View for PinnedView<'_> {
                 return Ok(());
             }
         }
+    }
+
+    fn catalog(&mut self) -> Result<&Catalog, Interrupted> {
+        let mut catalog = Catalog::INITIAL;
+        if self.checkpoint.catalog.get().is_none() {
+            let key = HashedKey::new(self.hash_secret(), Catalog::KEY);
+            self.read(key, Catalog::FIELD, &mut |stored| catalog = Catalog::decode(stored))?;
+        }
+        Ok(self.checkpoint.catalog.get_or_init(|| catalog))
     }
 
     fn totals(&self) -> Totals {

@@ -31,8 +31,9 @@ pub(crate) struct Stored {
 
 /// Reads all the lanes of an import, in a block that only the primary takes, since it might write.
 fn read_lanes(node: &mut Connection, import: &str) -> anyhow::Result<Vec<Stored>> {
+    redis::cmd("SELECT").arg(0).exec(node)?;
     let mut block = redis::pipe();
-    block.atomic().cmd("IMPORT").arg(("BEGIN", "no import has this name", 0, "")).ignore();
+    block.atomic().cmd("IMPORT").arg(("BEGIN", "no import has this name", 0, "", 0)).ignore();
     (0..IMPORT_LANES).for_each(|lane| _ = block.cmd("IMPORT").arg(("MARK", import, lane)));
     let lanes: Vec<Value> = block.query(node)?;
     let stored = |lane| {
@@ -54,6 +55,16 @@ pub(crate) struct Destination<'a> {
 impl<'a> Destination<'a> {
     pub(crate) fn read_lanes(self) -> anyhow::Result<Vec<Stored>> {
         self.cluster.primary().retry(|node| read_lanes(node, self.import))
+    }
+
+    /// Reports the failures that the cluster has counted, beyond those that the lanes have `seen`.
+    pub(crate) fn report_unseen_failures(self, seen: u64) -> anyhow::Result<()> {
+        let counted: u64 = self.read_lanes()?.iter().map(|lane| lane.faulty_blocks).sum();
+        if counted > seen {
+            let why = "they failed, and an earlier run named them, or the replies were lost in a failover";
+            self.omissions.add(format!("at least {} more writes", counted - seen), why);
+        }
+        Ok(())
     }
 
     /// Goes on with a lane whose mark is `saved_mark`.
@@ -87,16 +98,9 @@ impl Lane<'_> {
         &self.window.saved_mark
     }
 
-    /// Drains it, and reports any failures that it has not seen.
-    pub(crate) fn finish(mut self) -> anyhow::Result<()> {
-        self.drain()?;
-        let Window { to, number, faulty_blocks, .. } = self.window;
-        let lanes = self.primary.retry(|node| read_lanes(node, to.import))?;
-        if let unseen @ 1.. = lanes[number].faulty_blocks.saturating_sub(faulty_blocks) {
-            let why = "they failed, and an earlier run named them, or the replies were lost in a failover";
-            to.omissions.add(format!("at least {unseen} more writes"), why);
-        }
-        Ok(())
+    /// Drains it, and returns in how many blocks it has seen a command fail.
+    pub(crate) fn finish(mut self) -> anyhow::Result<u64> {
+        self.drain().map(|()| self.window.faulty_blocks)
     }
 }
 
@@ -145,13 +149,14 @@ impl Window<'_> {
             (self.to.import.as_bytes(), self.number.to_string(), Vec::new());
         let marks = std::iter::once(&self.saved_mark).chain(self.blocks.iter().map(|it| &it.mark));
         for (block, before) in self.blocks.iter().zip(marks).skip(self.sent) {
+            let database = block.database.to_string().into_bytes();
+            encode(&mut out, &[b"SELECT", &database], 0);
+            encode(&mut out, &[b"MULTI"], 0);
             encode(
                 &mut out,
-                &[b"SELECT", itoa::Buffer::new().format(block.database).as_bytes()],
+                &[b"IMPORT", b"BEGIN", import, lane.as_bytes(), before.as_bytes(), &database],
                 0,
             );
-            encode(&mut out, &[b"MULTI"], 0);
-            encode(&mut out, &[b"IMPORT", b"BEGIN", import, lane.as_bytes(), before.as_bytes()], 0);
             out.extend_from_slice(&block.commands);
             encode(
                 &mut out,

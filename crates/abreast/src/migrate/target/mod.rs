@@ -5,6 +5,7 @@ pub(super) mod lane;
 
 use std::time::{Duration, Instant};
 
+use abreast_commands::Database;
 use abreast_rdb::payload::Payload;
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
@@ -140,7 +141,11 @@ impl Primary<'_> {
 
     /// The keys of all databases.
     pub(super) fn count_keys(&mut self) -> anyhow::Result<u64> {
-        self.retry(|node| Ok(cmd("DBSIZE").query(node)?))
+        let mut requests = redis::pipe();
+        for database in Database::all() {
+            requests.cmd("SELECT").arg(database.number()).ignore().cmd("DBSIZE");
+        }
+        self.retry(|node| Ok(requests.query::<Vec<u64>>(node)?.into_iter().sum()))
     }
 
     /// Those of `keys` that exist. Each is a database and a name.
@@ -154,7 +159,6 @@ impl Primary<'_> {
             requests.cmd("SELECT").arg(in_database[0].0).ignore();
             in_database.iter().for_each(|(_, name)| _ = requests.exists(name));
         }
-        requests.cmd("SELECT").arg(0).ignore();
         let exist: Vec<bool> = self.retry(|node| Ok(requests.query(node)?))?;
         Ok(keys.into_iter().zip(exist).filter_map(|(key, exists)| exists.then_some(key)).collect())
     }
