@@ -166,8 +166,8 @@ impl Feed {
     }
 
     fn finish(mut self) -> anyhow::Result<()> {
-        for database in 0..Database::COUNT as u8 {
-            self.database = database;
+        for database in Database::all() {
+            self.database = database.number();
             self.close_block()?;
         }
         self.send_parcel()

@@ -3,6 +3,7 @@
 //! Redis sends effects: a script comes as its writes, an expiry as a deletion, and a random pop as the
 //! removal of what it drew. So nearly every command is passed on as it is.
 
+use abreast_commands::limits::MAX_STRING_BYTES;
 use abreast_commands::{Command, keyword};
 use abreast_resp::parse_integer;
 
@@ -35,6 +36,9 @@ pub(super) fn renews_key(words: &[&[u8]]) -> bool {
 
 /// `words` must not be empty.
 pub(super) fn translate<'a>(words: &[&'a [u8]]) -> Step<'a> {
+    if words.iter().map(|word| word.len()).sum::<usize>() > MAX_STRING_BYTES {
+        return Step::Replace(Vec::new(), Some("it is a write of more than 64 MiB"));
+    }
     let is_known = Command::of(words.iter().copied()).is_some_and(|command| {
         command.uses_data()
             && command.accepts(words.len())

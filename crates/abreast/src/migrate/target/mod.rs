@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use abreast_commands::Database;
 use abreast_rdb::payload::Payload;
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use redis::{Connection, InfoDict, RedisError, cmd};
 
@@ -33,6 +33,7 @@ pub(super) struct Cluster {
 impl Cluster {
     /// Fails at once if the given node cannot be used.
     pub(super) fn find(node: &Target) -> anyhow::Result<Self> {
+        ensure!(!node.address.contains("://"), "give the cluster as HOST:PORT, not as a URL");
         let addresses = vec![node.address.clone()].into();
         let cluster = Self { access: node.access()?, addresses };
         let probe = cluster.connect(&node.address).and_then(|mut node| {
