@@ -2,7 +2,9 @@
 
 use abreast_commands::limits::Sizes;
 use abreast_commands::{Args, Command, Context};
-use abreast_rdb::Output;
+use abreast_log::varint;
+use abreast_rdb::payload::Payload;
+use abreast_rdb::{Output, Part, StreamPart};
 use abreast_resp::{Protocol, Reply};
 use crc_fast::CrcAlgorithm::Crc64Redis;
 use rand::prelude::*;
@@ -14,7 +16,7 @@ use crate::common::{Local, Target};
 fn call(local: &mut Local, words: &[&[u8]]) -> Vec<u8> {
     let (mut out, args) = (Vec::new(), Args::new(words, &Context::PUBLIC));
     let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-    Command::find(words[0]).unwrap().run(&mut local.map, &args, reply).unwrap();
+    Command::of(words.iter().copied()).unwrap().run(&mut local.map, &args, reply).unwrap();
     out
 }
 
@@ -148,16 +150,44 @@ fn damage(body: &mut Vec<u8>, rng: &mut StdRng) {
     }
 }
 
+/// What Redis 6.2, 7.0 and 8.8 have dumped. A live Redis's times and order of members differ from run to run.
+/// With `RECORD` set, those of the `redis-server` on the path are added.
+fn recorded_payloads(redis: &mut Redis) -> Vec<Vec<u8>> {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/payloads.bin");
+    let mut recorded = std::fs::read(path).unwrap();
+    if std::env::var_os("RECORD").is_some() {
+        for compression in ["yes", "no"] {
+            redis.client.line(&format!("config set rdbcompression {compression}"));
+            for (requests, _) in values(&[3, 30]) {
+                varint::put_bytes(&mut recorded, &make(redis, &requests));
+            }
+        }
+        std::fs::write(path, &recorded).unwrap();
+    }
+    let mut rest = &recorded[..];
+    std::iter::from_fn(|| varint::take_bytes(&mut rest).map(Vec::from)).collect()
+}
+
+/// The audit names a stream's groups in text, so this destroys those whose names are not text.
+fn audit_restored(local: &mut Local, payload: &[u8]) {
+    let read = Payload::new(payload).unwrap().read_value(|part| {
+        if let Part::Stream(StreamPart::Group { name, .. }) = part
+            && str::from_utf8(name).is_err()
+        {
+            assert_eq!(call(local, &[b"xgroup", b"destroy", b"k", name]), b":1\r\n");
+        }
+        Ok::<_, abreast_rdb::Error>(())
+    });
+    read.unwrap();
+    local.audit();
+}
+
 /// `SEED` and `ROUNDS` choose other payloads, and more.
 #[test]
 fn a_damaged_payload_is_refused_with_nothing_written_or_makes_a_sound_key() {
     let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
     let (mut redis, mut rng) = (Redis::start(), StdRng::seed_from_u64(number("SEED", 0)));
-    let mut payloads = Vec::new();
-    for compression in ["yes", "no"] {
-        redis.client.line(&format!("config set rdbcompression {compression}"));
-        payloads.extend(values(&[3, 30]).iter().map(|(requests, _)| make(&mut redis, requests)));
-    }
+    let mut payloads = recorded_payloads(&mut redis);
     redis.client.line("config set sanitize-dump-payload yes");
     Sizes::TINY.use_on_this_thread();
     let (mut local, rounds, mut accepted) = (Local::default(), number("ROUNDS", 100_000), 0);
@@ -171,8 +201,8 @@ fn a_damaged_payload_is_refused_with_nothing_written_or_makes_a_sound_key() {
             assert!(local.map == before, "{} wrote", payload.escape_ascii());
             continue;
         }
-        local.audit();
         let dump = our_dump(&mut local);
+        audit_restored(&mut local, &payload);
         let reply = redis.client.call_bytes(&[b"restore", b"k", b"0", &dump, b"replace"]);
         assert_eq!(reply.texts(), ["OK"], "{}", payload.escape_ascii());
         accepted += 1;
