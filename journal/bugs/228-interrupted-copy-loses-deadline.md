@@ -25,3 +25,7 @@ Two or three more commands for each write, and one round trip less for a key wit
 ## Attack
 
 It held with collections of 60,000 members, deadlines that passed in mid-copy, reruns, and values near 64 MiB.
+
+## Since then
+
+`abreast import` has replaced the script. Each of its blocks sets the deadline of every key that it writes, and the test now cuts that at each request.

@@ -19,3 +19,7 @@ It asks the target and has no list of what Abreast lacks, so it stays right as c
 ## Test
 
 `tests/bugs/clients/copy_leaves_data_behind.py` demands of each thing that it is either usable at the target, or named with exit status 1.
+
+## Since then
+
+`abreast import` has replaced the script, and copies all four things. The test now runs that.

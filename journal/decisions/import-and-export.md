@@ -43,6 +43,8 @@ Redis's own tools refuse a key that exists unless told to replace it, and leave 
 A Redis replica whose master cannot resume empties itself. We do not: an importer that was forgotten after the cut-over would wipe the live cluster when the old Redis restarts empty.
 The one case in which it flushes unasked is an unfinished load into an empty cluster, whose number of keys is still exactly what the marks say was written.
 
+At first `--flush` went on following if it could, so that a killed import could be run again unchanged. But then a rehearsal's changes would have survived into the real copy. It now always starts again.
+
 ## Export
 
 | option | outcome |
@@ -51,3 +53,40 @@ The one case in which it flushes unasked is an unfinished load into an empty clu
 | A long read of the store in memory | The next checkpoint ends it, or it would have to keep every version. |
 | `abreast backup`, and convert the copy | Needs the disk space twice, and does nothing for `redis-cli --rdb`. |
 | **Pin a checkpoint in the engine, and stream it as the answer to `SYNC`** | Chosen. `abreast export` is then only a client that checks the file and renames it. |
+
+## The size of a block
+
+A block locks a shard for each key, and eight lanes run at once. Two blocks of 64 keys share one of the 4,096 shards 63% of the time, and two of 16 keys 6%.
+Seconds to import, in one run each, with two nodes and the importer on eight cores:
+
+| commands or strings in a block | 10 million strings | 5 million strings and hashes, half with deadlines |
+| --- | --- | --- |
+| 16 | 5.5 | **5.5** |
+| 32 | **4.5** | 7.0 |
+| 64 | 4.6 | 7.6 |
+| 256 | 8.1 | 9.5 |
+| 32, with a `SET` for each string in place of one `MSET` | 4.9 | |
+
+So a block has 16 commands or 32 strings. We expected `MSET` to spare the primary, but its CPU time only went from 15.8 to 15.3 s. The importer's went from 5.5 to 3.1 s, since it parses fewer replies.
+The aim was a million small keys a second. Strings pass it, and the mixed data misses it by about a tenth, at 3.3 µs a key on the primary. Leaving out each collection's `DEL` when the cluster is empty was not tried.
+
+## The guide, followed under load
+
+Redis 8.8 had 5 million keys, and took about 70,000 commands a second: counters, queues, and a script that renews 20,000 sessions of 3 s, raises a score and adds to a stream.
+All of that and three nodes shared six cores of a busy machine. The primary was killed once during the load and once while following.
+The lag peaked at 35 s, which is ten times a session's life, and took 90 s to go. The cut-over took 0.85 s. The 11,107 sessions that were compared had the same sum on both sides, and an export had the same `DEBUG DIGEST` as the source.
+
+## What went wrong
+
+- `SELECT` is pipelined before each block. When it was refused, the block ran in the old database. So `IMPORT BEGIN` checks the database too.
+- Ctrl-Z and `fg` interrupt a read from a socket that has a timeout. The replication link now reads again, and the lanes connect again. The `redis` crate does not, so a key-by-key read fails then, with nothing written.
+- `FLUSHDB` takes 5 ms when another database has keys. A test's source that sent one for every few writes was never caught up with. That test now sends 50 before each fault.
+- We assumed that later servers send replicas only plain effects. Redis 8.8 and Valkey 9.1 pass on `SET … IFEQ`, `MSETEX` and `HSETEX` as they are, so those are translated.
+
+## Left open
+
+- A client's command on the primary can delete an expired key that the import is holding. A Redis replica's clients cannot.
+- After a clean stop, keys that the source renewed meanwhile are only named. They could be fetched again, with `DUMP` and the source's offset in one transaction.
+- An export uses the log's mark for `verify`, so every node digests all its data. A mark that only asks for a checkpoint would spare that.
+- Following is serial. Lanes by key would be faster, but the cluster would then show states that the source never had.
+- Valkey 9.2's path hashes, and modules' metadata on keys, are skipped by code that no real file has tested.
