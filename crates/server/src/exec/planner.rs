@@ -9,6 +9,7 @@ use abreast_store::GroupPrefetch;
 
 use crate::client::Client;
 use crate::client::input::Input;
+use crate::client::plan::Plan;
 use crate::client::request::Request;
 use crate::exec::jobs::Queue;
 
@@ -17,6 +18,14 @@ const MAX_GROUP: usize = 64;
 /// Of a request with more arguments, the first keys would leave the cache before they were used.
 const MAX_ARGS: usize = 1024;
 
+/// Whether a group's writes with deadlines can run at once.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Deadlines {
+    Run,
+    /// They will wait for a check of the clock, and the expiry index would leave the cache meanwhile.
+    Wait,
+}
+
 /// Plans the next group of requests, and adds to `prefetch` the keys of those that `client` may make.
 /// `open_block` has the commands since a `MULTI` in an earlier group, which may have come long ago.
 pub(crate) fn plan_group(
@@ -24,13 +33,14 @@ pub(crate) fn plan_group(
     client: &Client,
     prefetch: &mut GroupPrefetch<'_>,
     mut open_block: Option<&Queue>,
+    deadlines: Deadlines,
 ) {
     let context = client.context();
     let mut in_block = open_block.is_some();
     for _ in 0..MAX_GROUP {
         let mut edge = None;
         let plan = |request: Request<'_>, hashes: &mut Vec<u64>| {
-            edge = add(prefetch, (client, &context), request, hashes);
+            edge = add(prefetch, (client, &context), request, hashes, deadlines);
         };
         if !input.parse_and_plan(plan) {
             break;
@@ -40,7 +50,7 @@ pub(crate) fn plan_group(
             Some(Edge::Ends) => {
                 in_block = false;
                 if let Some(block) = open_block.take() {
-                    add_queued(prefetch, (client, &context), block);
+                    prefetch_again(block.plan(), client, prefetch);
                 }
             }
             Some(Edge::ChangesContext) => break,
@@ -52,13 +62,14 @@ pub(crate) fn plan_group(
     }
 }
 
+/// Adds to `prefetch` the keys of requests that were planned too long ago to be still in the cache.
 #[inline(never)]
-fn add_queued(prefetch: &mut GroupPrefetch<'_>, client: (&Client, &Context), block: &Queue) {
-    let mut unused = Vec::new();
-    block
-        .plan()
-        .take(MAX_GROUP)
-        .for_each(|request| _ = add(prefetch, client, request, &mut unused));
+pub(crate) fn prefetch_again(plan: Plan<'_>, client: &Client, prefetch: &mut GroupPrefetch<'_>) {
+    let (context, mut unused) = (client.context(), Vec::new());
+    for request in plan.take(MAX_GROUP) {
+        unused.clear();
+        add(prefetch, (client, &context), request, &mut unused, Deadlines::Run);
+    }
 }
 
 /// Parses the next group of requests, which will not reach the store.
@@ -85,6 +96,7 @@ fn add(
     (client, context): (&Client, &Context),
     mut request: Request<'_>,
     hashes: &mut Vec<u64>,
+    deadlines: Deadlines,
 ) -> Option<Edge> {
     while let Some(id) = request.command?.server() {
         match id {
@@ -106,7 +118,7 @@ fn add(
     request.in_context(context, |args| {
         let mut is_first = true;
         let add_key = |key: &Key<'_>| {
-            match command.likely_sets_deadline(count) {
+            match command.likely_sets_deadline(count) && deadlines == Deadlines::Run {
                 true => prefetch.add_with_expiry(key.hashed(), likely_deadline),
                 false => prefetch.add(key.hashed(), command.access == Access::Write),
             }
