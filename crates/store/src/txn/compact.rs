@@ -11,9 +11,9 @@ use crate::mvcc::install::apply;
 use crate::mvcc::pages::Window;
 use crate::mvcc::rows::Context;
 use crate::mvcc::shard::Shard;
+use crate::txn::indexed_record::Member;
 use crate::txn::lock_set::Locks;
 use crate::txn::table::{Entry, Table};
-use crate::txn::writes::Member;
 
 const HEADER_WRITTEN: u8 = 1;
 const HEADER_PRESENT: u8 = 2;

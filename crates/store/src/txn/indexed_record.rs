@@ -17,7 +17,6 @@ use crate::mvcc::pages::Window;
 use crate::mvcc::rows::Context;
 use crate::mvcc::shard::Shard;
 use crate::txn::lock_set::Locks;
-use crate::txn::writes::Member;
 
 /// Up to this many keys are searched one by one. With more there is a hash table.
 const FEW_KEYS: usize = 8;
@@ -31,6 +30,9 @@ const KEY_BYTES: usize = 16;
 const KEEP_KEYS: usize = 32;
 const KEEP_MEMBERS: usize = 64;
 pub(super) const KEEP_BYTES: usize = 32 << 10;
+
+/// A field, and its value unless it is deleted.
+pub(crate) type Member<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// Where an object's value lies. `None` is a deletion.
 type Value = Option<Span>;

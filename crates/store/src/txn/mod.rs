@@ -5,6 +5,7 @@ mod events;
 pub(crate) mod hot_keys;
 mod indexed_record;
 pub(crate) mod lock_set;
+mod overlay;
 pub(crate) mod reservations;
 pub(crate) mod snapshot;
 mod table;

@@ -16,7 +16,7 @@ use crate::mvcc::pages::Window;
 use crate::mvcc::rows::Context;
 use crate::txn::compact::Compact;
 use crate::txn::events::Events;
-use crate::txn::indexed_record::{IndexedRecord, KEEP_BYTES, WrittenMembers};
+use crate::txn::indexed_record::{IndexedRecord, KEEP_BYTES, Member, WrittenMembers};
 use crate::txn::lock_set::Locks;
 
 #[cfg(test)]
@@ -27,9 +27,6 @@ const MOST_LOOSE: usize = 32 << 10;
 const MOST_LOOSE_BYTES: usize = 8 << 20;
 /// Garbage is collected when there is this much, and it is most of the record.
 const LEAST_GARBAGE: usize = 4 << 10;
-
-/// A field, and its value unless it is deleted.
-pub(crate) type Member<'a> = (&'a [u8], Option<&'a [u8]>);
 
 #[derive(Default)]
 pub(crate) struct Writes {
