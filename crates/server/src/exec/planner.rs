@@ -9,7 +9,6 @@ use abreast_store::GroupPrefetch;
 
 use crate::client::Client;
 use crate::client::input::Input;
-use crate::client::plan::Plan;
 use crate::client::request::Request;
 use crate::exec::jobs::Queue;
 
@@ -18,14 +17,6 @@ const MAX_GROUP: usize = 64;
 /// Of a request with more arguments, the first keys would leave the cache before they were used.
 const MAX_ARGS: usize = 1024;
 
-/// Whether a group's writes with deadlines can run at once.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Deadlines {
-    Run,
-    /// They will wait for a check of the clock, and the expiry index would leave the cache meanwhile.
-    Wait,
-}
-
 /// Plans the next group of requests, and adds to `prefetch` the keys of those that `client` may make.
 /// `open_block` has the commands since a `MULTI` in an earlier group, which may have come long ago.
 pub(crate) fn plan_group(
@@ -33,14 +24,13 @@ pub(crate) fn plan_group(
     client: &Client,
     prefetch: &mut GroupPrefetch<'_>,
     mut open_block: Option<&Queue>,
-    deadlines: Deadlines,
 ) {
     let context = client.context();
     let mut in_block = open_block.is_some();
     for _ in 0..MAX_GROUP {
         let mut edge = None;
         let plan = |request: Request<'_>, hashes: &mut Vec<u64>| {
-            edge = add(prefetch, (client, &context), request, hashes, deadlines);
+            edge = add(prefetch, (client, &context), request, hashes);
         };
         if !input.parse_and_plan(plan) {
             break;
@@ -50,7 +40,7 @@ pub(crate) fn plan_group(
             Some(Edge::Ends) => {
                 in_block = false;
                 if let Some(block) = open_block.take() {
-                    prefetch_again(block.plan(), client, prefetch);
+                    add_queued(prefetch, (client, &context), block);
                 }
             }
             Some(Edge::ChangesContext) => break,
@@ -62,14 +52,13 @@ pub(crate) fn plan_group(
     }
 }
 
-/// Adds to `prefetch` the keys of requests that were planned too long ago to be still in the cache.
 #[inline(never)]
-pub(crate) fn prefetch_again(plan: Plan<'_>, client: &Client, prefetch: &mut GroupPrefetch<'_>) {
-    let (context, mut unused) = (client.context(), Vec::new());
-    for request in plan.take(MAX_GROUP) {
-        unused.clear();
-        add(prefetch, (client, &context), request, &mut unused, Deadlines::Run);
-    }
+fn add_queued(prefetch: &mut GroupPrefetch<'_>, client: (&Client, &Context), block: &Queue) {
+    let mut unused = Vec::new();
+    block
+        .plan()
+        .take(MAX_GROUP)
+        .for_each(|request| _ = add(prefetch, client, request, &mut unused));
 }
 
 /// Parses the next group of requests, which will not reach the store.
@@ -96,7 +85,6 @@ fn add(
     (client, context): (&Client, &Context),
     mut request: Request<'_>,
     hashes: &mut Vec<u64>,
-    deadlines: Deadlines,
 ) -> Option<Edge> {
     while let Some(id) = request.command?.server() {
         match id {
@@ -118,7 +106,7 @@ fn add(
     request.in_context(context, |args| {
         let mut is_first = true;
         let add_key = |key: &Key<'_>| {
-            match command.likely_sets_deadline(count) && deadlines == Deadlines::Run {
+            match command.likely_sets_deadline(count) {
                 true => prefetch.add_with_expiry(key.hashed(), likely_deadline),
                 false => prefetch.add(key.hashed(), command.access == Access::Write),
             }

@@ -148,12 +148,6 @@ impl HeldBack {
         }
     }
 
-    /// Whether any request has had to wait for a check of the clock.
-    #[inline]
-    pub(crate) fn has_awaited_check(&self) -> bool {
-        self.check.is_some()
-    }
-
     /// The request has been answered.
     #[inline]
     pub(crate) fn end_request(&mut self) {

@@ -179,7 +179,7 @@ impl Connection {
 
     /// Parses its next requests, and adds what they will touch to `prefetch`.
     pub(super) fn plan(&mut self, prefetch: &mut GroupPrefetch<'_>) {
-        if let Some(State { input, session, pause: Pause::Input | Pause::Turn | Pause::Check(_) }) =
+        if let Some(State { input, session, pause: Pause::Input | Pause::Turn }) =
             self.state.as_deref_mut()
             && input.backlog() > 0
             && !self.link.takes_no_input()

@@ -9,7 +9,7 @@ use super::{Multi, QUICK_ARGS, QUICK_BLOCK_BYTES, QUICK_BYTES, Session};
 use crate::client::input::Input;
 use crate::client::memory;
 use crate::exec::misses::{DryRuns, MAX_PARKS};
-use crate::exec::planner::{self, Deadlines};
+use crate::exec::planner;
 use crate::exec::runner::{Pause, QUICK_CPU};
 
 impl Session {
@@ -79,21 +79,11 @@ impl Session {
 
     /// Plans the next group of requests, unless one is waiting, and adds its keys to `prefetch`. The
     /// caller can then fetch for several connections at once, before it has any of them work.
-    /// A group that has waited for a check of the clock has its keys added again.
     pub(crate) fn plan_ahead(&self, input: &mut Input, prefetch: &mut GroupPrefetch<'_>) {
         if input.needs_parsing() {
             self.output.prefetch();
             let open_block = (self.multi != Multi::No).then_some(&self.queue);
-            // No check can have served input that has only just come.
-            let will_wait = self.arrived.0 == 0 && self.held_back.has_awaited_check();
-            let deadlines = if will_wait { Deadlines::Wait } else { Deadlines::Run };
-            planner::plan_group(input, &self.client, prefetch, open_block, deadlines);
-        } else if self.check_began.is_some()
-            && self.service.as_ref().is_some_and(|it| it.clock.is_checked_since(self.arrived.1))
-        {
-            self.output.prefetch();
-            planner::prefetch_again(self.queue.plan(), &self.client, prefetch);
-            planner::prefetch_again(input.plan(), &self.client, prefetch);
+            planner::plan_group(input, &self.client, prefetch, open_block);
         }
     }
 
