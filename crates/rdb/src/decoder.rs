@@ -9,12 +9,9 @@ use crate::codes::{self, Version};
 use crate::input::{Buffer, Input};
 use crate::packed::Items;
 use crate::packed::Packing::{self, Intset, Listpack, Ziplist};
+use crate::part::{Sink, TOO_LONG};
 use crate::{Error, Omission, Part, Result, ensure, stream};
 
-/// Is given each part of a value.
-pub(crate) type Sink<'s, E> = dyn FnMut(Part<'_>) -> Result<(), E> + 's;
-
-pub(crate) const TOO_LONG: Part = Part::Omitted(Omission::TooLong);
 const HAS_DEADLINE: Part = Part::Omitted(Omission::MemberDeadlines);
 
 /// What a collection holds.

@@ -2,7 +2,7 @@
 
 use crate::StreamId;
 use crate::codes::{LENGTH_14, LENGTH_32, LENGTH_64, LIBRARY};
-use crate::stream::id_to_bytes;
+use crate::part::id_to_bytes;
 
 /// Where RDB bytes go. An output that can fail remembers that, and ignores what follows.
 pub trait Output {

@@ -21,8 +21,22 @@ pub enum Part<'a> {
     Omitted(Omission),
 }
 
+/// Is given each part of a value.
+pub(crate) type Sink<'s, E> = dyn FnMut(Part<'_>) -> Result<(), E> + 's;
+
+pub(crate) const TOO_LONG: Part = Part::Omitted(Omission::TooLong);
+
 /// A stream entry's id: its milliseconds and its sequence number.
 pub type StreamId = (u64, u64);
+
+pub(crate) fn id_to_bytes((ms, sequence): StreamId) -> [u8; 16] {
+    (u128::from(ms) << 64 | u128::from(sequence)).to_be_bytes()
+}
+
+pub(crate) fn id_from_bytes(bytes: [u8; 16]) -> StreamId {
+    let number = u128::from_be_bytes(bytes);
+    ((number >> 64) as u64, number as u64)
+}
 
 /// A stream is its entries, then its counters, and then each group followed by its consumers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

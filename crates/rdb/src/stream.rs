@@ -15,9 +15,9 @@ use std::io::BufRead;
 use abreast_budget::Charge;
 
 use crate::codes::{STREAM_2, STREAM_3, STREAM_4, STREAM_5};
-use crate::decoder::{Sink, TOO_LONG};
 use crate::input::{Buffer, Input};
 use crate::packed::{Item, Items, Listpack, Packing};
+use crate::part::{Sink, TOO_LONG, id_from_bytes, id_to_bytes};
 use crate::{Error, Omission, Output, Part, Pending, Result, StreamId, StreamPart, ensure};
 
 const DELETED: i64 = 1;
@@ -25,15 +25,6 @@ const HAS_MASTER_FIELDS: i64 = 2;
 /// Redis's defaults.
 const NODE_ENTRIES: i64 = 100;
 const NODE_BYTES: usize = 4096;
-
-pub(crate) fn id_to_bytes((ms, sequence): StreamId) -> [u8; 16] {
-    (u128::from(ms) << 64 | u128::from(sequence)).to_be_bytes()
-}
-
-fn id_from_bytes(bytes: [u8; 16]) -> StreamId {
-    let number = u128::from_be_bytes(bytes);
-    ((number >> 64) as u64, number as u64)
-}
 
 /// Reads a stream whose type has this `code`. Each later code adds to the one before.
 pub(crate) fn read<E: From<Error>>(

@@ -17,12 +17,12 @@ use bytesize::ByteSize;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::cluster::block::{Block, NO_LIMITS};
+use super::cluster::lane::{Lane, PARCEL_BYTES};
 use super::report::{self, Omissions, command_in};
 use super::source::backlog::{Backlog, Progress};
 use super::source::{Offset, Server};
 use super::survey::NO_SUCH_DATABASE;
-use super::target::block::{Block, NO_LIMITS};
-use super::target::lane::{Lane, PARCEL_BYTES};
 use super::translate::{Step, renews_key, translate};
 
 const IDLE_WAIT: Duration = Duration::from_millis(50);

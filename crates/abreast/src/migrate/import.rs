@@ -11,15 +11,15 @@ use anstream::println;
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::cluster::Cluster;
+use super::cluster::block::Block;
+use super::cluster::lane::{Destination, Lane, Stored};
 use super::follow::{self, Following};
 use super::load;
 use super::report::{self, Omissions};
 use super::source::backlog::{Backlog, CANNOT_RESUME};
 use super::source::{Server, Source, SourceArgs};
 use super::survey::{self, OnlyDatabase, Selection, Survey};
-use super::target::Cluster;
-use super::target::block::Block;
-use super::target::lane::{Destination, Lane, Stored};
 use crate::target::Target;
 
 const HOLD_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);

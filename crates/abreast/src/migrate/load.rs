@@ -13,9 +13,9 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::cluster::block::{BLOCK_BYTES, BLOCK_COMMANDS, Block, Words};
+use super::cluster::lane::{Destination, PARCEL_BYTES, Stored};
 use super::survey::{Selection, begin_pass, obstacle};
-use super::target::block::{BLOCK_BYTES, BLOCK_COMMANDS, Block, Words};
-use super::target::lane::{Destination, PARCEL_BYTES, Stored};
 
 /// Lane 0 is for the import as a whole.
 pub(super) const LANES: std::ops::Range<usize> = 1..IMPORT_LANES as usize;

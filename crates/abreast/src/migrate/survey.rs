@@ -10,9 +10,9 @@ use abreast_commands::limits::{MAX_KEY_BYTES, MAX_STREAM_NAME_BYTES, Sizes};
 use abreast_rdb::{FileReader, Item, KeyInfo, Omission, Part, StreamPart};
 use anyhow::{Context, ensure};
 
+use super::cluster::Cluster;
 use super::report::{self, Omissions, key_in};
 use super::source::link::EOF_MARK_BYTES;
-use super::target::Cluster;
 
 const KEYS_A_QUESTION: usize = 4096;
 const NAMED_CLASHES: usize = 10;
