@@ -273,7 +273,7 @@ impl Services {
         until: Time,
         allowance: u64,
     ) -> Arc<Service> {
-        store.reset_expiry_bounds();
+        store.prepare_to_lead();
         self.begin(store, clock, Some(Arc::clone(sequencer)), until, allowance)
     }
 

@@ -108,6 +108,7 @@ impl Store {
                 true => Catalogs::load(&*engine, &options.hash_secret)?,
                 false => Catalogs::new(None),
             },
+            newest_space_totals: CachePadded::default(),
             space_totals: CachePadded::default(),
             reservations: CachePadded::default(),
             key_memos: cache::reader::keys::Memos::new(),
@@ -274,7 +275,8 @@ impl Store {
 
     /// Must be called when this node becomes primary, before its first transaction. Until its sweeps
     /// show otherwise, any shard may then have keys that have expired.
-    pub fn reset_expiry_bounds(&self) {
+    pub fn prepare_to_lead(&self) {
+        self.shared.newest_space_totals.forget();
         self.shared.expiry_bounds.reset();
     }
 

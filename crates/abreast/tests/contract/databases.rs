@@ -124,9 +124,11 @@ fn counts_stay_exact_while_writers_race_with_swaps() {
         }));
         for round in (0..).take_while(|_| !writers.iter().all(|it| it.is_finished())) {
             swapper.ask(&format!("SWAPDB 0 {}", 1 + round % 2));
-            let replies = swapper.pipeline(&["MULTI", "GET count", "DBSIZE", "EXEC"]);
-            if replies.list()[3].code().is_empty() {
-                let [count, size] = replies.list()[3].list() else { panic!("{replies}") };
+            // A snapshot and a transaction count in different ways.
+            let first = if round % 4 < 2 { "PING" } else { "DEL absent" };
+            let replies = swapper.pipeline(&["MULTI", first, "GET count", "DBSIZE", "EXEC"]);
+            if replies.list()[4].code().is_empty() {
+                let [_, count, size] = replies.list()[4].list() else { panic!("{replies}") };
                 assert_eq!(size.int(), if *count == "nil" { 0 } else { count.int() + 1 });
             }
         }
@@ -135,5 +137,14 @@ fn counts_stay_exact_while_writers_race_with_swaps() {
         (0..3).map(|number| last(&mut swapper, &format!("SELECT {number}; DEL count; DBSIZE")));
     let total: usize = sizes.map(|size| size.parse::<usize>().unwrap()).sum();
     assert_eq!(total, ROUNDS * SIZES.iter().sum::<usize>());
+
+    // What a primary has counted is out of date once another has led.
+    for (successor, size) in [("n1", 1), ("n0", 2), ("n1", 3)] {
+        cluster.admin("switchover", &["--to", successor]).success();
+        let writer = &mut cluster.connect_primary();
+        writer.ask("SELECT 5");
+        crate::write(writer, &["SET", &size.to_string(), "v"]);
+        assert_eq!(last(writer, "MULTI; DEL absent; DBSIZE; EXEC"), format!("[0 {size}]"));
+    }
     cluster.admin("verify", &[]).success();
 }

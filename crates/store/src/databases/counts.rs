@@ -10,12 +10,15 @@
 //! | `0xff`, the shard's number | eight bytes of `0xff`, `0xfe`, the tag, 0, the space's number in four bytes | two varints: keys, and keys with deadlines |
 //!
 //! A space that has no keys in a shard has no member there.
+//!
+//! Adding up 4,096 shards takes milliseconds. So snapshots share their [last sum](LastSum), and the
+//! primary keeps a [running one](NewestSum) for transactions, which hold up all writers while they count.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::Included;
 use std::ops::ControlFlow;
 
-use abreast_log::{Position, varint};
+use abreast_log::{Position, Sequencer, varint};
 use abreast_view::{
     Direction, HashSecret, HashedKey, Interrupted, SPACE_MARKER, Space, SpaceTotals, Totals, View,
 };
@@ -40,6 +43,24 @@ fn decode(mut value: &[u8]) -> Totals {
     Totals { keys: next(), expiring: next() }
 }
 
+/// A space whose counts come to zero is left out.
+fn add(sums: &mut SpaceTotals, space: Space, change: Totals) {
+    let sum = sums.entry(space).or_default();
+    *sum = *sum + change;
+    if *sum == Totals::default() {
+        sums.remove(&space);
+    }
+}
+
+/// Gives space 0 what the other `sums` leave of the `totals`.
+fn with_space_zero(mut sums: SpaceTotals, totals: Totals) -> SpaceTotals {
+    let rest = sums
+        .values()
+        .fold(totals, |rest, it| rest + Totals { keys: -it.keys, expiring: -it.expiring });
+    add(&mut sums, Space::ZERO, rest);
+    sums
+}
+
 /// What a transaction has yet to add to the counts, by shard and space.
 #[derive(Default)]
 pub(crate) struct Uncounted(BTreeMap<(usize, Space), Totals>);
@@ -53,6 +74,11 @@ impl Uncounted {
     pub(crate) fn add(&mut self, shard: usize, space: Space, change: Totals) {
         let sum = self.0.entry((shard, space)).or_default();
         *sum = *sum + change;
+    }
+
+    /// Adds it to `sums`.
+    pub(crate) fn add_to(&self, sums: &mut SpaceTotals) {
+        self.0.iter().for_each(|((_, space), change)| add(sums, *space, *change));
     }
 
     /// Writes the new counts.
@@ -79,21 +105,16 @@ impl Uncounted {
 
 /// As [`View::space_totals`]. If any key has a prefix it reads every shard, which takes a thread.
 pub(crate) fn sum(view: &mut dyn View, io_mode: IoMode) -> Result<SpaceTotals, Interrupted> {
-    let (mut sums, mut rest) = (SpaceTotals::new(), view.totals());
-    let shards = match view.catalog()?.has_prefixed_keys && rest.keys > 0 {
+    let (mut sums, totals) = (SpaceTotals::new(), view.totals());
+    let shards = match view.catalog()?.has_prefixed_keys && totals.keys > 0 {
         true if io_mode == IoMode::NonBlocking => return Err(Interrupted::TooMuchWork),
         true => SHARDS,
         false => 0,
     };
     for shard in 0..shards {
-        read_shard(view, shard, |space, count| {
-            let sum = sums.entry(space).or_default();
-            *sum = *sum + count;
-            rest = rest + Totals { keys: -count.keys, expiring: -count.expiring };
-        })?;
+        read_shard(view, shard, |space, count| add(&mut sums, space, count))?;
     }
-    sums.extend((rest.keys > 0).then_some((Space::ZERO, rest)));
-    Ok(sums)
+    Ok(with_space_zero(sums, totals))
 }
 
 /// As [`View::skip_to_spaces`].
@@ -152,5 +173,44 @@ impl LastSum {
         if last.0 < position {
             *last = (position, sums.clone());
         }
+    }
+}
+
+/// On the primary, the counts of all spaces but 0 as of the newest record, once they are known.
+#[derive(Default)]
+pub(crate) struct NewestSum(Mutex<Option<SpaceTotals>>);
+
+impl NewestSum {
+    /// The [`sum`] for a transaction that has made these changes of its `own`, and sees these `totals`.
+    pub(crate) fn get(&self, own: &SpaceTotals, totals: Totals) -> Option<SpaceTotals> {
+        let mut sums = self.0.lock().clone()?;
+        own.iter().for_each(|(space, change)| add(&mut sums, *space, *change));
+        Some(with_space_zero(sums, totals))
+    }
+
+    /// Starts from a [`sum`] of the newest versions. No other transaction may be able to commit.
+    pub(crate) fn start(&self, mut sums: SpaceTotals, sequencer: &Sequencer) {
+        sums.remove(&Space::ZERO);
+        let mut known = self.0.lock();
+        if !sequencer.is_closed() {
+            *known = Some(sums);
+        }
+    }
+
+    /// Adds the changes of a transaction that has its position, and still has its locks.
+    #[inline]
+    pub(crate) fn commit(&self, own: &SpaceTotals, has_wiped: bool) {
+        if has_wiped {
+            *self.0.lock() = Some(own.clone());
+        } else if !own.is_empty()
+            && let Some(sums) = &mut *self.0.lock()
+        {
+            own.iter().for_each(|(space, change)| add(sums, *space, *change));
+        }
+    }
+
+    /// Replay does not keep it, so a node that becomes primary must call this.
+    pub(crate) fn forget(&self) {
+        *self.0.lock() = None;
     }
 }

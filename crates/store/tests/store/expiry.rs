@@ -106,7 +106,7 @@ fn sweeps_delete_the_keys_that_are_due_through_restarts_and_roll_backs() {
             primary.sweep(now_ms + 1000);
             primary.sequencer.close();
             primary.store.roll_back();
-            primary.store.reset_expiry_bounds();
+            primary.store.prepare_to_lead();
             primary.sequencer = Sequencer::new(primary.store.readable(), Epoch(1));
         }
         primary.sweep(now_ms);
