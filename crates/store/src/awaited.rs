@@ -37,7 +37,7 @@ pub struct Written {
     pub keys: Vec<(KeyId, Position)>,
     /// Who has signed those writes.
     pub authors: BTreeSet<(Position, Author)>,
-    /// The last flush or swap of databases, which may have changed any key.
+    /// The last flush or swap of databases, which may have changed any key. It is reported even if no key is awaited.
     pub everything: Option<Position>,
 }
 
@@ -82,7 +82,10 @@ impl AwaitedKeys {
         keys: impl Iterator<Item = KeyId>,
         changes_everything: bool,
     ) {
-        let mut keys = keys.filter(|key| self.slot(*key).load(SeqCst) > 0).peekable();
+        let mut keys = keys
+            .take_while(|_| !self.is_empty())
+            .filter(|key| self.slot(*key).load(SeqCst) > 0)
+            .peekable();
         if changes_everything || keys.peek().is_some() {
             let author = author_of(record);
             let mut written = self.written.lock();

@@ -55,6 +55,14 @@ fn on_the_primary_an_invalidation_comes_before_any_reply_that_follows_the_write(
     );
     own.pipeline(&["MULTI", "GET own", "DEL own", "EXEC"]);
     assert_eq!(pushes(&mut own), "[[own]]");
+
+    // This block's thread also serves another tracked client.
+    let mut waiter = tracker(&cluster, cluster.primary(), "");
+    waiter.queue("BLPOP q 0").flush().unwrap();
+    wait_until("it waits", || writer.ask("INFO clients").field("blocked_clients") == "1");
+    own.pipeline(&["MULTI", "GET own", "RPUSH q job", "EXEC"]);
+    writer.ask("SET own v");
+    assert_eq!(pushes(&mut own), "[[own]]");
 }
 
 #[test]
@@ -69,6 +77,11 @@ fn prefixes_redirection_and_expiry_work_on_every_node() {
             tracker(&cluster, node, &format!("BCAST PREFIX user: PREFIX t REDIRECT {id}"));
         writer.ask("MSET user:1 a other b user:2 c");
         assert_eq!(listener.receive(), "[message __redis__:invalidate [user:1 user:2]]");
+        cluster.connect_primary().ask("FLUSHALL");
+        assert_eq!(
+            [listener.receive(), writer.receive()],
+            ["[message __redis__:invalidate nil]", "[invalidate nil]"]
+        );
         writer.ask("SET token v PX 200");
         assert_eq!(
             [listener.receive(), listener.receive()],

@@ -33,6 +33,9 @@ use crate::{Server, errors};
 /// How long a node may be cut off before its blocked clients are told, so that they can look for another.
 const CUT_OFF_WAIT: Duration = Duration::from_secs(5);
 
+/// A longer command counts as several attempts.
+const WORDS_AN_ATTEMPT: usize = 16;
+
 /// One run of a blocking command. If it asks to wait, its reply is a null array that must not be sent.
 pub(crate) struct BlockingJob<'a>(pub(crate) Single<'a>);
 
@@ -115,7 +118,9 @@ impl BlockedRequest {
     fn attempt(&self, server: &Server, place: u32) -> Attempted {
         let (mut account, mut bytes) = (Account::new(server.budget), Vec::new());
         let space = server.spaces.get(self.context.database);
-        let context = Context { attempt: Attempt::Ready(place), space, ..self.context };
+        // This thread may still hold the tracked reads of its own client's request.
+        let context =
+            Context { attempt: Attempt::Ready(place), space, tracked: None, ..self.context };
         let outcome = account.track(QUICK_LIMIT, || {
             abreast_budget::limit_cpu(Some(QUICK_CPU));
             let reply = &mut Reply::new(&mut bytes, self.protocol);
@@ -160,7 +165,7 @@ impl Blocked {
         let mut queues = self.lock();
         queues.note(written);
         while let Some((request, turn)) = queues.claim_next(*attempts > 0) {
-            *attempts -= 1;
+            *attempts = attempts.saturating_sub(request.words.len().div_ceil(WORDS_AN_ATTEMPT));
             let id = request.entry.id;
             match MutexGuard::unlocked(&mut queues, || request.attempt(server, turn.place)) {
                 Attempted::Served(served) => queues.end_turn_served(id, served),

@@ -86,7 +86,7 @@ async fn follow(server: &Server, first: Arc<Service>, after: Position) -> LogGap
         for batch in batches.iter().filter(|batch| batch.header().has_writes()) {
             // This primary's own transactions have reported their keys.
             if service.sequencer.is_none() || batch.header().first() <= service.began_at {
-                report(&service.store, batch);
+                report(server, &service.store, batch);
                 super::pass_on(server, &service);
             }
             broadcast::announce(server, &service.store, batch).await;
@@ -94,8 +94,8 @@ async fn follow(server: &Server, first: Arc<Service>, after: Position) -> LogGap
     }
 }
 
-fn report(store: &Store, batch: &Batch) {
-    if store.awaited().is_empty() {
+fn report(server: &Server, store: &Store, batch: &Batch) {
+    if store.awaited().is_empty() && !broadcast::has_clients(server) {
         return;
     }
     for (position, record) in batch.records() {

@@ -112,7 +112,7 @@ impl Session {
     /// Makes `error` the last reply, and frees the block and the turn at the reserve.
     pub(crate) fn abandon(&mut self, error: &str) {
         self.end_block();
-        self.parked = None;
+        let error = if self.cancel_parked() { error } else { crate::errors::UNCERTAIN };
         self.reply().error(error);
         self.set_input(0);
         self.account.leave_queue();

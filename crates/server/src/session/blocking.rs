@@ -72,6 +72,17 @@ impl Session {
         if self.parked.is_some() { self.resume(load, flags) } else { Ok(()) }
     }
 
+    /// Ends the parked command, if there is one. It is false if that may have been served just before.
+    pub(super) fn cancel_parked(&mut self) -> bool {
+        let Some(parked) = self.parked.take().filter(|it| it.turn.is_none()) else { return true };
+        let mut queues = parked.server.blocked.lock();
+        queues.release(self.client.entry.id, Ending::TimedOut);
+        !matches!(
+            queues.next_for(self.client.entry.id),
+            Next::WaitForOutcome | Next::End(Ending::Served(_))
+        )
+    }
+
     /// Makes an attempt. Unless that has answered the request, it returns where it found nothing.
     fn attempt(
         &mut self,

@@ -76,9 +76,13 @@ struct Changed<'a> {
     author: Option<Author>,
 }
 
+pub(crate) fn has_clients(server: &Server) -> bool {
+    !server.tracking.broadcast.lock().0.is_empty()
+}
+
 /// Invalidates the keys of a batch that has become readable.
 pub(crate) async fn announce(server: &Server, store: &Store, batch: &Batch) {
-    if server.tracking.broadcast.lock().0.is_empty() {
+    if !has_clients(server) {
         return;
     }
     let (secret, catalog, mut keys) = (store.hash_secret(), store.newest_catalog(), Vec::new());
