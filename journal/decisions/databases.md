@@ -1,6 +1,6 @@
-# The stored keys of sixteen databases
+# Sixteen databases: stored keys, the catalog and counts
 
-**Decision: database 0's stored keys stay as they are. Those of database n start with `0xfe`, eight bytes that are derived from the cluster's secret, and n. The format and its tests are in place, and `SELECT` still accepts only 0.**
+**Decision: database 0's stored keys stay as they are. Those of database n start with `0xfe`, eight bytes that are derived from the cluster's secret, and n. A catalog maps databases to those prefixes, so `SWAPDB` and `FLUSHDB` write one object.**
 
 **Problem.** A name of up to 256 bytes is stored as it is, whatever its bytes. Only two shapes are kept free: three bytes that start with `0xff`, and 33 that do. So any fixed prefix may already begin somebody's key.
 
@@ -15,23 +15,31 @@
 None of the others was built. An old key has the prefix with a chance of 2^-72, even if it is random bytes, and no client of the old version can have computed it. A new name in database 0 that has the prefix gets an alias, so it does no harm if the prefix becomes known.
 A restored cluster inherits the secret, and so the prefix. `0xfe` keeps these keys apart from aliases and from the store's own keys.
 
-## How the rest fits
+## The catalog
 
-Commands already work in whichever database their context names, and `SCAN`, `KEYS` and `RANDOMKEY` leave other databases' keys out. `SELECT` was left refusing, because `DBSIZE` and `FLUSHDB` would be wrong. Writing a prefix needs a new format level, since an older node would list such keys in database 0.
+Deleting or renaming key by key would limit `FLUSHDB` and `SWAPDB` to one record of 64 MiB. So the prefix's last part numbers a *space*, and a catalog says which space each database has. Every command now depends on it.
 
-| what | how |
+| where a command finds it | outcome |
 | --- | --- |
-| `SELECT` | Put the database in the client's `Settings`, from which `Client::context` takes it. `RESET` sets 0, and `CLIENT LIST` shows it. |
-| `SELECT` in a block or a script | `Block` has one context, and must follow the `SELECT`s in `lock_set`, `keys`, `run_early` and `run_the_rest`. **The queue must drop the kept hashes of every command after one**, and so must prefetching and dry runs: they were made for the connection's database. |
-| `WATCH` | `Watched` is keyed by name. Key it by database and name. |
-| `MOVE`, `COPY … DB` | `Key::new(name, &Context { database, ..*args.context() })`. The row must declare that second key, so `KeySpec` needs a form that gives a place and a database. |
-| expiry | Nothing: the index holds stored keys. |
-| `DBSIZE`, `INFO keyspace` | The log's totals stay those of all databases. Keep the counts of databases 1 to 15 as members of each shard's reserved key, beside the expiry index, where a transaction has the lock already. Database 0's are the totals less those, so it pays nothing. `add_to_totals` needs the key, and the sweeper reads the number from the prefix. A sum reads 4,096 objects, so cache it. |
-| `SCAN` | It is right, but steps over other databases' keys, since all are in the order of hashes. `RANDOMKEY` in a nearly empty database may read every key. |
-| `FLUSHDB` | With no keys in other databases it is `FLUSHALL`. Otherwise see below. |
-| `SWAPDB` | See below. |
-| `CHANGES`, notifications, the list of hot keys | `key_name` gives the name for one database. |
+| In a system table, read like any key | Every request would touch one shard, and wait whenever a slow writer had that. |
+| In each batch's header, like the totals | A change of the log's format, for something that seldom changes. |
+| **In a system table, of which the store keeps recent versions decoded** | Chosen. One atomic load until it is first written. |
 
-`FLUSHDB` and `SWAPDB` of any size need one more step. Read the prefix's last byte as a varint that numbers a *space*, with space 0 having no prefix, and keep a map from databases to spaces in a system table, which starts as the identity.
-`SWAPDB` exchanges two entries. `FLUSHDB` gives its database a new space, and the sweeper deletes the old one's keys. Both lock every shard, as `FLUSHALL` does, so a transaction need only compare the map's version with the one that its hashes were made for, and start again if it differs. A snapshot needs the map as of its position, and `WATCH` must compare the space too.
-The price is that database 0 has a prefix after its first `FLUSHDB` beside other data. Deleting key by key instead would need no map, but would be limited to one record of 64 MiB.
+Keys are hashed and locked before the catalog is read, and a `SELECT` in a block, or somebody's `SWAPDB`, can make those the wrong keys. The first plan had the block, its queue, prefetching and dry runs each follow `SELECT`.
+One rule replaced that: **the request's space is only a guess.** `Command::run` compares it with the view's, and if they differ declares its keys as a script does. A kept hash is always that of the name, and a prefixed key ignores it.
+
+## Counts
+
+| option | outcome |
+| --- | --- |
+| Sixteen pairs in the log's totals | They share a cache line with the sequencer's lock, and there can be more spaces than databases. |
+| One object for each space | A global lock on creating keys. |
+| **One for each space and shard, beside the expiry index** | Chosen. The writer has that lock already. Space 0 gets the remainder, and writes none. |
+
+The counts also show which flushed spaces still have keys, so the background deletion needs no list of its own, and which shards a scan can skip.
+
+## Wrong guesses
+
+- *A swap need only make other transactions start again.* A loop of `SWAPDB`s then starved every slow write: the test of that race took 170 s. Moving a database now waits for reservations, as `FLUSHALL` does, and the test takes under 9 s.
+- *A start can always read the catalog.* Two tests insist that a start reads nothing. A checkpoint's metadata now says whether there is one.
+- *Adding up 4,096 shards takes 0.4 ms, which `FLUSHDB` can afford.* It took about 3 ms, twice, and once with all writers held back: 138 a second, against Redis's 2,000. FLUSHRATE
