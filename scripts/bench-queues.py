@@ -36,7 +36,8 @@ CASES = {
     "set-db1": Case([f"-c 64 -P 16 --dbnum 1 SET {KEY} {SMALL}"], TWO_DATABASES),
     "set-db1-large": Case([f"-c 8 --dbnum 1 SET {KEY} {LARGE}"], TWO_DATABASES),
     "dbsize": Case(["-c 8 DBSIZE"], TWO_DATABASES),
-    "flushdb": Case(["-c 1 --dbnum 1 EVAL redis.call('set','a',1);redis.call('flushdb') 0"], TWO_DATABASES),
+    "flushdb": Case(["-c 1 --dbnum 1 SET a 1", "-c 1 --dbnum 1 FLUSHDB"], TWO_DATABASES),
+    "flushdb-script": Case(["-c 1 --dbnum 1 EVAL redis.call('set','a',1);redis.call('flushdb') 0"], TWO_DATABASES),
     "swapdb": Case(["-c 1 SWAPDB 0 1"], TWO_DATABASES),
     "notify": Case([f"-c 64 -P 16 SET {KEY} {SMALL}"], NOTIFY),
     "notify-large": Case([f"-c 8 SET {KEY} {LARGE}"], NOTIFY),
@@ -46,7 +47,7 @@ CASES = {
 
 def listen(stack: ExitStack, port: int, setup: str) -> None:
     connection = stack.enter_context(socket.create_connection(("127.0.0.1", port)))
-    connection.sendall(f"{setup}; ECHO ready; ".replace("; ", "\r\n").encode())
+    connection.sendall(f"{setup}; PING ready; ".replace("; ", "\r\n").encode())
     next(line for line in connection.makefile("rb") if b"ready" in line)
     reader = threading.Thread(target=lambda: all(iter(lambda: connection.recv(1 << 20), b"")))
     reader.start()

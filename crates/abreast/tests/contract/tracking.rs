@@ -91,7 +91,7 @@ fn prefixes_redirection_and_expiry_work_on_every_node() {
         wait_until("it has closed", || {
             source.ask("CLIENT TRACKINGINFO").to_string().contains("broken")
         });
-        writer.ask("DEL user:1 user:2");
+        writer.ask("SET user:1 v");
         assert_eq!(source.receive(), format!("[tracking-redir-broken {id}]"));
     }
     cluster.connect_primary().ask("SET user:3 v");
