@@ -1,6 +1,9 @@
 //! Seeded nonsense on the client port of a real node, which aborts on any panic.
 
 use std::net::Shutdown;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::time::Duration;
 
 use abreast_commands::Command;
 use rand::rngs::StdRng;
@@ -8,6 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::common::Connection;
+use crate::common::{Cluster, RaiseOnDrop};
 use crate::start_guarded;
 
 const KEYS: &[&str] = &["a", "b", "c", "d", "e", "f", "g", ""];
@@ -53,11 +57,30 @@ fn commands() -> Vec<&'static Command> {
 #[test]
 fn each_senseless_command_gets_one_reply_and_the_nodes_stay_identical() {
     let cluster = start_guarded(2, &[]);
+    let (client_id, is_done) = (AtomicI64::new(0), AtomicBool::new(false));
+    let mut admins = [0, 1].map(|node| cluster.connect(node));
+    std::thread::scope(|threads| {
+        // A blocking command may rightly wait for ever. This ends such waits, and no others.
+        threads.spawn(|| {
+            while !is_done.load(Relaxed) {
+                let request = format!("CLIENT UNBLOCK {}", client_id.load(Relaxed));
+                admins.iter_mut().for_each(|admin| _ = admin.ask(&request).int());
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        });
+        let _done = RaiseOnDrop(&is_done);
+        send_senseless_commands(&cluster, &client_id);
+    });
+    cluster.admin("verify", &[]).success();
+}
+
+fn send_senseless_commands(cluster: &Cluster, client_id: &AtomicI64) {
     let (commands, mut accepted) = (commands(), 0);
     for seed in 0..300 {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut client = cluster.connect(seed as usize % 5 / 4);
         assert_eq!(client.ask("AUTH wes sesame-w"), "OK");
+        client_id.store(client.ask("CLIENT ID").int(), Relaxed);
         // A key of each kind, so that commands get past the check of its type.
         let kinds = ["SET a 1", "HSET b 1 1 x 2", "SADD c 1 x", "ZADD d 1 x 2 1", "RPUSH e 1 x 2"];
         client.pipeline(&["DEL a b c d e"]);
@@ -76,7 +99,6 @@ fn each_senseless_command_gets_one_reply_and_the_nodes_stay_identical() {
         assert_eq!(client.receive(), "done", "seed {seed}");
     }
     assert!(accepted > 10_000, "only {accepted} made sense");
-    cluster.admin("verify", &[]).success();
 }
 
 /// Requests in either form, and then cut, spliced and scribbled on.

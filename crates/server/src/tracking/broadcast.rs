@@ -114,7 +114,9 @@ async fn send(server: &Server, keys: &mut Vec<Changed<'_>>, batch: &Batch) {
     for (clients, keys) in matches {
         let keys =
             Vec::from_iter(keys.iter().map(|it| (it.name.map(Bytes::copy_from_slice), it.author)));
-        for (client, recipient) in clients {
+        for (client, recipient) in
+            clients.into_iter().filter(|it| it.1.since < batch.end().position)
+        {
             let of_others = keys.iter().filter(|(_, author)| *author != Some(client));
             match of_others.map(|(name, _)| name.clone()).collect::<Option<Vec<_>>>() {
                 Some(names) if names.is_empty() => continue,

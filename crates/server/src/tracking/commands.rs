@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use abreast_cluster::Service;
 use abreast_commands::{Command, MAX_CHANNEL_BYTES, Permission, Tracked, TrackingCommand, keyword};
+use abreast_log::Position;
 use abreast_resp::{Reply, parse_integer};
 use abreast_view::Author;
 use bytes::Bytes;
@@ -34,6 +35,7 @@ pub(crate) struct Tracker {
     server: Arc<Server>,
     /// Random, since the log takes it to other nodes, whose clients have the same ids.
     token: Author,
+    since: Position,
     options: Options,
     prefixes: BTreeSet<Bytes>,
     /// `CLIENT CACHING` has made an exception of the next command.
@@ -155,11 +157,25 @@ impl Client {
         }
         let tracker = self.tracker.get_or_insert_with(|| {
             let (server, _feed) = (Arc::clone(&self.server), Interest::new(&self.server));
+            let since =
+                server.node.service().map_or(Position::ZERO, |it| it.store.readable().position);
             let (token, prefixes) = (rand::random(), BTreeSet::new());
-            Box::new(Tracker { server, token, options, prefixes, has_exception: false, _feed })
+            Box::new(Tracker {
+                server,
+                token,
+                since,
+                options,
+                prefixes,
+                has_exception: false,
+                _feed,
+            })
         });
         (tracker.options, tracker.has_exception) = (options, false);
-        let recipient = Recipient { entry: Arc::clone(&self.entry), redirect: options.redirect };
+        let recipient = Recipient {
+            entry: Arc::clone(&self.entry),
+            redirect: options.redirect,
+            since: tracker.since,
+        };
         self.server.tracking.table.lock().add_client(tracker.token, recipient.clone());
         tracker.prefixes.extend(prefixes.into_iter().map(Bytes::copy_from_slice));
         let mut broadcast = self.server.tracking.broadcast.lock();

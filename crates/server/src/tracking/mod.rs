@@ -33,6 +33,8 @@ struct Recipient {
     entry: Arc<Entry>,
     /// The id of the connection that gets them instead.
     redirect: Option<u64>,
+    /// What was readable when the client switched tracking on. The feed may still have been behind that.
+    since: Position,
 }
 
 impl Recipient {
