@@ -23,7 +23,7 @@ A command joins its queues after its attempt, with no shard locked. It then asks
 | Wake every waiter, and let them race | No order, and a thousand workers wake for each job. |
 | Wake the first, which wakes the next when it is done | Each job then waits for a thread to come round. Newcomers must queue behind, so a convoy never ends, even when the list is long. |
 | Pop inside the push's transaction | Exactly Redis's order, but the push would need the waiters' other keys, memory and CPU time. |
-| **The writer's thread runs it next, as a transaction of its own** | Chosen. The pop usually commits in the same batch as the push. |
+| **The writer's thread runs it next, as a transaction of its own** | Chosen. The pop is logged without waiting for the push's commit. |
 
 The writer makes only quick attempts, and at most 64. Anything more falls back on waking the first waiter, which runs its command with all the usual pauses while its queue waits.
 The price of separate records is that a plain `LPOP` can come between a push and its waiter. A blocking pop cannot: its handler asks, under the key's lock, whether others wait.
@@ -37,4 +37,5 @@ The price of separate records is that a plain `LPOP` can come between a push and
 ## Speed
 
 [The table](../../docs/queues.md#speed) has 0.7 to 1.9 times Redis's rate, though only we wait for a second node, at 1.6 to 2.8 times its CPU time. Each job is two synced records with one request a system call, so the commit dominates.
+With 16 producers and 64 workers, the runs gave 0.41, 0.57, 0.61, 0.78, 0.80, 0.82 of Redis's rate, on a disk that other work shared. So one fell below half.
 All queues share one mutex, which is held only for bookkeeping. It has not been profiled at rates above these.

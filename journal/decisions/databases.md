@@ -42,4 +42,4 @@ The counts also show which flushed spaces still have keys, so the background del
 
 - *A swap need only make other transactions start again.* A loop of `SWAPDB`s then starved every slow write: the test of that race took 170 s. Moving a database now waits for reservations, as `FLUSHALL` does, and the test takes under 9 s.
 - *A start can always read the catalog.* Two tests insist that a start reads nothing. A checkpoint's metadata now says whether there is one.
-- *Adding up 4,096 shards takes 0.4 ms, which `FLUSHDB` can afford.* It took about 3 ms, twice, and once with all writers held back: 138 a second, against Redis's 2,000. FLUSHRATE
+- *Adding up 4,096 shards takes 0.4 ms, which `FLUSHDB` can afford.* It took about 3 ms, twice, and once with all writers held back: 138 a second, against Redis's 2,000. The primary now keeps a running sum. That alone made it 766 in the same benchmark, which flushes from a script and so still takes a thread. A plain `FLUSHDB` runs at 1,310, against 1,600.

@@ -12,7 +12,7 @@ The first two were not built. An event is logged once, and each node's feed make
 
 ## How the rules were checked
 
-75,000 random requests go to Redis 7.0 and to the handlers, and the events of each must be the same, in order. The first run showed three kinds of mistake: `MSET` with a repeated key told of `new` twice, `XSETID` that changed nothing was silent, and the two events above were missing.
+75,000 random requests go to Redis 7.0 and to the handlers, and the events of each must be the same, in order. The first runs showed three kinds of mistake: `MSET` with a repeated key told of `new` twice, `XSETID` that changed nothing was silent, and the two events above were missing.
 One difference stays: a `BITFIELD` whose writes all fail may still lengthen its string, and only we say `setbit` then.
 
 ## What was left

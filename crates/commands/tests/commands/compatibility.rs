@@ -96,7 +96,7 @@ fn sort(json: &mut Json) {
     }
 }
 
-// Off by default, since the cases are not part of this project. It adds 303 of them, with SERVER,
+// Off by default, since the cases are not part of this project. It adds 350 of them, with SERVER,
 // so run it after a change to a command's replies. No journal entry covers it; see
 // docs/compatibility.md.
 #[test]

@@ -2,8 +2,8 @@
 //!
 //! A command that has nothing to give joins the [queue](queues) of each of its keys, and its connection
 //! parks. Whoever then writes one of those keys runs the first command of the queue on that client's
-//! behalf, as a transaction of its own, and leaves it the reply. So a pop usually commits in the same
-//! batch as its push, and serving a long queue takes no wake-up for each step.
+//! behalf, as a transaction of its own, and leaves it the reply. So a pop does not wait for its push to
+//! commit, and serving a long queue takes no wake-up for each step.
 //!
 //! Only quick attempts are made that way. If one needs the disk, memory or a thread, its own connection
 //! is woken and [runs it](crate::session) like any other request, while the rest of the queue waits.
