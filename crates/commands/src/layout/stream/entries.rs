@@ -223,6 +223,9 @@ impl<'k> Stream<'k> {
         direction: Direction,
         visit: &mut dyn FnMut(u8, Id, Fields<'_>) -> ControlFlow<()>,
     ) -> Outcome<ControlFlow<()>> {
+        if chunk.last < from {
+            return Ok(if direction == Forward { Continue(()) } else { Break(()) });
+        }
         let mut flow = Continue(());
         let mut step = |(slot, (id, fields)): (u8, (Id, Fields<'_>))| {
             if chunk.has(slot) {

@@ -3,6 +3,7 @@
 //! Groups and consumers are stored under numbers, which are never used twice, so a name is not
 //! repeated in each pending entry.
 
+use abreast_budget::Charge;
 use abreast_log::varint;
 use abreast_view::Direction::{self, Forward};
 use abreast_view::View;
@@ -93,8 +94,17 @@ impl<'k> Stream<'k> {
     pub(crate) fn destroy_group(&self, view: &mut dyn View, name: &[u8]) -> Outcome<bool> {
         let Some(mut group) = self.group(view, name)? else { return Ok(false) };
         let mut consumers = group.consumer_names(view)?;
-        consumers
-            .each_name(view, |view, _, number| group.erase_consumer(view, ConsumerId(number)))?;
+        let (mut numbers, mut charge) = (Vec::new(), Charge::default());
+        charge.reserve(&mut numbers, consumers.len())?;
+        consumers.each_name(view, |_, _, number| {
+            numbers.push(number);
+            Ok(())
+        })?;
+        // On disk they lie in order of number.
+        numbers.sort_unstable();
+        numbers
+            .into_iter()
+            .try_for_each(|number| group.erase_consumer(view, ConsumerId(number)))?;
         consumers.clear(view)?;
         consumers.save(view);
         group.pending.clear(view)?;
