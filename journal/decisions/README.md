@@ -57,6 +57,7 @@
 - [Profile-guided optimization](pgo.md)
 - [Messages through the log, a cursor and a mailbox](pubsub.md)
 - [A CI that is strict, and runs many tests at once](quick-strict-ci.md)
+- [RENAME of a huge key](rename.md)
 - [One analyser caps replay](replay-analyser.md)
 - [Replay is paced by the memory that is left](replay-paced-by-memory.md)
 - [Snapshots pause replay](replay-snapshots.md)

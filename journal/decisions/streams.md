@@ -36,3 +36,21 @@ Only the chosen layout was built. The figures for the others are counts of objec
 
 - An exact `MINID` trim in Redis can leave a node with no live entry, and `radix-tree-keys` counts it. We delete such a chunk, so the comparison ignores that field.
 - Redis 7.0's `SORT` tests `errno` without clearing it. After any command that overflowed a float, it refuses good numbers. The comparison clears it first.
+
+## Measured
+
+[The rates beside Redis](../../docs/applications.md#speed) were 0.63 to 6.4 times its own at the first attempt, so nothing was tuned.
+
+One stream was given 5 million entries, a million groups, and in one group a million consumers and 3 million pending entries. Its nodes had 512 MiB, and were restarted. One run, on a busy machine:
+
+| command | time |
+| --- | --- |
+| `XADD`, `XDEL`, `XACK`, `XCLAIM`, `XREADGROUP`, a range of `XPENDING` | 1 to 4 ms, from a cold cache; 23 ms for the very first range |
+| `XTRIM` of 5 million entries | 67 ms |
+| `XGROUP DELCONSUMER` with 2 million pending | 0.8 s |
+| `XGROUP DESTROY` with a million consumers | 8 s, in a quick build. It took 19 s when it read them in order of name. |
+| `XINFO GROUPS` of a million groups | 29 s, since it reads them in order of name |
+| `COPY` | refused |
+
+**Working off BullMQ's jobs is 1.4 times Redis's rate, where the aim was twice.** A job costs the primary twice Redis's CPU, and the eight clients share the cores. No function of the streams is among the profile's first 45.
+Waiting for shards' locks takes 13%. Each queue has one client, so we suspect that the keys of different queues share shards, which a script holds for all of its run. Allocation and Lua's collector take about 17%.
