@@ -1,8 +1,9 @@
 //! The value under the key `/abreast/CLUSTER`. Its version is the key's revision.
 //! The watermark is under `/abreast/CLUSTER/watermark-OWNER`.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
 use etcd_client::{Client, Compare, CompareOp, KeyValue, Txn, TxnOp, TxnOpResponse};
@@ -12,8 +13,8 @@ use tokio::task::JoinSet;
 use crate::stamp::MIN_LOG_LENGTH;
 use crate::{Failure, Inspection, Stamp, Swap, Version, Versioned, Watermark};
 
-/// How long a read waits for one endpoint, if there are others to try.
-const PATIENCE: Duration = Duration::from_millis(600);
+/// How long a read waits for an answer before it asks the next endpoint too.
+const HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// The code that gRPC has for it.
 const PERMISSION_DENIED: i32 = 7;
 /// The codes with which etcd keeps its status to itself: an invalid argument (no user), a denied
@@ -54,6 +55,8 @@ pub(crate) struct Etcd {
     /// The connection that answered last. A call takes it, and puts it back only if it answers
     /// again, so that whatever goes wrong, the next call tries the next endpoint afresh.
     working: Mutex<Option<Client>>,
+    /// When a read last showed that its member is in touch with etcd's leader.
+    read_at: Mutex<Option<Instant>>,
     /// How far the Raft log was short of [`MIN_LOG_LENGTH`] at the last status.
     missing_entries: AtomicU64,
 }
@@ -66,32 +69,67 @@ impl std::fmt::Debug for Etcd {
 
 impl Etcd {
     pub(crate) fn new(endpoints: &[String], cluster: &str, tls: Option<&EtcdTls>) -> Self {
-        let (turn, working, missing_entries) = Default::default();
+        let (turn, working, read_at, missing_entries) = Default::default();
         let (key, options) = (format!("/abreast/{cluster}"), tls.map(EtcdTls::options));
-        Self { endpoints: endpoints.to_vec(), key, options, turn, working, missing_entries }
+        Self {
+            endpoints: endpoints.to_vec(),
+            key,
+            options,
+            turn,
+            working,
+            read_at,
+            missing_entries,
+        }
     }
 
+    /// A hedged read: it asks one endpoint after another, round and round, and takes the first answer.
+    /// So neither a silent member nor a request that went to etcd's lost leader holds it up.
     pub(crate) async fn read(&self) -> Result<Option<Versioned>, Failure> {
-        for _ in 1..self.endpoints.len() {
-            if let Ok(Ok(value)) = tokio::time::timeout(PATIENCE, self.read_once()).await {
-                return Ok(value);
+        let (mut clients, mut attempts) = (VecDeque::new(), JoinSet::new());
+        loop {
+            let (mut client, turn) = match clients.len() < self.endpoints.len() {
+                true => (self.take_client().await?, self.turn.load(Ordering::Relaxed)),
+                false => clients.pop_front().expect("there is an endpoint"),
+            };
+            clients.push_back((client.clone(), turn));
+            let key = self.key.clone();
+            attempts.spawn(async move {
+                client.get(key, None).await.map(|found| (client, turn, found))
+            });
+            let next_at = tokio::time::Instant::now() + HEDGE_AFTER;
+            while let Ok(Some(outcome)) =
+                tokio::time::timeout_at(next_at, attempts.join_next()).await
+            {
+                match outcome? {
+                    Ok((client, turn, found)) => {
+                        *self.working.lock().await = Some(client);
+                        // The next read must go on from this endpoint, to try each of the others.
+                        self.turn.store(turn, Ordering::Relaxed);
+                        *self.read_at.lock().await = Some(Instant::now());
+                        return Ok(found.kvs().first().map(versioned));
+                    }
+                    Err(error) if attempts.is_empty() && clients.len() == self.endpoints.len() => {
+                        return Err(error.into());
+                    }
+                    Err(_) => {}
+                }
             }
         }
-        self.read_once().await
     }
 
-    async fn read_once(&self) -> Result<Option<Versioned>, Failure> {
-        let mut client = self.take_client().await?;
-        let response = client.get(&*self.key, None).await?;
-        *self.working.lock().await = Some(client);
-        Ok(response.kvs().first().map(versioned))
+    /// Finds an endpoint that answers now, for a request that cannot be hedged. The last one may
+    /// have been lost together with the primary.
+    async fn find_endpoint(&self) -> Result<(), Failure> {
+        let is_recent = self.read_at.lock().await.is_some_and(|at| at.elapsed() < HEDGE_AFTER);
+        if !is_recent || self.working.lock().await.is_none() {
+            self.read().await?;
+        }
+        Ok(())
     }
 
     /// Is sent once only: a second try that found the first one's value would report a conflict.
     pub(crate) async fn swap(&self, expected: Version, value: Vec<u8>) -> Result<Swap, Failure> {
-        if self.working.lock().await.is_none() {
-            self.read().await?; // Finds an endpoint that answers.
-        }
+        self.find_endpoint().await?;
         let key = &*self.key;
         let txn = Txn::new()
             .when([Compare::mod_revision(key, CompareOp::Equal, expected.0.try_into()?)])
@@ -133,9 +171,7 @@ impl Etcd {
 
     /// The stamp and the revision of the member that answers. None if it does not tell.
     async fn status(&self) -> Result<Option<(Stamp, Version)>, Failure> {
-        if self.working.lock().await.is_none() {
-            self.read().await?; // Finds an endpoint that answers.
-        }
+        self.find_endpoint().await?;
         let mut client = self.take_client().await?;
         let status = match client.status().await {
             Err(etcd_client::Error::GRpcStatus(refusal))

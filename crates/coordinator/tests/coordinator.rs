@@ -91,8 +91,32 @@ async fn etcd_behind_a_dead_endpoint() {
     };
     tokio::time::timeout(Duration::from_secs(60), started).await.expect("etcd starts");
     suite(url).await;
+    swap_as_the_endpoint_in_use_falls_silent(client).await;
     drop(etcd);
     assert!(coordinator.read().await.is_err());
+}
+
+/// The first endpoint is a proxy for `etcd`, which stops without closing its connections.
+async fn swap_as_the_endpoint_in_use_falls_silent(etcd: String) {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("etcd://{},{etcd}/silent", listener.local_addr().unwrap());
+    let coordinator = Coordinator::new(url.parse().unwrap());
+    let mut far = tokio::net::TcpStream::connect(etcd).await.unwrap();
+    let mut near = None;
+    let proxy = async {
+        let near = near.insert(listener.accept().await.unwrap().0);
+        [&*near, &far].iter().for_each(|end| end.set_nodelay(true).unwrap());
+        _ = tokio::io::copy_bidirectional(near, &mut far).await;
+        std::future::pending().await
+    };
+    let created = tokio::select! {
+        created = coordinator.create(vec![1]) => created,
+        never = proxy => never,
+    };
+    let Ok(Swap::Done(version)) = created else { panic!("{created:?}") };
+    // A failover begins a lease after the fault, at the earliest.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert!(matches!(coordinator.swap(version, vec![2]).await, Ok(Swap::Done(_))));
 }
 
 #[tokio::test]
