@@ -29,6 +29,7 @@
 - [Telling this cluster's history from any other](epoch-ids.md)
 - [Finding expired keys, and listing keys after deletions](expiry.md)
 - [One pool of extents, and no deleted files](extent-pool.md)
+- [What a failover costs under load](failover-under-load.md)
 - [Who is primary](failover.md)
 - [One rule for clients' memory](fair-shares.md)
 - [Fewer bytes on disk](fewer-bytes.md)
