@@ -15,9 +15,10 @@ use tokio::sync::oneshot;
 
 use crate::digests::{DigestReport, Ruling, Verdict};
 use crate::link::{Link, Purpose};
-use crate::node::{maintenance, sensors};
+use crate::node::maintenance;
 use crate::primary::group_commit::Turn;
 use crate::runtime::shared::Shared;
+use crate::wal::probe::probe_disk;
 use crate::{DigestCheck, RequestError, Service, clock};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -154,7 +155,7 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
             };
             judge(shared, None, record).await.map(|()| None)
         }
-        Request::ProbeDisk(limit) => match sensors::probe_disk(shared) {
+        Request::ProbeDisk(limit) => match probe_disk(shared) {
             Ok(latency) if latency <= limit => Ok(None),
             _ => Err(CommandError::Unfinished),
         },

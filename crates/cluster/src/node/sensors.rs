@@ -1,23 +1,18 @@
 //! Measures what a primary needs to know to decide on a handover. The state machine decides.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_replication::{BackupReadings, DiskTimes, Input, Name, Probe, Readings, Time};
-use abreast_vfs::{BLOCK, Open};
 
 use crate::admin::requests::{self, Request};
 use crate::clock;
 use crate::link::Purpose;
 use crate::runtime::shared::Shared;
-use crate::wal::sync_times::SyncTimes;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A store's pressure falls after each checkpoint, so it counts for this long.
 const PRESSED_LATELY: Duration = Duration::from_secs(2);
-/// Long enough to use up the burst that a throttled disk allows.
-const PROBE_TIME: Duration = Duration::from_millis(300);
 /// A peer that has said nothing for this long may simply be gone.
 const HEARD_LATELY: Duration = Duration::from_secs(1);
 
@@ -80,24 +75,4 @@ async fn can_call_anybody(shared: &Shared) -> bool {
         }
     }
     false
-}
-
-/// The latency of syncs that follow each other without a break, as a busy primary's do.
-pub(crate) fn probe_disk(shared: &Shared) -> io::Result<Duration> {
-    let scratch = shared.folder.scratch()?;
-    let file = shared.options.storage.vfs.open(&scratch.path().join("probe"), Open::CreateNew)?;
-    // Not crash-tested: it only measures the disk.
-    let sync = || file.write_all_at(&[0; BLOCK], 0).and_then(|()| file.sync());
-    // The first also saves the new file, as the log's syncs need not.
-    sync()?;
-    let (mut times, deadline) = (SyncTimes::default(), clock::now() + PROBE_TIME);
-    loop {
-        times.begin(clock::now());
-        sync()?;
-        let now = clock::now();
-        times.end(now);
-        if now >= deadline {
-            return Ok(times.latency(now).unwrap_or_default());
-        }
-    }
 }
