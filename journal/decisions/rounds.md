@@ -55,5 +55,7 @@ Epoll reports resets and half-closes, so the poll that each waiting connection m
 
 ## Limits
 
+- Bursts and huge requests gained nothing from rounds. With one backup on eight cores, threefold bursts at a mean of 70,000 had acks' p99 at 6.4 ms before, 8.3 and 5.4 after, and 6.3 and 7.8 with moves turned off.
+  `--huge-share 0.0003` at 130,000 had 12, 8 and 18 ms before, and 38, 18 and 16 after. That may be a loss, and its cause was not found. The later build also has the new write set and table, and its blocking threads took 2.6 to 3.1 µs a write, against 1.3 to 2.1.
 - A rush on a node that has been lightly loaded for seconds takes up to 0.1 s to spread over all threads (in the unit test's model).
 - Connections that share a thread also share its stalls: up to 5 ms for a request that turns out slow, and 50 ms for a shard's lock. More of them now do.

@@ -18,6 +18,7 @@ mod full_disk;
 mod hashing;
 mod losses;
 mod memory;
+mod moves;
 mod notifications;
 mod old_formats;
 mod operating;
