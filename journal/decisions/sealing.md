@@ -29,6 +29,20 @@ What tells the two apart is whether arrivals resume *without* a commit, and only
 
 Not built: having the client threads say when all their writers are waiting. That misses a bulk load beside light ordinary traffic, and 10,000 mostly idle connections never all wait.
 
+## Still open: the detection often fails
+
+The final code against `b7ed51c`, three runs each, in turn:
+
+| | 50 clients, pipelines of 16 | 100 clients, pipelines of 16 |
+| --- | --- | --- |
+| `tmpfs`, before | 300; 318; 311 | 413; 436; 431 |
+| `tmpfs`, after | 530; 556; 579 | 576; 476; 444 |
+| a disk, before | 297; 296; 310 | 390; 372; 419 |
+| a disk, after | 300; 526; 285 | 575; 392; 628 |
+
+So five runs of twelve gained little or nothing. We infer that one cohort's commit and its work then fill over three quarters of the pace, so that the last quarter is not empty, although the first is.
+Counting an empty first quarter as a stall is the next thing to try. It would also double the false stalls of open-loop traffic, so it needs measuring on the main job.
+
 ## The pipeline
 
 One thread used to seal, wait for the packers and sync. It was 56% busy at 843,000 writes a second. Now only seals of up to 64 KiB are packed on the sealer's thread, and none is synced there.
@@ -40,5 +54,5 @@ At first the log's writer was woken before the batch was sent, and one client lo
 ## Wrong guesses
 
 - *One client, or fifty that do not pipeline, wait for the pace.* Hardly: one write takes 300 µs on this virtual machine even on `tmpfs`, in six wake-ups, and that is longer than their pace.
-- *One wait without a stall should end eagerness.* A hiccup of the machine was enough, and cost 15 to 40% against always being eager. A miss now cancels only two stalls.
+- *One wait without a stall should end eagerness.* That build was 15 to 40% short of always being eager, and we blamed hiccups of the machine. A miss now cancels only two stalls, but the gap has stayed.
 - *The sealer's own work matters.* In a profile at 140,000 writes a second, 80% of its thread was Zstandard and 5% gathering records. Shipping took 0.3 µs a write, and a backup's intake 0.7, nearly all in the kernel.
