@@ -9,7 +9,9 @@
 - [Bitmaps and HyperLogLogs are plain strings](bits-and-hyperloglog.md)
 - [A block cache of our own, or the page cache](block-cache.md)
 - [Which codec for blocks](block-codec.md)
+- [Blocked commands are run by the thread that writes their key](blocking-commands.md)
 - [One profile, for the program and its tests](build.md)
+- [Invalidations are queued at the write, and sent at its commit](client-tracking.md)
 - [Large values and long histories](cliffs.md)
 - [The time that keys expire by](cluster-clock.md)
 - [Serving Redis Cluster's clients](cluster-port.md)
@@ -18,7 +20,7 @@
 - [Noticing a folder that was put back from a copy](copied-folders.md)
 - [Compaction leaves alone the runs that a transfer has sent](copies-and-compaction.md)
 - [A disk that tests can crash](crash-tests.md)
-- [The stored keys of sixteen databases](databases.md)
+- [Sixteen databases: stored keys, the catalog and counts](databases.md)
 - [The log on disk](disk-log.md)
 - [A reserve that is really held](disk-reserve.md)
 - [Large merges are divided among threads](divided-merges.md)
@@ -41,7 +43,9 @@
 - [Import and export](import-and-export.md)
 - [One I/O governor](io-governor.md)
 - [The keyed hash](keyed-hash.md)
+- [Notifications come from an observing view and a table of rules](keyspace-notifications.md)
 - [The load generator](load-generator.md)
+- [Headers without locks, and prefetches in bursts](lock-free-headers.md)
 - [Checks that locate damage in the log](log-checks.md)
 - [Headers end to end, and a tree that can be prefetched](log-structured-headers.md)
 - [Long keys](long-keys.md)

@@ -118,8 +118,8 @@ pub struct Args {
     /// rate the first store's replay keeps in each turn
     #[arg(long, requires = "readers", help_heading = "Conditions")]
     pub(super) in_turns: bool,
-    // Off by default, since no node works so. It gains nothing: at 0 it replayed 0.67 million
-    // records a second, against 7.3 (docs/replay.md). Turn it on only for that comparison. See
+    // Off by default, since no node works so. It gains nothing: at 0 it replayed 0.66 million
+    // records a second, against 6.9 (docs/replay.md). Turn it on only for that comparison. See
     // journal/decisions/replay-snapshots.md.
     /// EMULATE the classic design, which keeps one version of each object: drain replay for a
     /// snapshot this often, and pause it while a full digest is read. At 0 reads are as fresh as ours
