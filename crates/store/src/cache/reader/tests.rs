@@ -1,10 +1,11 @@
 //! Races of a reader with checkpoints, staged.
 
 use std::ops::Bound::Unbounded;
+use std::ops::ControlFlow;
 
 use abreast_engine::InMemory;
 use abreast_log::{Batch, Mark, Point, Record, Write};
-use abreast_view::{ByName, View};
+use abreast_view::{ByName, Direction, View};
 
 use super::*;
 use crate::key::Cursor;
