@@ -6,6 +6,7 @@
 pub(crate) mod burst;
 pub(crate) mod chunks;
 pub(crate) mod collection;
+pub(crate) mod directory;
 pub(crate) mod filter;
 pub(crate) mod headers;
 pub(crate) mod heat;

@@ -14,7 +14,6 @@ use abreast_view::{Direction, Visitor};
 use smallvec::SmallVec;
 
 use crate::mvcc::burst::Burst;
-use crate::mvcc::pages::Window;
 use crate::mvcc::prefix::Prefix;
 use crate::mvcc::tree::head;
 use crate::mvcc::{pair, steps};
@@ -233,16 +232,17 @@ impl Rows {
         })
     }
 
-    /// Shows `visit` each member in `window` that a reader at `position` sees.
+    /// Shows `visit` each member from `start` and before `end` that a reader at `position` sees.
     #[inline]
     pub(crate) fn scan(
         &self,
-        (window, position): (&Window, Position),
+        (start, end): (&[u8], Option<&[u8]>),
+        position: Position,
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> ControlFlow<()> {
-        let mut rows = self.iter().skip_before(&window.start);
-        let is_within = |row: &Row<'_>| window.ends_after(row.field);
+        let mut rows = self.iter().skip_before(start);
+        let is_within = |row: &Row<'_>| end.is_none_or(|end| compare(row.field, end).is_lt());
         if direction == Direction::Forward {
             return (self.visible(rows, position).take_while(is_within)).try_for_each(|row| {
                 row.value.map_or(Continue(()), |value| visit(row.field, value))

@@ -57,7 +57,8 @@ impl Reader<'_> {
                 page.rows.prefetch();
                 touch(&page.used);
                 touch(&page.scanned);
-                let go_on = page.rows.scan((window, self.position), direction, visit).is_continue();
+                let range = (&window.start[..], window.end.as_deref());
+                let go_on = page.rows.scan(range, self.position, direction, visit).is_continue();
                 let rest = go_on.then(rest).flatten().and_then(|rest| match pages {
                     Some(pages) if pages.mark_if_dead(page, self.prefix.end.position) => {
                         pages.skip_dead(rest, direction, self.position)

@@ -1,11 +1,12 @@
 //! Readers without locks against a model, while other threads install, roll back, move and evict.
 //! In tests a buffer is overwritten as it is freed, so a reader that used one would get a wrong answer.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use rand::prelude::*;
 
 use super::*;
+use crate::mvcc::burst::Burst;
 use crate::mvcc::filter::Filter;
 use crate::mvcc::headers::Judge;
 use crate::mvcc::prefix::Prefixes;
