@@ -60,6 +60,7 @@
 - [One miss path](one-miss-path.md)
 - [Checking histories from outside](outside-check.md)
 - [Profile-guided optimization](pgo.md)
+- [Plan, then run: the path from the input to the sequencer](plan-then-run.md)
 - [Messages through the log, a cursor and a mailbox](pubsub.md)
 - [A CI that is strict, and runs many tests at once](quick-strict-ci.md)
 - [RENAME of a huge key](rename.md)
