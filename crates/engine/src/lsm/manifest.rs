@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+use abreast_log::varint;
 use abreast_vfs::Vfs;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,11 +15,14 @@ use super::dictionary::{Dictionary, Symbols};
 use super::partition::Partition;
 use super::pool::{Extent, ranges_of};
 use super::run::{Descriptor, Run};
+use super::words::Vocabulary;
 use crate::{Error, Result};
 
 pub(super) const FILE: &str = "manifest";
 /// The file starts with this, and then the checksum of the rest. The number is the format's version.
-const MAGIC: &[u8; 8] = b"abrlsm-4";
+const MAGIC: &[u8; 8] = b"abrlsm-5";
+/// That of format 7, which has no vocabularies.
+const OLD_MAGIC: &[u8; 8] = b"abrlsm-4";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Manifest {
@@ -30,6 +34,9 @@ pub(super) struct Manifest {
     pub(super) newest_dictionary: Option<u64>,
     /// Each partition's runs, newest first.
     pub(super) partitions: [Vec<Entry>; PARTITIONS],
+    /// Each dictionary's words. They follow all the rest, each list after its length.
+    #[serde(skip)]
+    pub(super) vocabularies: Vec<Vec<u8>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,7 +63,8 @@ impl Manifest {
         Self {
             metadata,
             extent_bytes,
-            dictionaries: dictionaries.into_values().map(|it| it.symbols()).collect(),
+            dictionaries: dictionaries.values().map(|it| it.symbols()).collect(),
+            vocabularies: dictionaries.values().map(|it| it.words()).collect(),
             newest_dictionary: newest.map(|it| it.id),
             partitions: std::array::from_fn(|at| partitions[at].runs.iter().map(entry).collect()),
         }
@@ -67,14 +75,26 @@ impl Manifest {
             return Err(Error::corrupt("its manifest is missing"));
         }
         let bytes = vfs.read(&dir.join(FILE))?;
-        let (_, body) = (bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
+        let rest = bytes.strip_prefix(MAGIC).or(bytes.strip_prefix(OLD_MAGIC));
+        let (_, body) = (rest.and_then(<[u8]>::split_first_chunk))
             .filter(|(checksum, body)| u64::from_le_bytes(**checksum) == xxh3_64(body))
             .ok_or_else(|| Error::corrupt("its manifest fails its checksum"))?;
-        postcard::from_bytes(body).map_err(Error::corrupt)
+        let (manifest, mut rest) = postcard::take_from_bytes(body).map_err(Error::corrupt)?;
+        let lists = std::iter::from_fn(|| varint::take_bytes(&mut rest));
+        Ok(Self { vocabularies: lists.map(<[u8]>::to_vec).collect(), ..manifest })
+    }
+
+    pub(super) fn open_dictionaries(&self) -> Vec<Arc<Dictionary>> {
+        let open = |(at, symbols): (usize, &Symbols)| {
+            let words = self.vocabularies.get(at).map_or(&[][..], Vec::as_slice);
+            Dictionary::new(symbols.clone(), Vocabulary::from_bytes(words))
+        };
+        self.dictionaries.iter().enumerate().map(open).collect()
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        let body = postcard::to_stdvec(self).expect("it is plain data");
+        let mut body = postcard::to_stdvec(self).expect("it is plain data");
+        self.vocabularies.iter().for_each(|words| varint::put_bytes(&mut body, words));
         [MAGIC, &xxh3_64(&body).to_le_bytes(), &body[..]].concat()
     }
 

@@ -3,17 +3,19 @@
 use std::cell::Cell;
 use std::cmp::Ordering;
 use std::convert::Infallible;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use abreast_log::varint;
 
-use super::block::{Block, Entry, Offsets, ValuePlace};
+use super::block::StoredRecord;
 use super::bulk::{Turn, settle, turn_to_merge};
-use super::codec::Compressed;
+use super::codec::{Compressed, Frame};
 use super::dictionary::Part;
 use super::pool::OnMiss;
+use super::record::{Entry, Offsets, Record, ValuePlace, malformed};
 use super::run::Run;
 use crate::{Hasher, Key, Result};
 
@@ -40,11 +42,20 @@ struct Cursor<'a> {
     stored_from: u64,
     ahead: Range<usize>,
     readahead_bytes: u64,
-    block: Block,
-    /// Where in `block` the next entry starts.
+    /// Where `record` lies in `stored`, unless it was read by itself, and where its block ends there.
+    place: Range<usize>,
+    block_end: usize,
+    record: Record,
+    /// Where in `record` the next entry starts.
     next: Offsets,
     at: At,
+    /// Orders the cursors that are at a key, or those at an object, but for ties. It is the key's hash,
+    /// or the start of the field.
+    rank: u64,
     hash: u64,
+    /// Its record is compact, and the block goes on with another key. So the run has only this key's header.
+    is_lone: bool,
+    /// Unless it is lone, a copy of its key, which may go on in the next block.
     key: Vec<u8>,
     is_cleared: bool,
     /// Only the start of a [long](super::bulk) one, which has `long_field_bytes`. That is 0 for others.
@@ -62,7 +73,7 @@ impl<'a> Cursor<'a> {
         (hash, first): (u64, Option<usize>),
     ) -> Result<Self> {
         let first = first.unwrap_or_else(|| run.index.blocks_of(hash).start);
-        let (stored, block, key, field) = Default::default();
+        let (stored, record, key, field) = Default::default();
         let mut cursor = Self {
             run,
             hasher,
@@ -71,10 +82,14 @@ impl<'a> Cursor<'a> {
             stored_from: 0,
             ahead: first..first,
             readahead_bytes: READ_BYTES.start,
-            block,
+            place: 0..0,
+            block_end: 0,
+            record,
             next: Offsets::default(),
             at: At::End,
+            rank: 0,
             hash: 0,
+            is_lone: false,
             key,
             is_cleared: false,
             field,
@@ -88,10 +103,32 @@ impl<'a> Cursor<'a> {
         Ok(cursor)
     }
 
-    fn key(&self) -> Key<'_> {
-        Key { hash: self.hash, bytes: &self.key }
+    /// If it is lone: its key, and that key's header.
+    #[inline(always)]
+    fn lone_header(&self) -> Option<(Key<'_>, StoredValue<'_>)> {
+        let (bytes, compressed) = self.record.as_compact().filter(|_| self.is_lone)?;
+        let (record, run) = (Some(&self.stored[self.place.clone()]), self.run);
+        Some((Key { hash: self.hash, bytes }, StoredValue { compressed, record, run }))
     }
 
+    #[inline]
+    fn key(&self) -> Key<'_> {
+        self.lone_header().map_or(Key { hash: self.hash, bytes: &self.key }, |(key, _)| key)
+    }
+
+    /// Loads the next record of the same block, if there is one.
+    #[inline]
+    fn next_record(&mut self) -> Result<bool> {
+        let mut rest = &self.stored[self.place.end..self.block_end];
+        if rest.is_empty() {
+            return Ok(false);
+        }
+        self.record.load(StoredRecord::take(&mut rest)?, self.run.tables(Part::Entries).symbols)?;
+        (self.next, self.place) = (Offsets::default(), self.place.end..self.block_end - rest.len());
+        Ok(true)
+    }
+
+    /// Loads the first record of the next block, if there is one.
     fn next_block(&mut self) -> Result<bool> {
         let (index, number) = (&self.run.index, self.ahead.start);
         if number == index.len() {
@@ -99,10 +136,12 @@ impl<'a> Cursor<'a> {
         }
         (self.next, self.ahead.start) = (Offsets::default(), number + 1);
         let (offset, size) = (index.offset(number), index.bytes_in(number..number + 1));
+        // Such a block has only one object.
         if index.has_value_out_of_line(number) || size > READ_BYTES.end {
-            self.run.read(number, OnMiss::Wait, &mut self.block)?;
-            self.bytes_read.update(|bytes| bytes + self.block.bytes.len() as u64);
-            self.long_field_bytes = self.block.cut_long_field()?;
+            self.run.read_first(number, OnMiss::Wait, &mut self.record)?;
+            (self.place, self.block_end) = (0..0, 0);
+            self.bytes_read.update(|bytes| bytes + self.record.bytes.len() as u64);
+            self.long_field_bytes = self.record.cut_long_field()?;
             return Ok(true);
         }
         if self.ahead.end <= number {
@@ -115,50 +154,82 @@ impl<'a> Cursor<'a> {
             self.readahead_bytes = READ_BYTES.end.min(2 * self.readahead_bytes);
         }
         self.bytes_read.update(|bytes| bytes + size);
-        let stored = &self.stored[(offset - self.stored_from) as usize..][..size as usize];
-        self.block.load(self.run.verify(stored, offset)?, self.run.table(Part::Entries))?;
-        self.long_field_bytes = self.block.cut_long_field()?;
+        let start = (offset - self.stored_from) as usize;
+        self.block_end = start + size as usize;
+        let frame = self.run.verify(&self.stored[start..self.block_end], offset)?;
+        let (first, rest) = StoredRecord::first_of(frame)?;
+        let all = if let Frame::Block(records) = frame { records } else { rest };
+        self.place = self.block_end - all.len()..self.block_end - rest.len();
+        self.record.load(first, self.run.tables(Part::Entries).symbols)?;
+        self.long_field_bytes = self.record.cut_long_field()?;
         Ok(true)
     }
 
     fn read_long_field(&self) -> Result<Vec<u8>> {
-        let mut block = Block::default();
-        self.run.read(self.ahead.start - 1, OnMiss::Wait, &mut block)?;
-        block.into_long_field()
+        let mut record = Record::default();
+        self.run.read_first(self.ahead.start - 1, OnMiss::Wait, &mut record)?;
+        record.into_long_field()
     }
 
     /// What its block leaves out of its object: a long field, and a value that is out of line.
     fn bytes_elsewhere(&self) -> usize {
         let size =
             self.value.filter(|_| self.run.index.has_value_out_of_line(self.ahead.start - 1));
-        let size = size.and_then(|place| varint::take(&mut self.block.value(place).data));
+        let size = size.and_then(|place| varint::take(&mut self.record.value(place).data));
         self.long_field_bytes + size.unwrap_or(0) as usize
     }
 
     /// Moves to the next object of its key, or else to the next key.
     fn advance(&mut self) -> Result<()> {
+        let mut starts_block = false;
         loop {
-            let starts_block = self.next == Offsets::default();
-            match self.block.take(&mut self.next)? {
-                None if self.next_block()? => continue,
+            match self.record.take(&mut self.next)? {
+                None if self.next_record()? => continue,
+                None if self.next_block()? => {
+                    starts_block = true;
+                    continue;
+                }
                 None => self.at = At::End,
                 Some(Entry::Object { shared, suffix, value }) => {
                     self.field.truncate(shared);
-                    self.field.extend_from_slice(&self.block.bytes[suffix]);
-                    (self.at, self.value) = (At::Object, value);
+                    if !suffix.is_empty() {
+                        self.field.extend_from_slice(&self.record.bytes[suffix]);
+                    }
+                    (self.at, self.rank, self.value) = (At::Object, rank_of(&self.field), value);
                 }
                 Some(Entry::Key { bytes, is_cleared }) => {
-                    let bytes = &self.block.bytes[bytes];
-                    if starts_block && self.at != At::End && *bytes == *self.key {
+                    let is_same = || self.record.bytes[bytes.clone()] == *self.key;
+                    if starts_block && self.at != At::End && is_same() {
                         continue;
                     }
-                    bytes.clone_into(&mut self.key);
-                    (self.at, self.hash, self.is_cleared) =
-                        (At::Key, (self.hasher)(bytes), is_cleared);
+                    self.stand_at_key(bytes, is_cleared);
                 }
             }
             return Ok(());
         }
+    }
+
+    /// The key lies at `place` in the record.
+    #[inline(always)]
+    fn stand_at_key(&mut self, place: Range<usize>, is_cleared: bool) {
+        let bytes = &self.record.bytes[place];
+        self.is_lone = self.record.is_compact() && self.place.end < self.block_end;
+        if !self.is_lone {
+            bytes.clone_into(&mut self.key);
+        }
+        self.hash = (self.hasher)(bytes);
+        (self.at, self.rank, self.is_cleared) = (At::Key, self.hash, is_cleared);
+    }
+
+    /// Moves from a lone key to the next key.
+    #[inline]
+    fn pass_lone_key(&mut self) -> Result<()> {
+        self.next_record()?;
+        let Some(Entry::Key { bytes, is_cleared }) = self.record.take(&mut self.next)? else {
+            return Err(malformed());
+        };
+        self.stand_at_key(bytes, is_cleared);
+        Ok(())
     }
 
     /// Moves past its key's objects below `field`, and reads few of the blocks that they fill.
@@ -180,7 +251,8 @@ impl<'a> Cursor<'a> {
     /// Goes on with `block`, which starts with its key, unless that is no further than the next.
     fn jump_to(&mut self, block: usize) {
         if block > self.ahead.start {
-            self.block.clear();
+            self.record.clear();
+            (self.place, self.block_end) = (0..0, 0);
             (self.ahead, self.next) = (block..block, Offsets::default());
         }
     }
@@ -202,10 +274,13 @@ impl<'a> Cursor<'a> {
 pub(super) struct Merge<'a> {
     /// Newest first.
     cursors: Vec<Cursor<'a>>,
-    hash: u64,
-    key: Vec<u8>,
     /// The cursors that have the current key.
     holders: Vec<usize>,
+    /// If they are all lone, as for most keys, they stay before its header. This then says whether
+    /// that is still to be returned, and `key` is not used.
+    owes_lone_header: Option<bool>,
+    hash: u64,
+    key: Vec<u8>,
     /// The first of them that clears it. The members of the later ones do not count.
     clearer: Option<usize>,
     /// The cursors that have the object that was returned last.
@@ -250,6 +325,7 @@ impl<'a> Merge<'a> {
             hash,
             key,
             holders,
+            owes_lone_header: None,
             clearer: None,
             used,
             large_value,
@@ -260,7 +336,15 @@ impl<'a> Merge<'a> {
     }
 
     pub(super) fn key(&self) -> Key<'_> {
-        Key { hash: self.hash, bytes: &self.key }
+        match self.owes_lone_header {
+            Some(_) => self.cursors[self.holders[0]].key(),
+            None => Key { hash: self.hash, bytes: &self.key },
+        }
+    }
+
+    #[inline]
+    pub(super) fn hash(&self) -> u64 {
+        self.hash
     }
 
     /// Whether the key's members in any older runs than these are deleted.
@@ -293,13 +377,21 @@ impl<'a> Merge<'a> {
 
     /// Moves to the next key, and says whether there is one.
     pub(super) fn next_key(&mut self) -> Result<bool> {
-        self.advance_used()?;
-        self.holders.iter().try_for_each(|&at| self.cursors[at].skip_objects())?;
-        let waiting = (0..self.cursors.len()).filter(|&at| self.cursors[at].at == At::Key);
-        find_least(waiting, |at| self.cursors[at].key(), &mut self.holders);
+        if self.owes_lone_header.take().is_some() {
+            self.holders.iter().try_for_each(|&at| self.cursors[at].pass_lone_key())?;
+        } else {
+            self.advance_used()?;
+            self.holders.iter().try_for_each(|&at| self.cursors[at].skip_objects())?;
+        }
+        let all = 0..self.cursors.len();
+        find_least((&self.cursors, all), At::Key, Cursor::key, &mut self.holders);
         let Some(&first) = self.holders.first() else { return Ok(false) };
         self.hash = self.cursors[first].hash;
-        self.key.clone_from(&self.cursors[first].key);
+        if self.holders.iter().all(|&at| self.cursors[at].is_lone) {
+            (self.owes_lone_header, self.clearer) = (Some(true), None);
+            return Ok(true);
+        }
+        self.cursors[first].key().bytes.clone_into(&mut self.key);
         self.clearer = self.holders.iter().copied().find(|&at| self.cursors[at].is_cleared);
         self.holders.iter().try_for_each(|&at| self.cursors[at].advance())?;
         Ok(true)
@@ -307,6 +399,10 @@ impl<'a> Merge<'a> {
 
     /// Passes over the key's header, and its members below `field`. It must come before its objects.
     pub(super) fn skip_to(&mut self, field: &[u8]) -> Result<()> {
+        if let Some(owes) = &mut self.owes_lone_header {
+            *owes = false;
+            return Ok(());
+        }
         self.holders.iter().try_for_each(|&at| match self.clearer {
             Some(by) if at > by => self.cursors[at].skip_objects(),
             _ => self.cursors[at].skip_to(field),
@@ -320,15 +416,23 @@ impl<'a> Merge<'a> {
     }
 
     /// The same, after the place of the run that it comes from.
+    #[inline(always)]
     pub(super) fn next_object_with_run(&mut self) -> Result<Option<(usize, Object<'_>)>> {
+        let Some(owes) = &mut self.owes_lone_header else { return self.next_merged_object() };
+        let newest = self.holders[0];
+        let header = std::mem::take(owes).then(|| self.cursors[newest].lone_header()).flatten();
+        Ok(header.map(|(key, value)| (newest, (key, &[][..], Some(value)))))
+    }
+
+    fn next_merged_object(&mut self) -> Result<Option<(usize, Object<'_>)>> {
         self.advance_used()?;
         for &at in self.holders.iter().filter(|&&at| self.clearer.is_some_and(|by| at > by)) {
             if !self.cursors[at].field.is_empty() {
                 self.cursors[at].skip_objects()?;
             }
         }
-        let waiting = self.holders.iter().copied().filter(|&at| self.cursors[at].at == At::Object);
-        find_least(waiting, |at| &self.cursors[at].field, &mut self.used);
+        let holders = self.holders.iter().copied();
+        find_least((&self.cursors, holders), At::Object, |it| &it.field, &mut self.used);
         let Some(&first) = self.used.first() else { return Ok(None) };
         let bytes = self.used.iter().map(|&at| self.cursors[at].bytes_elsewhere()).max();
         self.turn = bytes.and_then(turn_to_merge);
@@ -344,18 +448,21 @@ impl<'a> Merge<'a> {
             self.bytes_read.update(|bytes| bytes + newest.run.index.bytes_in(number..number + 1));
             Some(newest.run.read_compressed_value(number, &mut self.large_value)?)
         } else {
-            newest.value.map(|place| newest.block.value(place))
+            newest.value.map(|place| newest.record.value(place))
         };
-        let value = value.map(|compressed| StoredValue { compressed, run: newest.run });
+        let record = newest.record.as_compact().map(|_| &newest.stored[newest.place.clone()]);
+        let record = record.filter(|stored| !stored.is_empty());
+        let value = value.map(|compressed| StoredValue { compressed, record, run: newest.run });
         Ok(Some((self.used[0], (Key { hash: self.hash, bytes: &self.key }, field, value))))
     }
 
     /// Whether the key has a header. It must come before [`Self::next_object`], and reads no value.
     pub(super) fn has_header(&self) -> bool {
         let mut holders = self.holders.iter().map(|&at| &self.cursors[at]);
-        holders
-            .find(|it| it.at == At::Object && it.field.is_empty())
-            .is_some_and(|it| it.value.is_some())
+        self.owes_lone_header.is_some()
+            || holders
+                .find(|it| it.at == At::Object && it.field.is_empty())
+                .is_some_and(|it| it.value.is_some())
     }
 
     /// Frees the object that was returned last, if it is bulky, and lets other threads hold one.
@@ -378,6 +485,8 @@ pub(super) type Object<'a> = (Key<'a>, &'a [u8], Option<StoredValue<'a>>);
 #[derive(Clone, Copy)]
 pub(super) struct StoredValue<'a> {
     pub(super) compressed: Compressed<'a>,
+    /// The stored bytes of its record, if that is compact and so holds nothing but it and its key.
+    pub(super) record: Option<&'a [u8]>,
     pub(super) run: &'a Run,
 }
 
@@ -385,25 +494,50 @@ impl<'a> StoredValue<'a> {
     /// See [`Compressed::decode`].
     #[inline]
     pub(super) fn decode(self, buffer: &'a mut Vec<u8>) -> Result<&'a [u8]> {
-        self.compressed.decode(self.run.table(Part::LongValues), buffer)
+        self.compressed.decode(self.run.tables(Part::LongValues), buffer)
     }
 }
 
-/// Puts all of `places` that have the least `rank` in `least`, in order. There are too few runs for a
-/// heap to be quicker.
+/// The first eight bytes of `field`, as a number that sorts as they do.
 #[inline]
-fn find_least<T: Ord>(
-    places: impl Iterator<Item = usize>,
-    rank: impl Fn(usize) -> T,
+fn rank_of(field: &[u8]) -> u64 {
+    match field.first_chunk() {
+        Some(start) => u64::from_be_bytes(*start),
+        None => field.iter().rfold(0, |rank, byte| rank >> 8 | u64::from(*byte) << 56),
+    }
+}
+
+/// Of the cursors at `places` that stand `at` a key or an object, puts in `least` all those that come
+/// first by `order`. A pass over their ranks nearly always decides. It has no branch to mispredict, so
+/// for a partition's few dozen runs it is quicker than a heap.
+#[inline(always)]
+fn find_least<'c, 'a, T: Ord>(
+    (cursors, places): (&'c [Cursor<'a>], impl Iterator<Item = usize> + Clone),
+    at: At,
+    order: impl Fn(&'c Cursor<'a>) -> T,
     least: &mut Vec<usize>,
 ) {
     least.clear();
-    for at in places {
-        match least.first().map_or(Ordering::Equal, |&first| rank(at).cmp(&rank(first))) {
+    let (mut first, mut lowest, mut second_lowest, mut count) = (0, u64::MAX, u64::MAX, 0);
+    for place in places.clone() {
+        let takes_part = cursors[place].at == at;
+        let rank = select_unpredictable(takes_part, cursors[place].rank, u64::MAX);
+        first = select_unpredictable(rank < lowest, place, first);
+        (lowest, second_lowest) = (lowest.min(rank), second_lowest.min(lowest.max(rank)));
+        count += usize::from(takes_part);
+    }
+    if lowest < second_lowest {
+        return least.push(first);
+    } else if count == 0 {
+        return;
+    }
+    for place in places.filter(|&it| (cursors[it].rank == lowest) & (cursors[it].at == at)) {
+        let compare = |first: &usize| order(&cursors[place]).cmp(&order(&cursors[*first]));
+        match least.first().map_or(Ordering::Equal, compare) {
             Ordering::Greater => continue,
             Ordering::Less => least.clear(),
             Ordering::Equal => {}
         }
-        least.push(at);
+        least.push(place);
     }
 }

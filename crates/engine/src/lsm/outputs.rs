@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::block::{Block, Entry, Offsets};
-use super::codec::{Encoder, Method};
+use super::block::StoredRecord;
+use super::codec::{Encoder, Frame};
 use super::dictionary::{self, Dictionary, Part};
 use super::merge::Object;
 use super::pool::OnMiss;
+use super::record::{Entry, Offsets, Record};
 use super::run::Run;
 use super::writer::{Purpose, RunWriter, Value};
 use super::{Tree, symbols};
@@ -122,35 +123,46 @@ fn growth(run: &Run, new: Option<&Dictionary>) -> Result<i64> {
     }
     let (mut encoder, mut out, mut decoded) = (Encoder::default(), Vec::new(), Vec::new());
     let mut growth_of = |part, piece: &[u8]| {
-        let [before, after] = [run.table(part), dictionary::table(new, part)].map(|table| {
+        let [before, after] = [run.tables(part), dictionary::tables(new, part)].map(|tables| {
             out.clear();
-            encoder.compress(piece, table, &mut out);
+            encoder.compress(piece, tables, &mut out);
             out.len() as i64
         });
         after - before
     };
-    let (stride, mut block, mut total) =
-        (run.index.len().div_ceil(TRIAL_BLOCKS), Block::default(), 0);
+    let mut total = 0;
+    let mut try_block = |frame: Frame<'_>, record: &mut Record| {
+        let (first, mut rest) = StoredRecord::first_of(frame)?;
+        let others =
+            std::iter::from_fn(|| (!rest.is_empty()).then(|| StoredRecord::take(&mut rest)));
+        for stored in [Ok(first)].into_iter().chain(others) {
+            record.load(stored?, run.tables(Part::Entries).symbols)?;
+            total += growth_of(Part::Entries, record.entries());
+            let at = &mut Offsets::default();
+            while let Some(entry) = record.take(at)? {
+                // Only what a dictionary has compressed does not know its size.
+                if let Entry::Object { value: Some(place), .. } = entry
+                    && record.value(place).decoded_size().is_none()
+                {
+                    let tables = run.tables(Part::LongValues);
+                    let value = record.value(place).decode(tables, &mut decoded)?;
+                    total += growth_of(Part::LongValues, value);
+                }
+            }
+        }
+        Ok(())
+    };
+    let stride = run.index.len().div_ceil(TRIAL_BLOCKS);
     for number in (0..run.index.len()).step_by(stride) {
         // Larger ones are not made of symbols.
         if run.index.bytes_in(number..number + 1) > 4 * symbols::MOST_BYTES as u64 {
             continue;
         }
-        match run.read(number, OnMiss::Wait, &mut block) {
+        match run.read_block(number, OnMiss::Wait, &mut Record::default(), &mut try_block) {
             // The merge may pass over it.
             Err(Error::Corrupt(_)) => continue,
             outcome => outcome?,
         };
-        total += growth_of(Part::Entries, block.entries());
-        let at = &mut Offsets::default();
-        while let Some(entry) = block.take(at)? {
-            if let Entry::Object { value: Some(place), .. } = entry
-                && block.value(place).method == Method::Symbols
-            {
-                let value = block.value(place).decode(run.table(Part::LongValues), &mut decoded)?;
-                total += growth_of(Part::LongValues, value);
-            }
-        }
     }
     Ok(total * stride as i64)
 }

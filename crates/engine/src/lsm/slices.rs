@@ -119,7 +119,7 @@ impl Slice {
         let (mut merge, mut told) = (Merge::new(inputs, hasher, self.from.hash)?, 0);
         let mut start = Some(&self.from.field).filter(|field| !field.is_empty());
         while merge.next_key()? {
-            let hash = merge.key().hash;
+            let hash = merge.hash();
             let end = self.to.as_ref().filter(|to| hash >= to.hash);
             if end.is_some_and(|end| hash > end.hash || end.field.is_empty()) {
                 break;

@@ -40,7 +40,7 @@ impl<'a> TreeSnapshot<'a> {
             let Some(wanted) = within(number, &hashes) else { continue };
             let partition = partition.as_ref().expect("only what it covers is read");
             let mut merge = Merge::new(&partition.runs, &self.tree.hasher, wanted.start)?;
-            while merge.next_key()? && merge.key().hash < wanted.end {
+            while merge.next_key()? && merge.hash() < wanted.end {
                 if visit(&mut merge)?.is_break() {
                     return Ok(());
                 }
@@ -54,7 +54,12 @@ impl Snapshot for TreeSnapshot<'_> {
     fn read(&self, lookup: &Lookup) -> Result<Found> {
         let partition = self.partitions[partition_of(lookup.key().hash, PARTITIONS)].as_ref();
         let runs = &partition.expect("only what it covers is read").runs;
-        let found = search::answer(runs, lookup, self.tree.tuning.scan_blocks, OnMiss::Wait)?;
+        let found = search::answer(
+            (runs, &self.tree.hasher),
+            lookup,
+            self.tree.tuning.scan_blocks,
+            OnMiss::Wait,
+        )?;
         Ok(found.expect("a search that waits does not give up"))
     }
 

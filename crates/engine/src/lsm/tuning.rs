@@ -15,8 +15,8 @@ pub struct Tuning {
     /// The unit in which a new store's runs take space, a multiple of 4 KiB. A run wastes half of
     /// one, and in a fragmented pool each is a write of its own.
     pub extent_bytes: u64,
-    /// A block ends once it has this much. A lookup decodes all its entries, and a smaller block would
-    /// spend more on its checksum and its fence.
+    /// A block ends at about this size on disk, or once one key's entries have this much before
+    /// compression. A lookup reads all of it, and a smaller one would spend more on its checksum and its fence.
     pub block_bytes: usize,
     /// A value of this size or more is stored out of line.
     pub large_value_bytes: usize,
