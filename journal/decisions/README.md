@@ -63,6 +63,7 @@
 - [Plan, then run: the path from the input to the sequencer](plan-then-run.md)
 - [Messages through the log, a cursor and a mailbox](pubsub.md)
 - [A CI that is strict, and runs many tests at once](quick-strict-ci.md)
+- [A record for each key, and text by words](records-and-words.md)
 - [RENAME of a huge key](rename.md)
 - [One analyser caps replay](replay-analyser.md)
 - [Replay is paced by the memory that is left](replay-paced-by-memory.md)

@@ -3,7 +3,7 @@
 **Decision, in force: blocks are compressed with a trained table of symbols, which is our own code. Anything over 2 KiB goes to Zstandard, with no dictionary.**
 The table had 4,096 symbols and 12-bit codes, as below; [both have changed since](fewer-bytes.md).
 A block decodes ten times as fast as before and encodes twice as fast. Prose and the main job's data take a little less disk, and small JSON documents take 20 to 65% more.
-Since then, [the codes have become shorter, and long values are coded by themselves](fewer-bytes.md).
+Since then, [the codes have become shorter, and long values are coded by themselves](fewer-bytes.md). So is [each key, and text is coded by words](records-and-words.md).
 
 **Problem.** Beyond memory a lookup cost 10 µs of CPU, of which Zstandard was 3.4, and Zstandard was most of compaction. Its dictionary also held whole records, in plain text, after they had been deleted.
 

@@ -17,3 +17,4 @@
 - [Saturated disks](saturated-disks.md)
 - [What the simulator found](simulator.md)
 - [What holds up the slowest 1% of writes](slowest-requests.md)
+- [What is left in the storage path](storage-path-what-is-left.md)

@@ -16,6 +16,7 @@ mod paused;
 mod placed;
 mod pool;
 mod space;
+mod text;
 mod wipe;
 mod work;
 
