@@ -1,0 +1,105 @@
+#!/usr/bin/env python3
+"""Loses whole zones under load, and judges what producers, blocked pops and consumer groups sent and got back.
+
+Each layout is one cluster, and they run side by side. A seed fixes the faults and the workload, but not the timing.
+After a record has passed, it is doctored in many ways, and the judge must catch each.
+
+Exits with 0 if every promise held, 1 if one was broken, and 2 if a run could not be made. A run that fails keeps its
+history and logs. It needs root, loop devices, etcd, mkfs.ext4, ip, unshare and nsenter, and about 2 GiB for a layout.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import traceback
+from concurrent.futures import ProcessPoolExecutor
+from typing import Any
+
+from promise_checker import queue_judge, queue_selftest, zone_run
+from promise_checker.judge import load
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("abreast", nargs="?")
+    parser.add_argument("--layouts", default="aabc,aabbc,aabbcc", help="for each cluster, its nodes' zones")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--faults", default=",".join(zone_run.FAULTS), help="default: %(default)s")
+    parser.add_argument("--rounds", type=int, default=1, help="how often to play each fault")
+    parser.add_argument("--memory", type=int, default=32, metavar="MIB", help="the data is about 64 MiB")
+    parser.add_argument("--crowd", type=int, default=0, help="the load generator's rate")
+    parser.add_argument("--no-zones", action="store_true", help="start the nodes without --zone, which must fail")
+    parser.add_argument("--judge", metavar="FOLDER", help="judge a kept history again")
+    parser.add_argument("--record", nargs=2, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if not (options.abreast or options.judge):
+        parser.error("name the program to test")
+    if not all(len(layout) <= 6 and len(set(layout)) >= 3 for layout in options.layouts.split(",")):
+        parser.error("a layout has at most six nodes, in at least three zones")
+    if not set(options.faults.split(",")) <= set(zone_run.FAULTS):
+        parser.error("unknown fault")
+    return options
+
+
+def report(folder: str, title: str) -> int:
+    events = load(folder)
+    complaints = queue_judge.judge(events)
+    lines = [f"{title}: {json.dumps(queue_judge.count(events))}"]
+    for name, found in complaints.items():
+        lines += [f"BROKEN {name}, {len(found)} times:", *(f"  {text[:1500]}" for text in found[:4])]
+    defects = [f"a recording client failed: {event}" for event in events if event["event"] == "client_bug"]
+    if not complaints and not defects:
+        defects = [f"the judge missed a doctored record: {name}" for name in queue_selftest.missed(events)]
+    print(*lines, *defects, sep="\n", flush=True)
+    return 2 if defects else 1 if complaints else 0
+
+
+def check(binary: str, settings: dict[str, Any]) -> int:
+    """Records as the first process of new namespaces, which end with it, and then judges."""
+    folder = tempfile.mkdtemp(prefix=f"zones-{settings['zones']}-", dir="/dev/shm")
+    unshare = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    try:
+        run = subprocess.run(
+            [*unshare, sys.executable, "-B", __file__, binary, "--record", folder, json.dumps(settings)]
+        )
+    finally:
+        for entry in os.scandir(folder):
+            if entry.is_dir():
+                shutil.rmtree(entry.path)
+    if code := 2 if run.returncode else report(folder, settings["seed"]):
+        print(f"The history of {settings['seed']} is in {folder}", flush=True)
+    else:
+        shutil.rmtree(folder)
+    return code
+
+
+def main() -> int:
+    options = arguments()
+    if options.judge:
+        return report(options.judge, options.judge)
+    if options.record:
+        zone_run.ZoneRun(options.abreast, options.record[0], json.loads(options.record[1])).perform()
+        return 0
+    common = dict(port=23000, coordinator="etcd3", tls="none", replay="sharded", flush=0, memory=options.memory)
+    common.update(faults=options.faults.split(","), rounds=options.rounds, crowd=options.crowd)
+    runs = [
+        dict(common, zones=layout, nodes=len(layout), seed=f"{options.seed}/{layout}", name_zones=not options.no_zones)
+        for layout in options.layouts.split(",")
+    ]
+    with ProcessPoolExecutor(len(runs)) as pool:
+        codes = list(pool.map(check, [os.path.abspath(options.abreast)] * len(runs), runs))
+    if not any(codes):
+        print(f"Every promise held, and the judge caught {len(queue_selftest.CASES)} doctored copies of each record.")
+    return 1 if 1 in codes else max(codes)
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except Exception:
+        traceback.print_exc()
+        os._exit(2)  # without waiting for clients that are still running
