@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Staged checks of scripts, subscribers, copied folders and a restored etcd. They run as those of spot_checks.py do.
+"""Staged checks of scripts, subscribers, waiters, caches, imports and repairs. They run as those of spot_checks.py do.
 
 usage: feature_checks.py ABREAST [NAME…]   (exit 1: a promise is broken; 2: a scene could not be set)
 It needs what promise_check.py needs, and etcdctl.
@@ -7,17 +7,20 @@ It needs what promise_check.py needs, and etcdctl.
 
 import contextlib
 import os
+import random
 import shutil
 import signal
+import subprocess
 import sys
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import spot_checks
-from promise_checker.testbed import ETCD_IP, shell, wait_for
-from promise_checker.wire import Error
+from promise_checker.testbed import ETCD_IP, ip, shell, wait_for
+from promise_checker.wire import Connection, Error
 from spot_checks import expect, refused
 
 Bed = Any  # spot_checks.Bed, which has no annotations
@@ -210,6 +213,175 @@ def small_cursors(bed: Bed) -> None:
             listed.update(set(names) - {b"mark", b"set"})
         held = max(cursors) < 1 << 32 and len(listed) == 5000
         expect("P158", held, f"{command[0]} listed {len(listed)}; its largest cursor was {max(cursors)}")
+
+
+@contextlib.contextmanager
+def repeating(*steps: Callable[[], object]) -> Iterator[None]:
+    """Repeats each step in a thread of its own, also after its connection breaks."""
+    stop = threading.Event()
+
+    def repeat(step: Callable[[], object]) -> None:
+        while not stop.is_set():
+            try:
+                step()
+            except OSError:
+                time.sleep(0.05)
+
+    with ThreadPoolExecutor(len(steps)) as pool:
+        results = pool.map(repeat, steps)
+        try:
+            yield
+        finally:
+            stop.set()
+        list(results)
+
+
+def change_primary(bed: Bed, kill: bool) -> None:
+    old = bed.primary()
+    if kill:
+        bed.stop([old])
+        assert bed.writer(60)
+        bed.start(old)
+    else:
+        assert wait_for(lambda: bed.cli("switchover", old)[0] == 0, 30)
+    bed.primary()
+
+
+@scene()
+def waiters(bed: Bed) -> None:
+    client = bed.client()
+
+    def blocked(count: int) -> None:
+        assert wait_for(lambda: b"blocked_clients:%d\r" % count in client("INFO", "clients"), 10)
+
+    queue = [bed.client(0) for _ in range(21)]
+    for number, waiter in enumerate(queue):
+        waiter.send([("BLPOP", "first", "second", 0)])
+        blocked(number + 1)
+    queue.pop(3).close()
+    blocked(20)
+    client.pipeline([("MULTI",), ("RPUSH", "second", *range(5, 10)), ("RPUSH", "first", *range(5)), ("EXEC",)])
+    got = [int(waiter.read()[1]) for waiter in queue[:10]]
+    expect("P172", got == list(range(10)), f"waiters are served in order, from the key that they named first: {got}")
+    followers = [bed.client(slot) for slot in (1, 2)]
+    for follower in followers:
+        follower.send([("XREAD", "BLOCK", 0, "STREAMS", "stream", 0)])
+    assert bed.cli("switchover", 0, "--to", "n1")[0] == 0
+    told = [refused(waiter.read(), "UNBLOCKED") and spot_checks.closed(waiter.sock, 10) for waiter in queue[10:]]
+    expect("P173", all(told), "a primary that steps down unblocks its waiters, and closes their connections")
+    entry = bed.client()("XADD", "stream", "*", "job", 1)
+    heard = [follower.read() for follower in followers]
+    expect("P173", heard == [[[b"stream", [[entry, [b"job", b"1"]]]]]] * 2, f"XREAD on a backup goes on: {heard}")
+
+
+@scene(memory=32)
+def caches(bed: Bed) -> None:
+    """A cache reads its key again only when it is told to, so one lost invalidation leaves it stale."""
+    cached: dict[tuple[int, bool], int] = {}
+    stale: list[object] = []
+
+    def keep_cache(slot: int, broadcast: bool) -> None:
+        while True:
+            with contextlib.suppress(OSError):
+                connection = bed.access.connect(slot, timeout=600, protocol=3)
+                connection.send([("CLIENT", "TRACKING", "ON", *["BCAST", "PREFIX", "count"] * broadcast)])
+                connection.send([("GET", "count")])
+                reading = True
+                while not isinstance(reply := connection.read(), Error):
+                    if isinstance(reply, bytes):
+                        cached[slot, broadcast], reading = int(reply), False
+                    elif isinstance(reply, list) and not reading:
+                        connection.send([("GET", "count")])
+                        reading = True
+            time.sleep(0.05)
+
+    def write() -> None:
+        for slot in bed.members:
+            with contextlib.suppress(OSError), contextlib.closing(bed.client(slot)) as client:
+                while not stale and isinstance(value := [client("INCR", "count") for _ in range(3)][-1], int):
+                    if not wait_for(lambda: min(cached.values()) >= value, 60, 0.002):
+                        stale.append((value, dict(cached)))
+                    if value % 100 < 3:
+                        break
+
+    assert bed.client()("SET", "count", 0) == "OK"
+    for arguments in [(slot, broadcast) for slot in bed.members for broadcast in (False, True)]:
+        cached[arguments] = -1
+        threading.Thread(target=keep_cache, args=arguments, daemon=True).start()
+    with repeating(write):
+        for kill in False, True, False, True, False:
+            spot_checks.fill(bed.client(), 20_000)
+            time.sleep(2)
+            change_primary(bed, kill)
+    expect("P177", not stale and min(cached.values()) > 0, f"8 caches followed {min(cached.values())} writes: {stale}")
+
+
+@scene()
+def keyspace_events(bed: Bed) -> None:
+    assert bed.client()("CONFIG", "SET", "notify-keyspace-events", "El") == "OK"
+    listeners = [bed.client(slot) for slot in bed.members]
+    for listener in listeners:
+        assert listener("SUBSCRIBE", "__keyevent@3__:rpush")[0] == b"subscribe"
+    for start in range(0, 3000, 1000):
+        bed.client().pipeline([("SELECT", 3), *(("RPUSH", number, "x") for number in range(start, start + 1000))])
+        change_primary(bed, kill=False)
+    held = all(numbers_heard(listener, 3000) == list(range(3000)) for listener in listeners)
+    expect("P178", held, "every node gave each event once and in order, under three primaries")
+
+
+def start_redis(folder: str, port: int, file: str) -> Callable[[], Any]:
+    options = ["--port", str(port), "--bind", "127.0.0.1", "--dir", folder, "--dbfilename", file, "--save", ""]
+    options += ["--repl-backlog-size", "256mb", "--repl-diskless-sync-delay", "0"]
+    subprocess.Popen(["redis-server", *options], stdout=subprocess.DEVNULL)
+    ping = ["redis-cli", "-p", str(port), "PING"]
+    assert wait_for(lambda: b"PONG" in subprocess.run(ping, capture_output=True).stdout, 30)
+    return lambda: Connection(("127.0.0.1", port), 60)
+
+
+def imported_data(client: Any) -> list[Any]:
+    reads: list[Any] = [("LRANGE", "list", 0, -1), ("GET", "sum"), ("ZRANGE", "scores", 0, -1, "WITHSCORES")]
+    reads += [("SELECT", 2), ("XRANGE", "stream", "-", "+"), ("SELECT", 0)]
+    return list(client.pipeline([("MULTI",), *reads, ("EXEC",)])[-1])
+
+
+@scene(memory=32)
+def import_and_export(bed: Bed) -> None:
+    redis = start_redis(bed.folder, 6400, "source.rdb")
+    source = redis()
+    spot_checks.fill(source, 50_000)
+
+    def write() -> None:
+        number = random.randrange(1000)
+        block: list[Any] = [("RPUSH", "list", number), ("INCRBY", "sum", number), ("ZINCRBY", "scores", 1, number)]
+        block += [("SELECT", 2), ("XADD", "stream", "*", "number", number), ("SELECT", 0)]
+        source.pipeline([("MULTI",), *block, ("EXEC",)])
+        time.sleep(0.0005)
+
+    def follow() -> "subprocess.Popen[str]":
+        line = bed.command_line("import", "redis://127.0.0.1:6400", f"{ip(3)}:{bed.port}", "--follow")
+        importer, length = subprocess.Popen(**line), redis()("LLEN", "list") + 2000
+        wait_for(lambda: importer.poll() is not None or bed.client()("LLEN", "list") > length, 90)
+        assert importer.poll() is None, importer.communicate()
+        return importer
+
+    with repeating(write):
+        importer = follow()
+        for kill in True, False, True:
+            change_primary(bed, kill)
+            assert importer.poll() is None, importer.communicate()
+            importer.kill()
+            importer = follow()
+        saved = bed.client()("LLEN", "list")
+        exported = bed.cli("export", (bed.primary() + 1) % 4, f"{bed.folder}/export.rdb")
+    importer.terminate()
+    said, wanted = importer.communicate(timeout=90)[0], imported_data(source)
+    held = importer.returncode == 0 and imported_data(bed.client()) == wanted
+    expect("P179", held, f"{len(wanted[0])} blocks were each applied once: {said.splitlines()[-1]}")
+    assert exported[0] == 0, exported
+    numbers, total, _, _, stream, _ = imported_data(start_redis(bed.folder, 6401, "export.rdb")())
+    length = len(numbers)
+    held = (numbers, stream, int(total)) == (wanted[0][:length], wanted[4][:length], sum(map(int, numbers)))
+    expect("P181", held and length >= saved, f"the export has the first {length} blocks; {saved} were saved before it")
 
 
 if __name__ == "__main__":
