@@ -22,6 +22,7 @@ test: test-tools test-programs next-release
 	@$(STAGE) "Rust tests" cargo nextest run --release --locked --workspace
 	@$(STAGE) "doc tests" cargo test --release --locked --workspace --doc --quiet
 	@$(STAGE) "promise checker's tests" python3 -B tests/promises/promise_check.py --self-test
+	@$(STAGE) "zones and queues" python3 -B tests/promises/zone_check.py target/release/abreast
 	@$(STAGE) "bug runner's tests" env -C tests/bugs python3 -B -m unittest runner.test_runner
 	@$(STAGE) "bug scripts" tests/bugs/run target/release/abreast
 
@@ -38,6 +39,7 @@ promises: build test-tools
 	python3 tests/promises/promise_check.py target/release/abreast --seed $(SEED)
 	PYTHONPATH=clients/python target/test-clients/venv/bin/python tests/promises/spot_checks.py target/release/abreast
 	python3 tests/promises/feature_checks.py target/release/abreast
+	python3 tests/promises/zone_check.py target/release/abreast --seed $(SEED) --rounds 3 --crowd 5000
 
 # Clippy has a folder of its own, so that it can run beside a build.
 lint: tools lint-text

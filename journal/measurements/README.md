@@ -18,3 +18,4 @@
 - [What the simulator found](simulator.md)
 - [What holds up the slowest 1% of writes](slowest-requests.md)
 - [What is left in the storage path](storage-path-what-is-left.md)
+- [Outside checks of zones and queues, and of the rewritten main path](zone-and-queue-checks.md)

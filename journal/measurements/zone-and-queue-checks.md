@@ -1,0 +1,29 @@
+# Outside checks of zones and queues, and of the rewritten main path
+
+The connection loop, the sealer, transactions, the table in memory, handovers and the block format were rewritten. Zones, databases, blocking commands, streams, tracking and import were added.
+A reviewer who read only the documents listed [the new promises](../../tests/promises/PROMISES.md#zones-queues-databases-caching-and-migration), and checked them and the old ones.
+All runs used `quick` builds and memory-backed files, on six or eight cores of a machine with a load of 50 to 390. They say little about speed.
+
+## How the new check was designed
+
+- **A ledger, and no model.** The older checkers replay requests in the order of their positions. A blocked pop with no answer has no position, and leaves no mark of its own.
+  So each job also goes into a list that nobody pops, and everything is judged against that list's final order.
+- **A missing job needs a pop of its own.** Allowing as many missing jobs as unanswered pops would excuse about 45 a run, whenever they went. So each is matched with a pop that was in flight at the right time.
+- **Real power loss.** A kill keeps the page cache. Here ext4 is shut down without a flush, and a marker file shows that unsynced data did go.
+- **The primary is moved into a zone with a backup before a fault.** Only there can it count the wrong backup.
+- **No limit below 60 s,** so that CI does not depend on the machine's speed. The price is that a late wake-up is not judged: it looks like a timeout, or the next push hides it.
+- **The judge is tested on each real record,** in 24 doctored copies, and not on a made-up one that could drift from what the clients write.
+
+As a control, `--no-zones --layouts aabc --faults cut_then_destroy` failed as it should: the cut-off zone acknowledged 345 requests, and writes never resumed.
+
+## What failed
+
+- **A slow primary stayed for over 20 s** (`syncs`, P57), on `7c9bd1e6` at a load of over 100. Three copies of the scene then ran beside three on `b7ed51c`, twice.
+  So it is not new, and comes with starved CPUs. A guess is that the backups' syncs then seem to take over a tenth of the primary's 100 ms. The scene is unchanged.
+
+  | seconds until it gave way | `b7ed51c` | `7c9bd1e6` |
+  | --- | --- | --- |
+  | at a load of 300 to 390 | 6.8, 13.8, over 20 | 16.6, 18.4, over 20 |
+  | on eight idle cores | 3.5 to 3.7 | 3.5 to 3.6 |
+
+- **7 of 48 writes of 8 MiB were refused** (`large_things`, P75), in the same run. [That is known](promise-checks.md#large-writes-at-once).
