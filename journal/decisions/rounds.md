@@ -53,6 +53,12 @@ io_uring was tried in a prototype, and gained nothing over the same rounds on ep
 
 Epoll reports resets and half-closes, so the poll that each waiting connection made once a second ([B64](../bugs/064-closed-connections-keep-places.md)) has gone.
 
+## A lost wake-up
+
+The first version lost every wake-up that came while a request ran on a thread of its own. Such a visit found the session away, and the one that took it back skipped the work.
+A mailbox wakes only for its first push, so a subscriber then heard nothing more until it sent another request. A task's `Notify` had kept the wake-up.
+A review found this, and a slow `EVAL` on a subscribed connection showed it. Now a visit that skips the work is always followed by another.
+
 ## Limits
 
 - Bursts and huge requests gained nothing from rounds. With one backup on eight cores, threefold bursts at a mean of 70,000 had acks' p99 at 6.4 ms before, 8.3 and 5.4 after, and 6.3 and 7.8 with moves turned off.

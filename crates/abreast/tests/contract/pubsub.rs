@@ -53,6 +53,25 @@ fn a_block_publishes_with_its_writes_or_not_at_all() {
 }
 
 #[test]
+fn a_message_that_comes_during_a_slow_request_follows_its_reply() {
+    let cluster = Cluster::start(2);
+    let (mut publisher, mut listener) = (cluster.connect_primary(), cluster.connect_primary());
+    let mut witness = subscriber(&cluster, cluster.primary(), "SUBSCRIBE news");
+    listener.pipeline(&["HELLO 3", "SUBSCRIBE news"]);
+    // The first reply leaves as the script moves to a thread of its own.
+    listener.queue("PING").queue_words(&["EVAL", "while true do end", "0"]).flush().unwrap();
+    assert_eq!(listener.receive(), "PONG");
+    for text in ["first", "second"] {
+        write(&mut publisher, &["PUBLISH", "news", text]);
+        assert_eq!(next_text(&mut witness), text);
+    }
+    wait_until("the script is killed", || publisher.ask("SCRIPT KILL") == "OK");
+    let heard = [(); 3].map(|()| listener.receive());
+    let messages = Vec::from_iter(heard.into_iter().filter(|it| it.code().is_empty()));
+    assert_eq!(messages, ["[message news first]", "[message news second]"]);
+}
+
+#[test]
 fn a_message_waits_for_its_commit() {
     let mut cluster = Cluster::start(2);
     let (mut publisher, mut listener) =

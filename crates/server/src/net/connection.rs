@@ -103,7 +103,8 @@ struct Link {
     is_deposed: bool,
     /// No more requests will be answered.
     closing: bool,
-    /// Another thread has just done this visit's work.
+    /// Another thread has just done this visit's work. It may have missed whatever woke the connection
+    /// meanwhile, so another visit must follow.
     has_run: bool,
     unsent_turns: u8,
     /// What the paused request waits for. It holds the waker.
@@ -160,6 +161,7 @@ impl Connection {
         if link.entry.mailbox.is_closed() {
             return Err(io::Error::other("it was killed"));
         }
+        link.has_run = false;
         if let Some(Poll::Ready(state)) = self.errand.as_mut().map(|errand| link.poll(errand)) {
             link.has_run = !matches!(state.pause, Pause::Turn);
             (self.state, self.errand) = (Some(state), None);
@@ -191,7 +193,7 @@ impl Connection {
     /// Answers requests until something is in the way, or its turn is over.
     pub(super) fn run(&mut self) {
         let Some(State { input, session, pause }) = self.state.as_deref_mut() else { return };
-        if !std::mem::take(&mut self.link.has_run) && !matches!(pause, Pause::AdminTask(_)) {
+        if !self.link.has_run && !matches!(pause, Pause::AdminTask(_)) {
             session.output.waits.end();
             *pause = match self.link.closing {
                 true => Pause::Close,
@@ -407,6 +409,7 @@ impl Link {
         });
         let can_send = self.stream.is_writable() && self.failure.is_none();
         has_come
+            || self.has_run
             || can_send && !session.output.ready().is_empty()
             || self.reading != Reading::Nothing && self.stream.is_readable()
     }
