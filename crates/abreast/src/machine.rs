@@ -20,8 +20,8 @@ pub(crate) fn cores() -> usize {
 pub(crate) fn memory() -> u64 {
     let info = rustix::system::sysinfo();
     let installed = info.totalram * u64::from(info.mem_unit);
-    let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
-    container.and_then(|limit| limit.trim().parse().ok()).unwrap_or(installed).min(installed)
+    let limit = crate::cgroup::memory_limit(|path| std::fs::read_to_string(path).ok());
+    limit.unwrap_or(installed).min(installed)
 }
 
 /// The bytes of memory that this process holds now.
@@ -72,6 +72,16 @@ pub(crate) fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Hooks that rotate logs or renew certificates send these, and by default each ends a process.
+/// A node needs none of them, since it watches its files.
+#[expect(unsafe_code, reason = "the standard library cannot ignore a signal")]
+pub(crate) fn ignore_reload_signals() {
+    for signal in [libc::SIGHUP, libc::SIGUSR1, libc::SIGUSR2] {
+        // SAFETY: no handler is installed, so no code runs when the signal comes.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
 }
 
 /// If `up` started this process, has it stop when `up` is killed, rather than linger unseen.

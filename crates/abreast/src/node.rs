@@ -1,7 +1,7 @@
 //! `abreast node`.
 
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -13,6 +13,7 @@ use bytesize::ByteSize;
 use rustix::net::sockopt;
 
 use crate::logging::Logging;
+use crate::reload::Reloader;
 use crate::security::{Coordinator, Ports, Security};
 use crate::{allocator, machine, repair, resident};
 
@@ -123,6 +124,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    machine::ignore_reload_signals();
     machine::stop_with_parent();
     args.logging.start()?;
     abort_on_panic();
@@ -148,14 +150,17 @@ fn serve(args: Args) -> anyhow::Result<()> {
     for address in [&args.listen, &args.peer_listen].into_iter().chain(others) {
         args.security.permit_listening(address)?;
     }
-    let (users, tls) = (args.security.users()?, args.security.acceptor(Ports::Clients)?);
+    let reloader = Reloader::load(&args.security, &args.coordinator)?;
+    let tls = |ports| reloader.tls().filter(|_| args.security.encrypts(ports));
+    let acceptor = |ports| tls(ports).map(|tls| tls.acceptor());
     abreast_cluster::wait_for_balancers(&args.dir);
     let listener = listen(&args.listen)?;
     let sentinel_listener = args.sentinel_listen.as_deref().map(listen).transpose()?;
     let cluster_listener = args.cluster_listen.as_deref().map(listen).transpose()?;
     let http_listener = args.http_listen.as_deref().map(listen).transpose()?;
     let threads = args.client_threads()?;
-    let client_address = args.client_address(&listener)?;
+    let client_address =
+        args.advertise.unwrap_or(default_advertised(&args.listen, listener.local_addr()?));
     let host = client_address.rsplit_once(':').map_or("", |(host, _)| host);
     let advertised = |it: &TcpListener| it.local_addr().map(|at| format!("{host}:{}", at.port()));
     let sentinel_address = sentinel_listener.as_ref().map(advertised).transpose()?;
@@ -169,7 +174,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
         sentinel_address,
         cluster_address,
         client_address,
-        coordinator: args.coordinator.url()?,
+        coordinator: args.coordinator.url_with(reloader.etcd_tls())?,
         memory: memory.as_u64(),
         replay: abreast_replay::Options {
             strategy: args.replay,
@@ -177,7 +182,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
             ..Default::default()
         },
         peer_secret: args.security.peer_secret()?,
-        peer_tls: args.security.peer_tls()?,
+        peer_tls: tls(Ports::Peers).map(Into::into),
         storage: Default::default(),
         free_bytes: None,
         tuning: Tuning {
@@ -196,21 +201,17 @@ fn serve(args: Args) -> anyhow::Result<()> {
         max_clients: args.max_clients.min(machine::descriptors_for_clients()),
         max_delay: (args.max_delay_ms > 0).then(|| Duration::from_millis(args.max_delay_ms)),
         max_cpu: (args.max_cpu_ms > 0).then(|| Duration::from_millis(args.max_cpu_ms)),
-        users: users.clone(),
-        tls,
+        users: reloader.users(),
+        tls: acceptor(Ports::Clients),
     };
     let server = abreast_server::start(node.clone(), serving)?;
     let budget = server.budget();
     resident::start(node.clone(), memory.as_u64(), budget)?;
     if let Some(listener) = http_listener {
-        abreast_monitor::start(
-            node.clone(),
-            budget,
-            listener,
-            users,
-            args.security.acceptor(Ports::Http)?,
-        )?;
+        let (users, tls) = (reloader.users(), acceptor(Ports::Http));
+        abreast_monitor::start(node.clone(), budget, listener, users, tls)?;
     }
+    reloader.start(node.clone())?;
 
     machine::block_on(async {
         tokio::select! {
@@ -237,18 +238,17 @@ impl Args {
             None => (3 * cores).div_ceil(4).min(MANY_THREADS).max(cores / 2),
         })
     }
+}
 
-    fn client_address(&self, listener: &TcpListener) -> anyhow::Result<String> {
-        let bound = listener.local_addr()?;
-        Ok(match &self.advertise {
-            Some(address) => address.clone(),
-            // "Every interface" is not an address that a client can use.
-            None if bound.ip().is_unspecified() => {
-                format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), bound.port())
-            }
-            None => bound.to_string(),
-        })
-    }
+/// `listen` with the port that was bound. A name is kept, since a certificate may be for it alone.
+fn default_advertised(listen: &str, bound: SocketAddr) -> String {
+    let system = rustix::system::uname();
+    let host = match listen.rsplit_once(':') {
+        // "Every interface" is not an address that a client can use.
+        Some((host, _)) if !bound.ip().is_unspecified() => host.into(),
+        _ => system.nodename().to_string_lossy(),
+    };
+    format!("{host}:{}", bound.port())
 }
 
 /// Sentinel's events and `INFO` separate their words with spaces and commas.
@@ -282,6 +282,14 @@ fn abort_on_panic() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn clients_are_told_the_host_as_it_was_given() {
+        let told = |listen, bound: &str| default_advertised(listen, bound.parse().unwrap());
+        assert_eq!(told("localhost:0", "127.0.0.1:7000"), "localhost:7000");
+        assert_eq!(told("[::1]:7000", "[::1]:7000"), "[::1]:7000");
+        assert_ne!(told("0.0.0.0:7000", "0.0.0.0:7000"), "0.0.0.0:7000");
+    }
 
     /// Load balancers forget a connection after as little as a minute.
     #[test]

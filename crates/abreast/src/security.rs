@@ -1,9 +1,11 @@
 //! The options for passwords, the peer secret and TLS, and the rule for listening beyond loopback.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use abreast_cluster::{EtcdTls, PeerTls, Secret, Url};
-use abreast_security::{Credentials, Role, SecretText, TlsAcceptor, Users, parse_users, read_pem};
+use abreast_cluster::{Secret, Url};
+use abreast_security::{
+    Credentials, Live, Role, SecretText, TlsFiles, TlsSettings, Users, parse_users, read_pem,
+};
 use anyhow::{Context, bail, ensure};
 use clap::builder::BoolishValueParser;
 
@@ -14,7 +16,7 @@ use crate::machine;
 const MIN_PEER_SECRET_BYTES: usize = 16;
 
 /// How a node guards its ports.
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Security")]
 pub(crate) struct Security {
     // Passwords, users and the peer secret keep strangers out. They are off by default, since only
@@ -96,6 +98,10 @@ impl Security {
         Ok(Users::new(&self.accounts()?))
     }
 
+    pub(crate) fn user_files(&self) -> impl Iterator<Item = &Path> {
+        self.users_file.as_deref().into_iter().chain(self.password_file.as_deref())
+    }
+
     fn accounts(&self) -> anyhow::Result<Vec<(Credentials, Role)>> {
         let listed = SecretText::find(self.users_file.as_deref(), "ABREAST_USERS")?;
         let mut accounts = listed.as_ref().map(parse_users).transpose()?.unwrap_or_default();
@@ -120,20 +126,20 @@ impl Security {
         }
     }
 
-    /// None if `ports` are plain.
-    pub(crate) fn acceptor(&self, ports: Ports) -> anyhow::Result<Option<TlsAcceptor>> {
-        match (&self.tls.tls[..], &self.tls_cert, &self.tls_key) {
-            ([], None, None) => Ok(None),
-            ([_, ..], Some(_), Some(_)) if !self.tls.covers(ports) => Ok(None),
-            ([_, ..], Some(cert), Some(key)) => Ok(Some(abreast_security::acceptor(cert, key)?)),
-            _ => bail!("--tls, --tls-cert and --tls-key go together"),
-        }
+    pub(crate) fn encrypts(&self, ports: Ports) -> bool {
+        self.tls.covers(ports)
     }
 
-    pub(crate) fn peer_tls(&self) -> anyhow::Result<Option<PeerTls>> {
-        let Some(acceptor) = self.acceptor(Ports::Peers)? else { return Ok(None) };
-        let authority = self.tls.tls_ca.as_deref().context("TLS between peers needs --tls-ca")?;
-        Ok(Some(PeerTls { acceptor, connector: abreast_security::connector(authority)? }))
+    /// None if all ports are plain.
+    pub(crate) fn tls_files(&self) -> anyhow::Result<Option<TlsFiles>> {
+        let identity = match (&self.tls.tls[..], &self.tls_cert, &self.tls_key) {
+            ([], None, None) => return Ok(None),
+            ([_, ..], Some(cert), Some(key)) => Some((cert.clone(), key.clone())),
+            _ => bail!("--tls, --tls-cert and --tls-key go together"),
+        };
+        let authority = || self.tls.tls_ca.clone().context("TLS between peers needs --tls-ca");
+        let authority = self.encrypts(Ports::Peers).then(authority).transpose()?;
+        Ok(Some(TlsFiles { authority, identity }))
     }
 
     /// Refuses an address beyond loopback, unless the node is guarded or is meant not to be.
@@ -176,15 +182,26 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     pub(crate) fn url(&self) -> anyhow::Result<Url> {
+        self.url_with(self.tls_files()?.map(TlsFiles::load).transpose()?.map(Live::from))
+    }
+
+    pub(crate) fn url_with(&self, settings: Option<Live<TlsSettings>>) -> anyhow::Result<Url> {
         let mut url = self.coordinator.clone();
-        let (authority, identity) = match (&self.etcd_ca, &self.etcd_cert, &self.etcd_key) {
-            (None, None, None) => return Ok(url),
-            (Some(ca), None, None) => (ca, None),
-            (Some(ca), Some(cert), Some(key)) => (ca, Some((read_pem(cert)?, read_pem(key)?))),
+        match &mut url {
+            Url::Etcd { tls, .. } => *tls = settings,
+            Url::File(_) => ensure!(settings.is_none(), "--etcd-ca is only for etcd"),
+        }
+        Ok(url)
+    }
+
+    /// None if connections to it are plain.
+    pub(crate) fn tls_files(&self) -> anyhow::Result<Option<TlsFiles>> {
+        let identity = match (&self.etcd_ca, &self.etcd_cert, &self.etcd_key) {
+            (None, None, None) => return Ok(None),
+            (Some(_), None, None) => None,
+            (Some(_), Some(cert), Some(key)) => Some((cert.clone(), key.clone())),
             _ => bail!("--etcd-cert and --etcd-key go together, and with --etcd-ca"),
         };
-        let Url::Etcd { tls, .. } = &mut url else { bail!("--etcd-ca is only for etcd") };
-        *tls = Some(EtcdTls { authority: read_pem(authority)?, identity }.into());
-        Ok(url)
+        Ok(Some(TlsFiles { authority: self.etcd_ca.clone(), identity }))
     }
 }

@@ -194,8 +194,7 @@ impl Args {
         if options.threads.is_none() {
             command.arg(format!("--threads={}", client_threads(machine::cores(), nodes)));
         }
-        let scheme =
-            if options.security.acceptor(Ports::Http)?.is_some() { "https" } else { "http" };
+        let scheme = if options.security.encrypts(Ports::Http) { "https" } else { "http" };
         let dashboard = format!("{scheme}://{http_address}");
         let access = options.security.access()?;
         let child = command

@@ -58,7 +58,7 @@ mod space;
 mod transfer;
 mod wal;
 
-pub use abreast_coordinator::{EtcdTls, Url};
+pub use abreast_coordinator::Url;
 pub use abreast_replication::{CommandError, FormatLevel, Role, StoreHealth, Timing, Zone};
 pub use abreast_store::Bottleneck;
 pub use admin::archive::{Archive, BackupError, Manifest, restore};

@@ -2,13 +2,16 @@
 //! The watermark is under `/abreast/CLUSTER/watermark-OWNER`.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
+use abreast_security::{Live, TlsSettings, host_of};
+use etcd_client::{Certificate, Channel, Identity, TlsOptions};
 use etcd_client::{Client, Compare, CompareOp, KeyValue, Txn, TxnOp, TxnOpResponse};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
+use tonic::transport::Endpoint;
 
 use crate::stamp::MIN_LOG_LENGTH;
 use crate::{Failure, Inspection, Stamp, Swap, Version, Versioned, Watermark};
@@ -21,35 +24,12 @@ const PERMISSION_DENIED: i32 = 7;
 /// permission, an unimplemented call and a failed authentication.
 const STATUS_WITHHELD: [i32; 4] = [3, PERMISSION_DENIED, 12, 16];
 
-/// What TLS to etcd takes, in PEM.
-#[derive(PartialEq, Eq)]
-pub struct EtcdTls {
-    /// Who signed etcd's certificates.
-    pub authority: Vec<u8>,
-    /// A certificate to show etcd, and its private key.
-    pub identity: Option<(Vec<u8>, Vec<u8>)>,
-}
-
-impl EtcdTls {
-    fn options(&self) -> ConnectOptions {
-        let tls = TlsOptions::new().ca_certificate(Certificate::from_pem(&self.authority));
-        ConnectOptions::new().with_tls(match &self.identity {
-            Some((certificate, key)) => tls.identity(Identity::from_pem(certificate, key)),
-            None => tls,
-        })
-    }
-}
-
-impl std::fmt::Debug for EtcdTls {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("EtcdTls(..)")
-    }
-}
-
 pub(crate) struct Etcd {
     endpoints: Vec<String>,
     key: String,
-    options: Option<ConnectOptions>,
+    tls: Option<Live<TlsSettings>>,
+    /// How many addresses the endpoints had when last resolved. Each counts as an endpoint.
+    address_count: AtomicUsize,
     /// Counts connections made, to take the endpoints in turn.
     turn: AtomicUsize,
     /// The connection that answered last. A call takes it, and puts it back only if it answers
@@ -68,13 +48,13 @@ impl std::fmt::Debug for Etcd {
 }
 
 impl Etcd {
-    pub(crate) fn new(endpoints: &[String], cluster: &str, tls: Option<&EtcdTls>) -> Self {
+    pub(crate) fn new(endpoints: &[String], cluster: &str, tls: Option<Live<TlsSettings>>) -> Self {
         let (turn, working, read_at, missing_entries) = Default::default();
-        let (key, options) = (format!("/abreast/{cluster}"), tls.map(EtcdTls::options));
         Self {
             endpoints: endpoints.to_vec(),
-            key,
-            options,
+            key: format!("/abreast/{cluster}"),
+            tls,
+            address_count: endpoints.len().into(),
             turn,
             working,
             read_at,
@@ -86,8 +66,9 @@ impl Etcd {
     /// So neither a silent member nor a request that went to etcd's lost leader holds it up.
     pub(crate) async fn read(&self) -> Result<Option<Versioned>, Failure> {
         let (mut clients, mut attempts) = (VecDeque::new(), JoinSet::new());
+        let address_count = || self.address_count.load(Ordering::Relaxed);
         loop {
-            let (mut client, turn) = match clients.len() < self.endpoints.len() {
+            let (mut client, turn) = match clients.len() < address_count() {
                 true => (self.take_client().await?, self.turn.load(Ordering::Relaxed)),
                 false => clients.pop_front().expect("there is an endpoint"),
             };
@@ -108,7 +89,7 @@ impl Etcd {
                         *self.read_at.lock().await = Some(Instant::now());
                         return Ok(found.kvs().first().map(versioned));
                     }
-                    Err(error) if attempts.is_empty() && clients.len() == self.endpoints.len() => {
+                    Err(error) if attempts.is_empty() && clients.len() >= address_count() => {
                         return Err(error.into());
                     }
                     Err(_) => {}
@@ -217,6 +198,7 @@ impl Etcd {
     }
 
     pub(crate) async fn watermark(&self, owner: u64) -> Result<Watermark, Failure> {
+        self.connect_if_needed().await?;
         let mut client = self.take_client().await?;
         let pairs = match client.get(self.watermark_key(owner), None).await {
             // A user that was granted only the value's key keeps no watermark.
@@ -233,9 +215,7 @@ impl Etcd {
     }
 
     pub(crate) async fn raise_watermark(&self, owner: u64, to: Watermark) -> Result<(), Failure> {
-        if self.working.lock().await.is_none() {
-            self.read().await?; // Finds an endpoint that answers.
-        }
+        self.connect_if_needed().await?;
         let (key, value) = (&*self.watermark_key(owner), &*to.encode());
         // The comparison also fails if there is no such key.
         let txn = Txn::new()
@@ -247,12 +227,41 @@ impl Etcd {
         Ok(())
     }
 
+    /// Finds an endpoint that answers, unless the last one did.
+    async fn connect_if_needed(&self) -> Result<(), Failure> {
+        if self.working.lock().await.is_none() {
+            self.read().await?;
+        }
+        Ok(())
+    }
+
     async fn take_client(&self) -> Result<Client, Failure> {
         if let Some(client) = self.working.lock().await.take() {
             return Ok(client);
         }
-        let turn = self.turn.fetch_add(1, Ordering::Relaxed) % self.endpoints.len();
-        Ok(Client::connect([&self.endpoints[turn]], self.options.clone()).await?)
+        let addresses = abreast_resolver::resolve_all(&self.endpoints).await?;
+        self.address_count.store(addresses.len(), Ordering::Relaxed);
+        let turn = self.turn.fetch_add(1, Ordering::Relaxed) % addresses.len();
+        let (endpoint, address) = addresses[turn];
+        let channel = self.channel(&self.endpoints[endpoint], address)?;
+        Ok(Client::from_channel(channel, None).await?)
+    }
+
+    /// Connects to `address`, while the certificate's check and the requests go by `name`.
+    fn channel(&self, name: &str, address: SocketAddr) -> Result<Channel, Failure> {
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let mut endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
+            .origin(format!("{scheme}://{name}").parse()?);
+        if let Some(settings) = self.tls.as_ref().map(Live::get) {
+            let mut tls = TlsOptions::new()
+                .domain_name(host_of(name))
+                .ca_certificates(settings.authority_pem().map(Certificate::from_pem));
+            if let Some((certificate, key)) = settings.identity_pem() {
+                tls = tls.identity(Identity::from_pem(certificate, key));
+            }
+            endpoint = endpoint.tls_config(tls)?;
+        }
+        Ok(Channel::Tonic(endpoint.connect_lazy()))
     }
 }
 

@@ -15,7 +15,6 @@ mod url;
 
 use std::time::Duration;
 
-pub use etcd::EtcdTls;
 pub use stamp::{Inspection, Stamp};
 pub use url::{Url, UrlError};
 
@@ -94,7 +93,7 @@ impl Coordinator {
         let backend = match &url {
             Url::File(path) => Backend::File(file::Folder::new(abreast_vfs::real(), path)),
             Url::Etcd { endpoints, cluster, tls } => {
-                Backend::Etcd(etcd::Etcd::new(endpoints, cluster, tls.as_deref()).into())
+                Backend::Etcd(etcd::Etcd::new(endpoints, cluster, tls.clone()).into())
             }
         };
         Self { url, backend }

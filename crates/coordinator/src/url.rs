@@ -3,9 +3,8 @@
 use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::sync::Arc;
 
-use crate::EtcdTls;
+use abreast_security::{Live, TlsSettings};
 
 /// `file:///PATH`, or `etcd://HOST:PORT[,HOST:PORT…]/CLUSTER`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,7 +18,7 @@ pub enum Url {
         /// Tells this cluster from others that use the same etcd.
         cluster: String,
         /// Not part of the text. None for plain connections.
-        tls: Option<Arc<EtcdTls>>,
+        tls: Option<Live<TlsSettings>>,
     },
 }
 

@@ -1,8 +1,6 @@
 //! HTTP's Basic authentication, with the same users as the client port. Any role will do.
 
-use std::sync::Arc;
-
-use abreast_security::Users;
+use abreast_security::{Live, Users};
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
@@ -12,10 +10,11 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 
 pub(crate) async fn require_user(
-    State(users): State<Arc<Users>>,
+    State(users): State<Live<Users>>,
     request: Request,
     next: Next,
 ) -> Response {
+    let users = users.get();
     if users.anonymous().or_else(|| sign_in(&users, &request)).is_some() {
         return next.run(request).await;
     }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use abreast_budget::Budget;
 use abreast_cluster::Node;
 use abreast_lobby::{Guest, Limits, Lobby, share_of_descriptors};
-use abreast_security::{TlsAcceptor, Users};
+use abreast_security::{Live, TlsAcceptor, Users};
 use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
@@ -39,7 +39,7 @@ pub fn start(
     node: Arc<Node>,
     budget: &'static Budget,
     listener: TcpListener,
-    users: Users,
+    users: Live<Users>,
     tls: Option<TlsAcceptor>,
 ) -> io::Result<()> {
     let limits = Limits {

@@ -80,6 +80,15 @@ impl Scrape {
             let help = "How far this node's clock is ahead of the cluster's";
             out.add("clock_skew_seconds", help, ConstGauge::new(skew_ms as f64 / 1000.0))?;
         }
+        let security = &own.security;
+        if let Some(expiry) = security.certificate_expiry {
+            let help = "The Unix time at which the first of its certificates expires";
+            out.add("certificate_expiry_seconds", help, ConstGauge::new(expiry))?;
+            let is_expiring = !security.expiring.is_empty();
+            out.flag("certificate_expiring", "Whether a certificate needs renewing", is_expiring)?;
+        }
+        let has_failed = !security.reload_errors.is_empty();
+        out.flag("reload_failed", "Whether new users or certificates cannot be used", has_failed)?;
         let held = own.holdup.map_or(0, |holdup| holdup.waiting_ms);
         out.seconds("replay_holdup_seconds", "The age of the oldest batch in replay", held)?;
         out.flag("replay_slowed", "Whether its store holds replay back", own.slows_replay)?;

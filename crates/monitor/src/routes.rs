@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use abreast_budget::Budget;
 use abreast_cluster::{Node, Unavailable};
-use abreast_security::Users;
+use abreast_security::{Live, Users};
 use abreast_server::Report;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
@@ -36,7 +36,7 @@ pub(crate) fn router(
     node: Arc<Node>,
     budget: &'static Budget,
     history: Arc<Mutex<History>>,
-    users: Users,
+    users: Live<Users>,
 ) -> Router {
     Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("../page/index.html")))
@@ -45,7 +45,7 @@ pub(crate) fn router(
         .route("/chart.js", file("text/javascript", include_str!("../page/chart.js")))
         .route("/report", get(report))
         .route("/metrics", get(metrics))
-        .route_layer(from_fn_with_state(Arc::new(users), guard::require_user))
+        .route_layer(from_fn_with_state(users, guard::require_user))
         // The rest are open, since few load balancers can sign in, and they say only yes or no.
         .route("/health", check(Watched::is_alive))
         .route("/ready", check(Watched::serves_reads))

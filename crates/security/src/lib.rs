@@ -3,16 +3,19 @@
 //! This crate reads them and judges passwords. Each listener enforces them for itself.
 //! No type here shows a secret in its `Debug`, and no error quotes one.
 
+mod reload;
 mod secret;
 mod tls;
 mod users;
+mod validity;
 
 use std::path::PathBuf;
 
+pub use reload::{FileWatch, Live, SecurityHealth};
 pub use secret::{Credentials, SecretText, SignIn};
-pub use tls::{acceptor, blocking_client, connector, read_pem};
+pub use tls::{TlsFiles, TlsSettings, blocking_client, host_of, read_pem};
 pub use tokio_rustls::{TlsAcceptor, TlsConnector};
-pub use users::{DEFAULT_USER, Role, Users, parse_users};
+pub use users::{DEFAULT_USER, Grant, Role, Users, parse_users};
 
 /// A secret, a certificate or a list of users cannot be used.
 #[derive(Debug, thiserror::Error)]

@@ -10,7 +10,7 @@ use crate::Error;
 pub struct SecretText(String);
 
 impl SecretText {
-    /// What `file` holds, less its last line ending; or else `variable`, if that is set.
+    /// What `file` holds, less a byte order mark and its last line ending; or else `variable`, if that is set.
     /// An empty secret is an error, since it is more likely a slip than a wish for none.
     pub fn find(file: Option<&Path>, variable: &'static str) -> Result<Option<Self>, Error> {
         let Some(file) = file else {
@@ -21,7 +21,7 @@ impl SecretText {
             };
         };
         let text = fs::read_to_string(file).map_err(|error| Error::file(file, error))?;
-        match text.trim_end_matches(['\r', '\n']) {
+        match text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']) {
             "" => Err(Error::file(file, "it is empty")),
             text => Ok(Some(Self(text.to_owned()))),
         }

@@ -1,37 +1,194 @@
 //! TLS 1.2 and 1.3 by rustls, from PEM files.
 
 use std::net::TcpStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, StreamOwned};
 use rustls::{ConfigBuilder, ConfigSide, WantsVerifier, WantsVersions};
 
-use crate::{Error, TlsAcceptor, TlsConnector};
+use crate::validity::Validity;
+use crate::{Error, Live, TlsAcceptor, TlsConnector};
 
-/// Takes connections, showing the chain in `certificate`.
-pub fn acceptor(certificate: &Path, key: &Path) -> Result<TlsAcceptor, Error> {
-    let chain = certificates(certificate)?;
-    // The parser's own error might quote a line of the key.
-    let private = PrivateKeyDer::from_pem_slice(&read_pem(key)?)
-        .map_err(|_| Error::file(key, "it holds no private key"))?;
-    let config = with_ring(ServerConfig::builder_with_provider)
-        .with_no_client_auth()
-        .with_single_cert(chain, private);
-    Ok(Arc::new(config.map_err(|error| Error::file(key, error))?).into())
+/// Where TLS settings come from. All are PEM.
+#[derive(Clone, Debug)]
+pub struct TlsFiles {
+    /// The certificates to trust.
+    pub authority: Option<PathBuf>,
+    /// The chain to show, and its private key.
+    pub identity: Option<(PathBuf, PathBuf)>,
 }
 
-/// Makes connections, trusting only the certificates in `authority`.
-pub fn connector(authority: &Path) -> Result<TlsConnector, Error> {
-    let mut roots = RootCertStore::empty();
-    for certificate in certificates(authority)? {
-        roots.add(certificate).map_err(|error| Error::file(authority, error))?;
+impl TlsFiles {
+    /// Every file.
+    pub fn all(&self) -> impl Iterator<Item = &Path> {
+        let identity = self.identity.iter().flat_map(|(chain, key)| [chain, key]);
+        identity.chain(&self.authority).map(PathBuf::as_path)
     }
-    let config = with_ring(ClientConfig::builder_with_provider).with_root_certificates(roots);
-    Ok(Arc::new(config.with_no_client_auth()).into())
+
+    /// Reads them, and checks that the key belongs to the certificate.
+    pub fn load(self) -> Result<TlsSettings, Error> {
+        let identity = self.identity.as_ref().map(|(chain, key)| Identity::load(chain, key));
+        let authority = self.authority.as_deref().map(Certificates::load).transpose()?;
+        let roots = authority.as_ref().map_or(Ok(RootCertStore::empty()), Certificates::roots)?;
+        let roots = Arc::new(roots);
+        let builder = with_ring(ClientConfig::builder_with_provider);
+        let client = builder.with_root_certificates(roots.clone()).with_no_client_auth().into();
+        Ok(TlsSettings { identity: identity.transpose()?, authority, roots, client, files: self })
+    }
+}
+
+/// What [`TlsFiles`] held at one moment.
+pub struct TlsSettings {
+    files: TlsFiles,
+    identity: Option<Identity>,
+    authority: Option<Certificates>,
+    roots: Arc<RootCertStore>,
+    /// Holds the sessions that can be resumed, so none outlives the authority that it relied on.
+    client: Arc<ClientConfig>,
+}
+
+impl TlsSettings {
+    /// Makes connections, trusting only the authority.
+    pub fn connector(&self) -> TlsConnector {
+        self.client.clone().into()
+    }
+
+    /// The authority, for a library that wants to parse it itself.
+    pub fn authority_pem(&self) -> Option<&[u8]> {
+        self.authority.as_ref().map(|authority| &authority.pem[..])
+    }
+
+    /// Likewise the chain and its key.
+    pub fn identity_pem(&self) -> Option<(&[u8], &[u8])> {
+        self.identity.as_ref().map(|own| (&own.chain.pem[..], &own.key_pem[..]))
+    }
+
+    /// Reads the files again. It refuses a certificate that is not valid `now`, in seconds since
+    /// 1970. It also refuses settings with which a call to `own_address` would begin to fail.
+    pub fn reload(&self, now: i64, own_address: Option<&str>) -> Result<Self, Error> {
+        let new = self.files.clone().load()?;
+        let Some((old_own, own)) = self.identity.as_ref().zip(new.identity.as_ref()) else {
+            return Ok(new);
+        };
+        own.chain.dates[0].check(now)?;
+        if let Some(address) = own_address
+            && self.verify(old_own, address, now).is_ok()
+        {
+            new.verify(own, address, now).map_err(|why| {
+                let why = format!("a peer with this node's --tls-ca would refuse it: {why}");
+                Error::file(&own.chain.path, why)
+            })?;
+        }
+        Ok(new)
+    }
+
+    /// Checks `shown` as a caller of `address` would.
+    fn verify(
+        &self,
+        shown: &Identity,
+        address: &str,
+        now: i64,
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        let verifier = WebPkiServerVerifier::builder_with_provider(self.roots.clone(), provider());
+        let (chain, name) = (&shown.chain.der, ServerName::try_from(host_of(address))?);
+        let now = UnixTime::since_unix_epoch(Duration::from_secs(now.try_into()?));
+        verifier.build()?.verify_server_cert(&chain[0], &chain[1..], &name, &[], now)?;
+        Ok(())
+    }
+
+    /// A chain ends with the first of its certificates, and a list of authorities with the last.
+    fn ends(&self) -> impl Iterator<Item = &Validity> {
+        let chain = self.identity.iter().flat_map(|own| &own.chain.dates).min_by_key(|it| it.end);
+        let authority = self.authority.iter().flat_map(|it| &it.dates).max_by_key(|it| it.end);
+        chain.into_iter().chain(authority)
+    }
+
+    /// When the chain or the authority expires, in seconds since 1970.
+    pub fn expiry(&self) -> Option<i64> {
+        self.ends().map(|dates| dates.end).min()
+    }
+
+    /// A warning for each of those two that has expired, or soon will.
+    pub fn warnings(&self, now: i64) -> impl Iterator<Item = String> {
+        self.ends().filter_map(move |dates| dates.warning(now))
+    }
+}
+
+impl Live<TlsSettings> {
+    /// Takes connections, showing each the chain that is current then.
+    pub fn acceptor(&self) -> TlsAcceptor {
+        let builder = with_ring(ServerConfig::builder_with_provider).with_no_client_auth();
+        Arc::new(builder.with_cert_resolver(Arc::new(self.clone()))).into()
+    }
+}
+
+impl ResolvesServerCert for Live<TlsSettings> {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        self.get().identity.as_ref().map(|own| own.signer.clone())
+    }
+}
+
+struct Identity {
+    chain: Certificates,
+    key_pem: Vec<u8>,
+    signer: Arc<CertifiedKey>,
+}
+
+impl Identity {
+    fn load(chain: &Path, key: &Path) -> Result<Self, Error> {
+        let (chain, key_pem) = (Certificates::load(chain)?, read_pem(key)?);
+        // The parser's own error might quote a line of the key.
+        let private = PrivateKeyDer::from_pem_slice(&key_pem)
+            .map_err(|_| Error::file(key, "it holds no private key"))?;
+        match CertifiedKey::from_der(chain.der.clone(), private, &provider()) {
+            Ok(signer) => Ok(Self { chain, key_pem, signer: signer.into() }),
+            Err(rustls::Error::InconsistentKeys(_)) => {
+                Err(Error::file(key, format!("it is not the key of {}", chain.path.display())))
+            }
+            Err(error) => Err(Error::file(key, error)),
+        }
+    }
+}
+
+/// Those of one file. There is at least one.
+struct Certificates {
+    path: PathBuf,
+    pem: Vec<u8>,
+    der: Vec<CertificateDer<'static>>,
+    dates: Vec<Validity>,
+}
+
+impl Certificates {
+    fn load(path: &Path) -> Result<Self, Error> {
+        let pem = read_pem(path)?;
+        let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&pem).collect();
+        let found = found.ok().filter(|found| !found.is_empty());
+        let der = found.ok_or_else(|| Error::file(path, "it holds no certificate"))?;
+        let dates = der.iter().map(|der| Validity::of(path, der)).collect::<Result<_, _>>()?;
+        Ok(Self { path: path.to_owned(), pem, der, dates })
+    }
+
+    fn roots(&self) -> Result<RootCertStore, Error> {
+        let mut roots = RootCertStore::empty();
+        for certificate in &self.der {
+            roots.add(certificate.clone()).map_err(|error| Error::file(&self.path, error))?;
+        }
+        Ok(roots)
+    }
+}
+
+/// The host in `HOST:PORT`, as a certificate names it.
+pub fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }
 
 /// Starts TLS on a blocking socket to `host`. It trusts `authority`, or else the system's authorities.
@@ -65,15 +222,13 @@ pub fn read_pem(path: &Path) -> Result<Vec<u8>, Error> {
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
+fn provider() -> Arc<CryptoProvider> {
+    ring::default_provider().into()
+}
+
 fn with_ring<Side: ConfigSide>(
     builder: fn(Arc<CryptoProvider>) -> ConfigBuilder<Side, WantsVersions>,
 ) -> ConfigBuilder<Side, WantsVerifier> {
-    let builder = builder(ring::default_provider().into());
+    let builder = builder(provider());
     builder.with_safe_default_protocol_versions().expect("ring has ciphers for both versions")
-}
-
-fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&read_pem(path)?).collect();
-    let found = found.ok().filter(|found| !found.is_empty());
-    found.ok_or_else(|| Error::file(path, "it holds no certificate"))
 }

@@ -36,6 +36,20 @@ pub fn parse_users(text: &SecretText) -> Result<Vec<(Credentials, Role)>, Error>
     if users.is_empty() { Err(Error::NoUsers) } else { Ok(users) }
 }
 
+/// A sign-in that has succeeded.
+#[derive(Clone, Copy)]
+pub struct Grant {
+    /// What it earned.
+    pub role: Role,
+    fingerprint: blake3::Hash,
+}
+
+impl fmt::Debug for Grant {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Grant({:?})", self.role)
+    }
+}
+
 /// Those who may sign in. A name may come twice, so that its password can be changed gradually.
 #[derive(Clone, Default)]
 pub struct Users(Vec<(blake3::Hash, Role)>);
@@ -58,7 +72,21 @@ impl Users {
     /// The role that this name and password earn. Every entry is compared, each in constant time,
     /// so the time taken shows neither which names exist nor how near a guess was.
     pub fn check(&self, name: &[u8], password: &[u8]) -> Option<Role> {
-        let given = fingerprint(name, password);
+        self.sign_in(name, password).map(|grant| grant.role)
+    }
+
+    /// The same, for a connection that may outlast this list.
+    pub fn sign_in(&self, name: &[u8], password: &[u8]) -> Option<Grant> {
+        let fingerprint = fingerprint(name, password);
+        self.role_of(fingerprint).map(|role| Grant { role, fingerprint })
+    }
+
+    /// Whether the name and password behind `grant` still earn at least its role.
+    pub fn upholds(&self, grant: Grant) -> bool {
+        self.role_of(grant.fingerprint) >= Some(grant.role)
+    }
+
+    fn role_of(&self, given: blake3::Hash) -> Option<Role> {
         self.0.iter().filter(|(known, _)| *known == given).map(|(_, role)| *role).max()
     }
 }

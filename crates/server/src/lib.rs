@@ -30,7 +30,7 @@ use abreast_cluster::{Node, Service};
 use abreast_lobby::Lobby;
 use abreast_log::MAX_RECORD_BYTES;
 use abreast_resp::Limits;
-use abreast_security::{TlsAcceptor, Users};
+use abreast_security::{Live, TlsAcceptor, Users};
 
 pub use client::latency::{Histogram, Wait};
 pub use commands::admin::Report;
@@ -67,7 +67,7 @@ pub struct Options {
     /// A command or a block that uses more CPU time than this is refused.
     pub max_cpu: Option<Duration>,
     /// Who may sign in. If nobody, nobody has to.
-    pub users: Users,
+    pub users: Live<Users>,
     /// With this, both listeners speak only TLS.
     pub tls: Option<TlsAcceptor>,
 }
@@ -91,7 +91,7 @@ struct Server {
     max_clients: usize,
     max_delay: Option<Duration>,
     max_cpu: Option<Duration>,
-    users: Users,
+    users: Live<Users>,
     lobby: Option<Lobby>,
     clients: Registry,
     /// How many callers were refused at `max_clients`, if there is no lobby to count them.
@@ -198,6 +198,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
 
 /// Keeps the bounds that no request is sure to look at.
 fn tidy(server: &Server) {
+    let mut enforced = Arc::default();
     loop {
         std::thread::sleep(TIDY_INTERVAL);
         let service = server.node.service();
@@ -205,6 +206,11 @@ fn tidy(server: &Server) {
         service.inspect(|service| server.blocked.release_if_cut_off(service));
         server.tracking.table.lock().tidy();
         pubsub::feed::disconnect_if_full(server);
+        let users = server.users.get();
+        if !Arc::ptr_eq(&users, &enforced) {
+            server.clients.kill_revoked(&users);
+            enforced = users;
+        }
     }
 }
 

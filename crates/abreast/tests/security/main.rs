@@ -6,6 +6,7 @@ mod configuration;
 mod fuzz;
 mod migration;
 mod peers;
+mod reload;
 mod tls;
 mod users;
 

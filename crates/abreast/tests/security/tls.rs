@@ -3,9 +3,11 @@
 use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::path::Path;
 use std::process::{Child, Command};
 
+use abreast_security::{TlsConnector, TlsFiles};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -13,6 +15,7 @@ use crate::common::{Connection, Ports, abreast, cli, eventually, print_logs, run
 use crate::{guarded, strings, write};
 
 /// The paths of an authority's certificate, and of one that it has signed for a host.
+#[derive(Clone)]
 pub(crate) struct Certificates {
     pub(crate) authority: String,
     pub(crate) certificate: String,
@@ -21,12 +24,19 @@ pub(crate) struct Certificates {
 
 impl Certificates {
     pub(crate) fn new(dir: &Path, name: &str, host: &str) -> Self {
+        Self::dated(dir, name, host, 1975..4096)
+    }
+
+    pub(crate) fn dated(dir: &Path, name: &str, host: &str, years: Range<i32>) -> Self {
         let mut root = CertificateParams::default();
         root.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         root.distinguished_name.push(DnType::CommonName, name);
         let root = CertifiedIssuer::self_signed(root, KeyPair::generate().unwrap()).unwrap();
         let key = KeyPair::generate().unwrap();
-        let leaf = CertificateParams::new([host.to_owned()]).unwrap().signed_by(&key, &root);
+        let mut leaf = CertificateParams::new([host.to_owned()]).unwrap();
+        leaf.not_before = rcgen::date_time_ymd(years.start, 1, 1);
+        leaf.not_after = rcgen::date_time_ymd(years.end, 1, 1);
+        let leaf = leaf.signed_by(&key, &root);
         Self {
             authority: write(dir, &format!("{name}-ca.pem"), &root.pem()),
             certificate: write(dir, &format!("{name}.pem"), &leaf.unwrap().pem()),
@@ -39,9 +49,14 @@ impl Certificates {
         strings(&["--tls-ca", authority, "--tls-cert", certificate, "--tls-key", key])
     }
 
+    fn connector(&self) -> TlsConnector {
+        let files = TlsFiles { authority: Some(self.authority.clone().into()), identity: None };
+        files.load().unwrap().connector()
+    }
+
     /// Sends `request` over TLS, and gives all that comes back until the other end closes.
-    fn exchange(&self, address: SocketAddr, request: &str) -> io::Result<String> {
-        let connector = abreast_security::connector(self.authority.as_ref()).unwrap();
+    pub(crate) fn exchange(&self, address: SocketAddr, request: &str) -> io::Result<String> {
+        let connector = self.connector();
         tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
             let socket = tokio::net::TcpStream::connect(address).await?;
             let mut stream = connector.connect(address.ip().into(), socket).await?;
@@ -111,7 +126,7 @@ fn a_client_that_closes_its_sending_side_beneath_tls_has_all_its_requests_run() 
         let set = |node| ours.exchange(node, "AUTH sesame-d\r\nSET a 1\r\nQUIT\r\n");
         nodes.next().filter(|&node| set(node).is_ok_and(|said| said == "+OK\r\n".repeat(3)))
     });
-    let connector = abreast_security::connector(ours.authority.as_ref()).unwrap();
+    let connector = ours.connector();
     let exchange = async {
         let socket = tokio::net::TcpStream::connect(primary).await?;
         let mut stream = connector.connect(primary.ip().into(), socket).await?;

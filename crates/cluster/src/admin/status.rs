@@ -3,6 +3,7 @@
 use abreast_log::{Epoch, Position};
 use abreast_replay::Holdup;
 use abreast_replication::{FormatLevel, Member, Role, StoreHealth, Trouble};
+use abreast_security::SecurityHealth;
 use abreast_store::{Backpressure, Bottleneck};
 use serde::{Deserialize, Serialize};
 
@@ -121,6 +122,9 @@ pub struct MemberStatus {
     pub scrub: ScrubProgress,
     /// The member whose store its own is a copy of, and the position of that copy.
     pub copied_from: Option<(String, Position)>,
+    /// The state of its certificates, and of the files that it reloads.
+    #[serde(default)]
+    pub security: SecurityHealth,
 }
 
 /// How much of the cluster's history a backup is known to have.
@@ -172,6 +176,7 @@ impl Gossip {
             memory: Some(shared.options.memory),
             backpressure: store.backpressure(),
             digests_underway: store.digests_underway(),
+            security: shared.security.lock().clone(),
         }
     }
 }
@@ -257,6 +262,8 @@ fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Gossip) -
             troubles.push(gossip.room.wait(name, old, new));
         }
         troubles.extend(gossip.snag.map(|snag| snag.trouble(name, lacks_store(member.report))));
+        let warnings = gossip.security.expiring.iter().chain(&gossip.security.reload_errors);
+        troubles.extend(warnings.map(|warning| format!("on {name}, {warning}")));
     }
     troubles
 }
@@ -311,5 +318,6 @@ fn describe(
         digests: seen.primary.map_or(DigestCheck::Unknown, check),
         scrub: bulletin.map(|bulletin| bulletin.scrub).unwrap_or_default(),
         copied_from: source.map(|(member, position)| (member.to_string(), position)),
+        security: gossip.security,
     }
 }

@@ -164,7 +164,7 @@ impl Identity {
         let Self { cluster, hash_fingerprint, name: from, .. } = *self;
         let hello = Hello { cluster, hash_fingerprint, from, to, purpose, nonce: rand::random() };
         let limit = TIMEOUT + delay;
-        let stream = timeout(limit, TcpStream::connect(address)).await??;
+        let stream = timeout(limit, abreast_resolver::connect(address)).await??;
         let socket = Socket::of(&stream)?;
         socket.give_up_after(purpose.patience())?;
         let (tls, badge) = (self.tls.as_ref(), self.badge());
@@ -229,7 +229,7 @@ impl Identity {
 /// A build of protocol 7 or lower hangs up on a TLS greeting in silence, unless it uses TLS too. But
 /// it refuses a plain call of another version in words. Returns those. The call tells nothing else.
 async fn ask_version(address: &str) -> io::Result<io::Error> {
-    let stream = TcpStream::connect(address).await?;
+    let stream = abreast_resolver::connect(address).await?;
     let mut link = Link::new(&Socket::of(&stream)?, Transport::plain(stream));
     link.sender.send(&0_u32).await?;
     Ok(refused(link.receiver.receive::<Answer<u128>>().await?.err().unwrap_or_default()))

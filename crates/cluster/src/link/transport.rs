@@ -7,12 +7,13 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use abreast_lobby::Session;
+use abreast_security::{Live, TlsSettings, host_of};
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ConnectionCommon;
 use tokio_rustls::rustls::pki_types::ServerName;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// Left alone, TLS asks the socket for 4 KiB at a time.
 const CIPHERTEXT_BUFFER_SIZE: usize = 256 << 10;
@@ -28,9 +29,15 @@ pub(super) type Binding = [u8; 32];
 #[derive(Clone)]
 pub struct PeerTls {
     /// Shows a certificate for the host in this member's peer address.
-    pub acceptor: TlsAcceptor,
+    pub(super) acceptor: TlsAcceptor,
     /// Checks the other members' certificates.
-    pub connector: TlsConnector,
+    settings: Live<TlsSettings>,
+}
+
+impl From<Live<TlsSettings>> for PeerTls {
+    fn from(settings: Live<TlsSettings>) -> Self {
+        Self { acceptor: settings.acceptor(), settings }
+    }
 }
 
 impl fmt::Debug for PeerTls {
@@ -55,11 +62,11 @@ impl Transport {
         badge: &[u8],
     ) -> io::Result<Self> {
         let Some(tls) = tls else { return Ok(Self::plain(stream)) };
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-        let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(io::Error::other)?;
+        let connector = tls.settings.get().connector();
+        let name = ServerName::try_from(host_of(address)).map_err(io::Error::other)?;
         let stream = BufReader::with_capacity(CIPHERTEXT_BUFFER_SIZE, stream);
         let stream =
-            tls.connector.with_alpn(vec![badge.into()]).connect(name.to_owned(), stream).await?;
+            connector.with_alpn(vec![badge.into()]).connect(name.to_owned(), stream).await?;
         Ok(Self::encrypted(binding(stream.get_ref().1)?, stream))
     }
 

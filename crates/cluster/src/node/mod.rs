@@ -148,6 +148,7 @@ impl Node {
             claimed_bytes: 0.into(),
             copy_bytes: 0.into(),
             snag: Mutex::default(),
+            security: Mutex::default(),
             evidence: Default::default(),
             stopping: false.into(),
             options,
@@ -201,6 +202,11 @@ impl Node {
     /// The cluster as this node sees it. It does no I/O.
     pub fn status(&self) -> Status {
         Status::gather(&self.shared)
+    }
+
+    /// Sets what every member's status says of this node's certificates and reloaded files.
+    pub fn set_security_health(&self, health: abreast_security::SecurityHealth) {
+        *self.shared.security.lock() = health;
     }
 
     /// Notes that a load balancer is being told that this node is the primary.

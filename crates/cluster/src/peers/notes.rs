@@ -62,4 +62,6 @@ pub(crate) struct Gossip {
     pub(crate) store_bytes: Option<u64>,
     /// See [`abreast_store::Store::digests_underway`].
     pub(crate) digests_underway: BTreeMap<Position, u64>,
+    #[serde(default)]
+    pub(crate) security: abreast_security::SecurityHealth,
 }

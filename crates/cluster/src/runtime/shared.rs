@@ -48,6 +48,7 @@ pub(crate) struct Shared {
     /// That, and what has arrived of the same copy.
     pub(crate) copy_bytes: AtomicU64,
     pub(crate) snag: Mutex<Option<RebuildBlocker>>,
+    pub(crate) security: Mutex<abreast_security::SecurityHealth>,
     pub(crate) evidence: Evidence,
     pub(crate) stopping: AtomicBool,
 }

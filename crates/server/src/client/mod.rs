@@ -98,7 +98,7 @@ impl Drop for Client {
 impl Client {
     pub(crate) fn new(server: Arc<Server>, entry: Arc<Entry>, port: Port) -> Self {
         let (protocol, failures, subscriptions, killed_itself) = Default::default();
-        let (position, role) = (Some(Position::ZERO), server.users.anonymous());
+        let (position, role) = (Some(Position::ZERO), server.users.get().anonymous());
         Self {
             settings: Settings { max_delay: server.max_delay, ..Settings::default() },
             may_seek_primary: server.primary_watch.may_be_sought(&server.node),
@@ -121,7 +121,8 @@ impl Client {
         self.protocol = Protocol::default();
         self.unsubscribe_all();
         self.tracker = None;
-        self.role = self.server.users.anonymous();
+        self.role = self.server.users.get().anonymous();
+        self.entry.details.lock().grant = None;
         self.entry.details.lock().user = DEFAULT_USER.to_owned();
         let (name, max_delay) = (String::new(), self.server.max_delay);
         self.adopt(Settings {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use abreast_resp::Protocol;
-use abreast_security::DEFAULT_USER;
+use abreast_security::{DEFAULT_USER, Grant, Users};
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 
@@ -34,6 +34,8 @@ pub(crate) struct Entry {
 #[derive(Debug)]
 pub(crate) struct Details {
     pub(crate) user: String,
+    /// None unless it has signed in with a password.
+    pub(crate) grant: Option<Grant>,
     pub(crate) settings: Settings,
     pub(crate) activity: Activity,
     /// It has sent `QUIT`, and is only waiting for its socket to close.
@@ -127,7 +129,8 @@ impl Registry {
     ) -> std::io::Result<Arc<Entry>> {
         let local_address = socket.local_addr()?;
         let (settings, activity) = Default::default();
-        let details = Details { user: DEFAULT_USER.into(), settings, activity, has_quit: false };
+        let details =
+            Details { user: DEFAULT_USER.into(), grant: None, settings, activity, has_quit: false };
         let mut open = self.0.lock();
         open.last_id += 1;
         let (id, fd, opened) = (open.last_id, socket.as_raw_fd(), Instant::now());
@@ -171,6 +174,16 @@ impl Registry {
             .inspect(|(entry, _)| entry.mailbox.close())
             .map(|(_, task)| task.inspect(AbortHandle::abort))
             .is_some()
+    }
+
+    /// Closes the connections whose password no longer earns the role that they have.
+    pub(crate) fn kill_revoked(&self, users: &Users) {
+        for entry in self.entries() {
+            let grant = entry.details.lock().grant;
+            if grant.is_some_and(|grant| !users.upholds(grant)) {
+                self.kill(entry.id);
+            }
+        }
     }
 
     pub(crate) fn get(&self, id: u64) -> Option<Arc<Entry>> {

@@ -69,7 +69,7 @@ impl Client {
     /// `AUTH [name] password`.
     pub(crate) fn auth(&mut self, args: &[&[u8]], reply: &mut Reply<'_>) {
         let outcome = match args {
-            [_] if self.server.users.anonymous().is_some() => Err(NO_PASSWORDS),
+            [_] if self.server.users.get().anonymous().is_some() => Err(NO_PASSWORDS),
             [password] => self.sign_in(DEFAULT_USER.as_bytes(), password),
             [name, password] => self.sign_in(name, password),
             _ => Err(errors::SYNTAX),
@@ -82,12 +82,16 @@ impl Client {
 
     /// A failure leaves the client as it was. With no users, as in Redis, `default` takes anything.
     pub(crate) fn sign_in(&mut self, name: &[u8], password: &[u8]) -> Result<(), &'static str> {
-        let users = &self.server.users;
+        // Locked first, so that a reload of the users cannot miss this sign-in.
+        let mut details = self.entry.details.lock();
+        let users = self.server.users.get();
         let open = users.anonymous().filter(|_| name == DEFAULT_USER.as_bytes());
-        let earned = open.or_else(|| users.check(name, password));
+        let grant = users.sign_in(name, password);
+        let earned = open.or(grant.map(|grant| grant.role));
         if earned.is_some() && !self.is_locked_out() {
             self.role = earned;
-            self.entry.details.lock().user = String::from_utf8_lossy(name).into_owned();
+            details.grant = grant;
+            details.user = String::from_utf8_lossy(name).into_owned();
             return Ok(());
         }
         // Not even the name is logged: it may be a password in the wrong place.

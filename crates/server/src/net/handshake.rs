@@ -46,7 +46,7 @@ pub(crate) fn lobby(options: &Options) -> io::Result<Option<Lobby>> {
         farewell: NO_ROOM,
         badge: None,
     };
-    let is_needed = options.tls.is_some() || options.users.anonymous().is_none();
+    let is_needed = options.tls.is_some() || options.users.get().anonymous().is_none();
     is_needed.then(|| Lobby::new("gate", limits, options.tls.clone())).transpose()
 }
 

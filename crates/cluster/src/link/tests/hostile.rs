@@ -17,8 +17,9 @@ fn certified() -> PeerTls {
     let (certificate, key) = (dir.path().join("pem"), dir.path().join("key"));
     std::fs::write(&certificate, made.cert.pem()).unwrap();
     std::fs::write(&key, made.signing_key.serialize_pem()).unwrap();
-    let acceptor = abreast_security::acceptor(&certificate, &key).unwrap();
-    PeerTls { acceptor, connector: abreast_security::connector(&certificate).unwrap() }
+    let (authority, identity) = (Some(certificate.clone()), Some((certificate, key)));
+    let settings = abreast_security::TlsFiles { authority, identity }.load().unwrap();
+    abreast_security::Live::from(settings).into()
 }
 
 /// A member's listener, and a socket that has called it.

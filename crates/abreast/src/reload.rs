@@ -1,0 +1,112 @@
+//! Keeps a node's users and certificates in step with their files.
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use abreast_cluster::Node;
+use abreast_security::{FileWatch, Live, SecurityHealth, TlsFiles, TlsSettings, Users};
+
+use crate::security::{Coordinator, Security};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A setting, and the files that it comes from.
+struct Watched<T> {
+    name: &'static str,
+    value: Live<T>,
+    files: FileWatch,
+}
+
+impl<T> Watched<T> {
+    /// Replaces the value if its files have changed. Returns why not, if they cannot be used.
+    fn poll(&mut self, load: impl FnOnce(&T) -> anyhow::Result<T>) -> Option<String> {
+        match self.files.poll(|| load(&self.value.get()))? {
+            Ok(new) => {
+                self.value.set(new);
+                tracing::info!("reloaded the {}", self.name);
+                None
+            }
+            Err(error) => Some(format!("the old {} stay in use: {error:#}", self.name)),
+        }
+    }
+}
+
+impl Watched<TlsSettings> {
+    fn tls(name: &'static str, paths: TlsFiles) -> anyhow::Result<Self> {
+        let files = FileWatch::new(paths.all());
+        Ok(Self { name, value: paths.load()?.into(), files })
+    }
+}
+
+/// All that a node reloads.
+pub(crate) struct Reloader {
+    security: Security,
+    users: Watched<Users>,
+    tls: Option<Watched<TlsSettings>>,
+    etcd_tls: Option<Watched<TlsSettings>>,
+    health: SecurityHealth,
+}
+
+impl Reloader {
+    pub(crate) fn load(security: &Security, coordinator: &Coordinator) -> anyhow::Result<Self> {
+        let files = FileWatch::new(security.user_files());
+        let users = Watched { name: "users", value: security.users()?.into(), files };
+        let tls = security.tls_files()?.map(|it| Watched::tls("TLS settings", it)).transpose()?;
+        let etcd_tls = coordinator.tls_files()?.map(|it| Watched::tls("etcd TLS settings", it));
+        let (security, health) = (security.clone(), SecurityHealth::default());
+        Ok(Self { security, users, tls, etcd_tls: etcd_tls.transpose()?, health })
+    }
+
+    pub(crate) fn users(&self) -> Live<Users> {
+        self.users.value.clone()
+    }
+
+    pub(crate) fn tls(&self) -> Option<Live<TlsSettings>> {
+        self.tls.as_ref().map(|tls| tls.value.clone())
+    }
+
+    pub(crate) fn etcd_tls(&self) -> Option<Live<TlsSettings>> {
+        self.etcd_tls.as_ref().map(|tls| tls.value.clone())
+    }
+
+    /// Polls on a thread of its own, so that a slow file system holds up no connection.
+    pub(crate) fn start(mut self, node: Arc<Node>) -> std::io::Result<()> {
+        let work = move || {
+            loop {
+                self.poll(&node);
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        };
+        std::thread::Builder::new().name("reload".into()).spawn(work).map(drop)
+    }
+
+    fn poll(&mut self, node: &Node) {
+        // TLS goes by this machine's clock, not the cluster's.
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+        let peer_address = || {
+            let status = node.status();
+            status.member(&status.name).map(|own| own.peer_address.clone())
+        };
+        let mut reload_errors = Vec::from_iter(self.users.poll(|_| self.security.users()));
+        if let Some(tls) = &mut self.tls {
+            reload_errors.extend(tls.poll(|old| Ok(old.reload(now, peer_address().as_deref())?)));
+        }
+        if let Some(tls) = &mut self.etcd_tls {
+            reload_errors.extend(tls.poll(|old| Ok(old.reload(now, None)?)));
+        }
+        let in_use: Vec<_> =
+            self.tls.iter().chain(&self.etcd_tls).map(|it| it.value.get()).collect();
+        let mut expiring: Vec<_> = in_use.iter().flat_map(|tls| tls.warnings(now)).collect();
+        expiring.sort();
+        expiring.dedup();
+        let certificate_expiry = in_use.iter().filter_map(|tls| tls.expiry()).min();
+        for error in reload_errors.iter().filter(|it| !self.health.reload_errors.contains(it)) {
+            tracing::error!("{error}");
+        }
+        for warning in expiring.iter().filter(|it| !self.health.expiring.contains(it)) {
+            tracing::warn!("{warning}");
+        }
+        self.health = SecurityHealth { certificate_expiry, expiring, reload_errors };
+        node.set_security_health(self.health.clone());
+    }
+}
