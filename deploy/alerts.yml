@@ -70,6 +70,24 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The clock of {{ $labels.instance }} differs from the cluster's", see: A clock is wrong }
 
+      - alert: AbreastCertificateExpiring
+        expr: abreast_certificate_expiring == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "A certificate of {{ $labels.instance }} needs renewing", see: "A certificate expires, or a reload fails" }
+
+      - alert: AbreastCertificateExpiresToday
+        expr: abreast_certificate_expiry_seconds - time() < 86400 and abreast_certificate_expiring == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "A certificate of {{ $labels.instance }} has under a day left", see: "A certificate expires, or a reload fails" }
+
+      - alert: AbreastReloadFailed
+        expr: abreast_reload_failed == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot use its new users or certificates", see: "A certificate expires, or a reload fails" }
+
       - alert: AbreastNotCompared
         expr: >
           rate(abreast_readable_position[10m]) > 1

@@ -55,6 +55,7 @@
 - [How objects lie in memory](memory-layer.md)
 - [Fewer misses, on data ten times the memory](misses.md)
 - [Watching a node without slowing it](monitor.md)
+- [Host names must not stop a failover](name-lookups.md)
 - [A workload with an old store](old-store-workload.md)
 - [One handover, decided by the state machine](one-handover.md)
 - [One miss path](one-miss-path.md)
@@ -64,6 +65,7 @@
 - [Messages through the log, a cursor and a mailbox](pubsub.md)
 - [A CI that is strict, and runs many tests at once](quick-strict-ci.md)
 - [A record for each key, and text by words](records-and-words.md)
+- [Reloading users and certificates](reloading.md)
 - [RENAME of a huge key](rename.md)
 - [One analyser caps replay](replay-analyser.md)
 - [Replay is paced by the memory that is left](replay-paced-by-memory.md)
