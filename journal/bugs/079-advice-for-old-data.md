@@ -12,7 +12,7 @@ That command was planned and never built.
 
 ## Fix
 
-They name `scripts/copy-keys.py`, which copies each key and its deadline with ordinary Redis commands.
+They name `abreast import` (at first a script), which copies each key and its deadline with ordinary Redis commands.
 
 ## Test
 

@@ -80,7 +80,7 @@ The lag peaked at 35 s, which is ten times a session's life, and took 90 s to go
 
 - `SELECT` is pipelined before each block. When it was refused, the block ran in the old database. So `IMPORT BEGIN` checks the database too.
 - Ctrl-Z and `fg` interrupt a read from a socket that has a timeout. The replication link now reads again, and the lanes connect again. The `redis` crate does not, so a key-by-key read fails then, with nothing written.
-- `FLUSHDB` takes 5 ms when another database has keys. A test's source that sent one for every few writes was never caught up with. That test now sends 50 before each fault.
+- `FLUSHDB` took 5 ms when another database had keys. A test's source that sent one for every few writes was never caught up with. That test now sends 50 before each fault, [which is easier](strict-tests.md#the-edits-that-came-with-zones-streams-databases-and-imports).
 - We assumed that later servers send replicas only plain effects. Redis 8.8 and Valkey 9.1 pass on `SET … IFEQ`, `MSETEX` and `HSETEX` as they are, so those are translated.
 
 ## Left open

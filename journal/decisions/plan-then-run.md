@@ -49,6 +49,7 @@ The role and backpressure are only atomic loads, so they are still checked for e
 **The record as the write set.** The log allows one write of an object in a record. So an overwrite leaves garbage, and such a record is encoded again from the index.
 Letting the last write win instead would have changed the format, and replay relies on order not mattering within a record.
 A transaction of over 8 MiB, 32,768 writes or 4,096 members of one key moves to the compact form, since a single buffer needs twice its size in order to grow.
+The 8 MiB was not measured. It was 4 at first, and was raised because the test that compares the two forms needs its loose transactions to stay loose.
 
 ## Deadlines: a miss
 

@@ -3,7 +3,7 @@
 **Decision: `RENAME` still copies, and is refused if the copy does not fit in a record or in the request's memory.** No option below is cheap, and none was built.
 
 **Problem.** Applications build a ranking under a spare name and swap it in. With a million members of 38 bytes, that is refused on a node of 512 MiB.
-A member is stored under its key, and the key's hash chooses its lock, its replay worker and its place in the engine. This round's formats leave that as it is.
+A member is stored under its key, and the key's hash chooses its lock, its replay worker and its place in the engine. The formats of level 8 leave that as it is.
 
 | option | what it would take |
 | --- | --- |

@@ -545,3 +545,37 @@ Read by a tester who wrote none of them, as far as `093f674`. None of these test
 | the comparison with Redis, in the same commits | The old requests are judged as before. Only new ones are excused: `PF` commands get no junk argument, and an unsorted geo search may differ in order. **It is thinner:** the same 120,000 requests are drawn from 170 shapes, where c0f0f06 had 137 |
 | `88c3167`: `replay/tests/window.rs` | Its stub follows a new interface, and held nothing back before either |
 | `9d31775`, `4503767`: the engine's histories | The first only adds tests. In the second the old seeds draw the same, and still merge on one thread. Both histories share one count of events, so under plain `cargo test` the new one could supply an event that the old one misses. CI runs each in its own process |
+
+## The edits that came with zones, streams, databases and imports
+
+Read by a reviewer who wrote none of them: `67c1135`, `658969e`, `c9e4f50`, `5eb330f`, and all from `b7ed51c` to `48c69ae8`. Only B244's script was run for it.
+
+### Weaker than before
+
+| the edit | what it hid, and the outcome |
+| --- | --- |
+| B244's `handover_to_node_without_coordinator.py` cuts off n1 in every mode | That is right, since the lowest name now wins a tie. But the script failed only if the epoch passed 2. Now the successor raises the epoch, which a node without the coordinator cannot do, so a primary that never handed over would have passed. **Restored:** it also fails if no node takes writes, or a switchover leaves the role where it was. The gap in writes is judged by the simulator's `handovers.rs` |
+| `follow::a_busy_source…` sends 50 `FLUSHDB`s before each fault, where its first form sent one for every few writes | **The workload of a fault test was cut after it failed. That is against our rule, and is not restored.** The import never caught up, since `FLUSHDB` took 5 ms. `77ab411b` has since removed most of that cost. The first form was never committed, and has not been run again. To restore it, add `SELECT #;FLUSHDB;SELECT 0` to the test's `SHAPES`. [migrating.md](../../docs/migrating.md#speed) states the limit. The source also sleeps 1 ms after every 20 shapes, so the test does not show that an import keeps up with a saturated Redis |
+| the comparison with Redis | Replies to old commands are judged as before. **It is thinner:** 1,500 requests a seed from 219 shapes, for 1,250 from 170, is 7% fewer of each, and they are spread over three databases. `family` also puts `SELECT` and `SWAPDB` into the long history of sets, and a valid `FLUSHDB` into that of strings, which shortens both. Not restored: that takes 1,620 requests, and those three in `is_left_out` |
+
+### As strict, or stricter
+
+| the edit | verdict |
+| --- | --- |
+| B149's `named_leader_serves_masters_readers.py` | The same fault and verdict. Its old sign that the fault had worked was B246 itself. The new one needs a question that falls between the election and the promotion |
+| `PromiseFromDisk` starts at 60,118, for 25,440 and then 42,798 | Both lie within the old search. Each move was of about 17,000 seeds, so the 5,000 plain ones would probably miss such a bug. It deserves a scripted story |
+| the simulator's schedule | Zones have seeds of their own. Without zones, the count of domains is that of members |
+| the unit tests of `cluster/src/node/handover.rs` | Two moved to `readings.rs` with their numbers. The third became two simulated stories, with the same pauses |
+| two import tests stall by a proxy, and not by signals | The stall now falls at a known place. They check that the copy was partial, and compare all data. The form with signals was never committed |
+| `dump::a_damaged_payload…` | The same seed, rounds and assertions, on recorded payloads of three versions. Groups whose names are not UTF-8 are destroyed before the audit, which cannot name them. Any object that they leave still fails it |
+| B228, B250, and the test of `copy-keys.py` | They test `abreast import`, with the same verdicts. B228 now also requires the exact deadline, and a cut within the list. It reads a file; `import.rs` checks deadlines after a killed copy of a server |
+| the security fuzz test sends `CLIENT UNBLOCK` | The same seeds and counts, and each request still needs one reply. It would not notice a blocking command that misses its own timeout. It starts with no stream among its keys |
+| the fuzzer shortens valid blocking timeouts | Only new commands are touched, and no bound changed |
+| new masks in the comparison with Redis | Only for new commands: a stream's idle and delivery times and counts of nodes, a `SORT … STORE` that is cut short, and the event of a `BITFIELD` whose writes all fail |
+| `coalesce.rs` | It tests a new rule, at that rule's edges. A thread now also waits at 5,000 requests a second from 50 connections, which the old test forbade |
+| the tests of the headers' index | The colliding keys must now share 26 bits and not 24, since the index keeps that many. With 24 they would seldom collide |
+| `MOST_LOOSE_BYTES` rose from 4 to 8 MiB | The test was not changed. `b7ed51c` had no limit in bytes, so either value is tighter. No unit test reaches the compact form by that limit |
+| `pubsub.rs` and `feature_checks.py` no longer expect keyspace channels to be refused; `work.rs`, `old_formats.rs`, `table.rs`, `keys.rs` | They follow new features |
+| the tests of `server/src/lib.rs` and `store/src/cache/reader.rs` | They have moved |
+| Valkey's suite | More units, and fewer commands are excused |
+| `67c1135`, `658969e`, `c9e4f50`, `5eb330f` | They add cases and checks, or change only the installer, the scheduling costs and text |

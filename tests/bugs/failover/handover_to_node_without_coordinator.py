@@ -72,7 +72,10 @@ def shows():
     print(f"after {gap:.1f} s and in epoch {cl.epoch()},", "no node takes writes" if primary is None else f"n{primary} takes writes")
     if primary is None:
         print(cl.log(0, 6) + cl.cli("status", 2)[1])
-    return cl.epoch() > 2 and (primary is None or HOW != "full" and gap > 1.5)
+    # The successor raises the epoch, so a handover to the node that is cut off would leave that as it was.
+    if primary is None or HOW == "switchover" and primary == 0:
+        return True
+    return cl.epoch() > 2 and HOW != "full" and gap > 1.5
 
 
 if HOW == "full" and "OWN_MOUNTS" not in os.environ:
