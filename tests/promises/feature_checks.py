@@ -384,5 +384,57 @@ def import_and_export(bed: Bed) -> None:
     expect("P181", held and length >= saved, f"the export has the first {length} blocks; {saved} were saved before it")
 
 
+@scene(zones="aabb")
+def two_zones(bed: Bed) -> None:
+    """The cluster starts without zones, and gets them by a rolling restart."""
+    bed.settings["name_zones"] = True
+    for slot in bed.members:
+        bed.stop([slot], signal.SIGTERM)
+        bed.start(slot)
+        bed.primary()
+    for count, with_primary in (1000, True), (2000, False):
+        assert wait_for(lambda: "not yet saved" not in bed.cli("status", bed.primary())[1], 30)
+        time.sleep(2)  # a loss within a second of a restart may need both zones back
+        home = bed.primary() // 2
+        lost = [slot for slot in bed.members if (slot // 2 == home) == with_primary]
+        assert bed.client().pipeline([("INCR", "count")] * 1000)[-1] == count
+        bed.stop(lost)
+        expect("P168", not bed.writer(4), "one zone alone acknowledges no write")
+        for slot in lost:
+            bed.wipe(slot)
+        bed.start(lost[0])
+        expect("P168", bed.writer(60), "writes resume once one member of the lost zone has started, empty")
+        bed.start_missing()
+        found = everywhere(bed, "GET", "count")
+        expect("P168", found == [b"%d" % count] * 4, f"no saved write is lost: {found}")
+
+
+@scene(memory=32)
+def stored_text(bed: Bed) -> None:
+    """Text is stored otherwise than the random bytes that the other checks write."""
+    draw = random.Random(1)
+    words = [bytes(draw.choices(b"etaoinshrdlu", k=draw.randint(1, 12))) for _ in range(3000)]
+    words[20:20] = [b"", b"  ", b"\0", b"\xff\xfe", b"\r\n", "\u00e9\u4e2d".encode(), b"x" * 300]
+    wanted: dict[int, bytes] = {}
+    for _ in range(3):
+        client = bed.client()
+        for _ in range(100):
+            vocabulary = words[: draw.choice([30, 300, 3000])]
+            keys = draw.sample(range(100_000), 500)
+            values = {key: b" ".join(draw.choices(vocabulary, k=draw.randrange(200))) for key in keys}
+            assert client("MSET", *(part for pair in values.items() for part in pair)) == "OK"
+            wanted.update(values)
+        change_primary(bed, kill=True)
+    bed.stop(bed.members)
+    bed.wipe(3)
+    bed.start_missing()
+    everywhere(bed, "EXISTS", 0)
+    for slot in bed.members:
+        client = bed.client(slot)
+        found = [value for at in range(0, 100_000, 500) for value in client("MGET", *range(at, at + 500))]
+        wrong = sum(value != wanted.get(key) for key, value in enumerate(found))
+        expect("P2", len(found) == 100_000 and not wrong, f"n{slot} has {wrong} wrong values of {len(wanted)}")
+
+
 if __name__ == "__main__":
     sys.exit(spot_checks.main())
