@@ -27,3 +27,5 @@ As a control, `--no-zones --layouts aabc --faults cut_then_destroy` failed as it
   | on eight idle cores | 3.5 to 3.7 | 3.5 to 3.6 |
 
 - **7 of 48 writes of 8 MiB were refused** (`large_things`, P75), in the same run. [That is known](promise-checks.md#large-writes-at-once).
+- **`abreast-check` could not read the new manifest** of `48c69ae8`, so seeds 81721 and 81722 stopped at the fault `damaged-metadata`, before it had damaged anything.
+  That was the checker's defect. Its parser now follows formats.md, and still refuses a manifest unless it understands every byte.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-const MAGIC: &[u8] = b"abrlsm-4";
+const MAGIC: &[u8] = b"abrlsm-5";
 const CHECKSUM_BYTES: usize = 8;
 const PARTITIONS: usize = 32;
 /// A run's entry has two random 64-bit numbers, so it takes at least this much.
@@ -13,11 +13,14 @@ pub(super) fn runs_in_pool(manifest: &[u8]) -> Option<Vec<Vec<Range<u64>>>> {
     let mut input = Postcard(manifest.strip_prefix(MAGIC)?.get(CHECKSUM_BYTES..)?);
     let _metadata = input.list(Postcard::bytes)?;
     let extent_bytes = input.number()?;
-    let _dictionaries = input.list(|input| input.list(symbol).and(input.list(symbol)))?;
+    let dictionaries = input.list(|input| input.list(symbol).and(input.list(symbol)))?;
     let _newest_dictionary = input.list(Postcard::number)?;
     let mut runs = Vec::new();
     for _ in 0..PARTITIONS {
         runs.extend(input.list(|input| run(input, extent_bytes))?);
+    }
+    for _ in dictionaries {
+        let _words = input.bytes()?;
     }
     // The others have files of their own.
     runs.retain(|pieces| !pieces.is_empty());
