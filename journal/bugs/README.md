@@ -267,3 +267,4 @@
 | [B262](262-small-backup-refuses-long-reads.md) | a small backup refuses most long reads under heavy writes | mended | [1](../../tests/bugs/replay/small_backup_refuses_long_reads.py) |
 | [B263](263-tls-refusal-is-silent.md) | TLS clients beyond `--max-clients` were refused without a trace | mended | [1](../../tests/bugs/clients/tls_refusal_is_silent.py) |
 | [B264](264-names-stop-failover.md) | a dead name server, a silent etcd address or a renewed certificate left no primary | mended | [1](../../tests/bugs/failover/names_stop_failover.py) |
+| [B265](265-followed-flush-deletes-own-keys.md) | a followed source's `FLUSHALL` deletes keys that others wrote to the cluster (open) | **open** | [1](../../tests/bugs/data_loss/followed_flush_deletes_own_keys.py) |

@@ -41,7 +41,9 @@ Every session with a sliding deadline would be at risk.
 Redis's own tools refuse a key that exists unless told to replace it, and leave other keys alone. We do the same, but find clashes in a pass of their own, so that a refusal has written nothing.
 
 A Redis replica whose master cannot resume empties itself. We do not: an importer that was forgotten after the cut-over would wipe the live cluster when the old Redis restarts empty.
-The one case in which it flushes unasked is an unfinished load into an empty cluster, whose number of keys is still exactly what the marks say was written.
+The one case in which it flushes unasked is an unfinished load into an empty cluster, whose keys are still exactly those that the marks say were written.
+At first only their number was compared, so a key that was created after another had been deleted was flushed too. The marks now also hold a sum of the names' hashes, which a second run compares with a scan.
+A run that went on with a file also overwrote keys that had been created in between. If the sums differ, it now makes the remaining blocks without sending them, and checks that their keys are absent.
 
 At first `--flush` went on following if it could, so that a killed import could be run again unchanged. But then a rehearsal's changes would have survived into the real copy. It now always starts again.
 

@@ -214,11 +214,23 @@ impl<'a> Import<'a> {
             Some(earlier)
                 if earlier.snapshot == identity && keys >= written && !self.args.replace =>
             {
-                println!("Going on after the {written} keys that an earlier run wrote.");
                 snapshot.wanted.now_ms = earlier.now_ms;
+                if !load::wrote_all_keys(self.to.cluster, &lanes)? {
+                    load::ensure_rest_is_absent(
+                        &snapshot.file,
+                        &snapshot.wanted,
+                        self.to.cluster,
+                        &lanes,
+                    )?;
+                }
+                println!("Going on after the {written} keys that an earlier run wrote.");
                 return Ok((earlier, lanes));
             }
-            Some(earlier) if earlier.was_empty && keys == written => {
+            Some(earlier)
+                if earlier.was_empty
+                    && keys == written
+                    && load::wrote_all_keys(self.to.cluster, &lanes)? =>
+            {
                 println!("Deleting the {written} keys of an unfinished run, and starting again.");
                 block.push(&[b"FLUSHALL"]);
             }

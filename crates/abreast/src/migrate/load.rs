@@ -11,11 +11,12 @@ use abreast_rdb::{Item, Part, StreamId, StreamPart};
 use abreast_resp::Double;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::cluster::block::{BLOCK_BYTES, BLOCK_COMMANDS, Block, Words};
 use super::cluster::lane::{Destination, PARCEL_BYTES, Stored};
-use super::survey::{Selection, begin_pass, obstacle};
+use super::cluster::{Cluster, Primary};
+use super::survey::{KEYS_A_QUESTION, Selection, begin_pass, ensure_absent, obstacle};
 
 /// Lane 0 is for the import as a whole.
 pub(super) const LANES: std::ops::Range<usize> = 1..IMPORT_LANES as usize;
@@ -31,6 +32,12 @@ struct Mark {
     run: u32,
     blocks: u64,
     keys: u64,
+    /// The wrapping sum of those keys' [`name_hash`].
+    names: u64,
+}
+
+fn name_hash(database: u8, name: &[u8]) -> u64 {
+    xxh3_64_with_seed(name, database.into())
 }
 
 impl Mark {
@@ -53,6 +60,23 @@ pub(super) fn written_keys(lanes: &[Stored]) -> u64 {
     lanes[LANES].iter().map(|lane| Mark::of(lane).keys).sum()
 }
 
+/// Whether the cluster's keys are exactly those that a load has written so far, by their names.
+pub(super) fn wrote_all_keys(cluster: &Cluster, lanes: &[Stored]) -> anyhow::Result<bool> {
+    let written = lanes[LANES].iter().map(|lane| Mark::of(lane).names).fold(0, u64::wrapping_add);
+    Ok(cluster.primary().sum_keys(name_hash)? == written)
+}
+
+/// Fails if the cluster has any key that a load has yet to write.
+pub(super) fn ensure_rest_is_absent(
+    file: &File,
+    wanted: &Selection,
+    cluster: &Cluster,
+    lanes: &[Stored],
+) -> anyhow::Result<()> {
+    let feed = |lane| Feed::new(Mark::of(lane), Sink::Check(cluster.primary().into(), Vec::new()));
+    feed_all(file, wanted, lanes[LANES].iter().map(feed).collect())
+}
+
 /// Writes what the lanes' marks do not show to be written already.
 pub(super) fn load(
     file: &File,
@@ -68,7 +92,7 @@ pub(super) fn load(
                 parcels.iter().try_for_each(|parcel| lane.send(parcel))?;
                 lane.finish()
             });
-            (Feed::new(Mark::of(&lanes[number]), sender), thread)
+            (Feed::new(Mark::of(&lanes[number]), Sink::Lane(sender)), thread)
         };
         let (feeds, threads): (Vec<_>, Vec<_>) = LANES.map(start).unzip();
         let fed = feed_all(file, wanted, feeds);
@@ -79,7 +103,7 @@ pub(super) fn load(
     })
 }
 
-fn feed_all(file: &File, wanted: &Selection, mut feeds: Vec<Feed>) -> anyhow::Result<()> {
+fn feed_all(file: &File, wanted: &Selection, mut feeds: Vec<Feed<'_>>) -> anyhow::Result<()> {
     let (mut reader, mut writer) = (begin_pass(file, "loading")?, KeyWriter::default());
     while let Some(item) = reader.next_item()? {
         let Item::Key(key) = item else { continue };
@@ -106,10 +130,21 @@ struct OpenBlock {
     strings: Words,
     /// How many keys start in it.
     new_keys: u64,
+    /// The wrapping sum of their [`name_hash`].
+    hashes: u64,
+    /// Their names, for [`Sink::Check`] only.
+    names: Vec<Vec<u8>>,
+}
+
+/// What becomes of the blocks that are not saved yet.
+enum Sink<'a> {
+    Lane(SyncSender<Vec<Block>>),
+    /// The keys that start in them must be absent. It holds those that are yet to be looked up.
+    Check(Box<Primary<'a>>, Vec<(u8, Vec<u8>)>),
 }
 
 /// Gathers one lane's commands into blocks, and those into parcels for its thread.
-struct Feed {
+struct Feed<'a> {
     /// One for each database.
     open: [OpenBlock; Database::COUNT],
     /// That of the current key.
@@ -119,18 +154,27 @@ struct Feed {
     saved_blocks: u64,
     parcel: Vec<Block>,
     parcel_bytes: usize,
-    sender: SyncSender<Vec<Block>>,
+    sink: Sink<'a>,
 }
 
-impl Feed {
-    fn new(saved: Mark, sender: SyncSender<Vec<Block>>) -> Self {
+impl<'a> Feed<'a> {
+    fn new(saved: Mark, sink: Sink<'a>) -> Self {
         let (open, database, parcel, parcel_bytes) = Default::default();
         let (mark, saved_blocks) = (Mark { run: saved.run, ..Mark::default() }, saved.blocks);
-        Self { open, database, mark, saved_blocks, parcel, parcel_bytes, sender }
+        Self { open, database, mark, saved_blocks, parcel, parcel_bytes, sink }
     }
 
     fn open(&mut self) -> &mut OpenBlock {
         &mut self.open[usize::from(self.database)]
+    }
+
+    fn start_key(&mut self, name: &[u8]) {
+        let open = &mut self.open[usize::from(self.database)];
+        open.new_keys += 1;
+        open.hashes = open.hashes.wrapping_add(name_hash(self.database, name));
+        if matches!(self.sink, Sink::Check(..)) {
+            open.names.push(name.to_vec());
+        }
     }
 
     fn close_if_full(&mut self) -> anyhow::Result<()> {
@@ -146,23 +190,35 @@ impl Feed {
         if open.strings.count > 0 {
             open.block.push_with(&[b"MSET"], &mut open.strings);
         }
-        let (block, new_keys) =
-            (std::mem::take(&mut open.block), std::mem::take(&mut open.new_keys));
+        let OpenBlock { block, new_keys, hashes, names, strings } = std::mem::take(open);
+        open.strings = strings;
         if block.count == 0 {
             return Ok(());
         }
         self.mark.blocks += 1;
         self.mark.keys += new_keys;
-        if self.mark.blocks > self.saved_blocks {
-            self.parcel_bytes += block.commands.len();
-            self.parcel.push(Block { database: self.database, mark: self.mark.encode(), ..block });
+        self.mark.names = self.mark.names.wrapping_add(hashes);
+        if self.mark.blocks <= self.saved_blocks {
+            return Ok(());
         }
+        if let Sink::Check(_, unasked) = &mut self.sink {
+            unasked.extend(names.into_iter().map(|name| (self.database, name)));
+            if unasked.len() >= KEYS_A_QUESTION {
+                self.send_parcel()?;
+            }
+        }
+        self.parcel_bytes += block.commands.len();
+        self.parcel.push(Block { database: self.database, mark: self.mark.encode(), ..block });
         if self.parcel_bytes >= PARCEL_BYTES { self.send_parcel() } else { Ok(()) }
     }
 
     fn send_parcel(&mut self) -> anyhow::Result<()> {
         self.parcel_bytes = 0;
-        self.sender.send(std::mem::take(&mut self.parcel)).ok().context("a lane has failed")
+        let parcel = std::mem::take(&mut self.parcel);
+        match &mut self.sink {
+            Sink::Lane(sender) => sender.send(parcel).ok().context("a lane has failed"),
+            Sink::Check(primary, unasked) => ensure_absent(primary, std::mem::take(unasked)),
+        }
     }
 
     fn finish(mut self) -> anyhow::Result<()> {
@@ -214,7 +270,7 @@ impl KeyWriter {
     fn add_string(&mut self, value: &[u8], feed: &mut Feed) -> anyhow::Result<()> {
         if self.deadline_ms.is_none() && value.len() <= STRING_PART_BYTES {
             feed.open().strings.extend(&[&self.name, value]);
-            feed.open().new_keys += 1;
+            feed.start_key(&self.name);
             return feed.close_if_full();
         }
         let (first, rest) = value.split_at(value.len().min(STRING_PART_BYTES));
@@ -279,7 +335,9 @@ impl KeyWriter {
             return Ok(());
         }
         let is_first = !std::mem::replace(&mut self.has_begun, true);
-        feed.open().new_keys += u64::from(is_first);
+        if is_first {
+            feed.start_key(&self.name);
+        }
         let (block, is_set) = (&mut feed.open().block, self.command == "SET");
         if is_first && !is_set {
             block.push(&[b"DEL", &self.name]);

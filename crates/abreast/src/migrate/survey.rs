@@ -10,11 +10,11 @@ use abreast_commands::limits::{MAX_KEY_BYTES, MAX_STREAM_NAME_BYTES, Sizes};
 use abreast_rdb::{FileReader, Item, KeyInfo, Omission, Part, StreamPart};
 use anyhow::{Context, ensure};
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, Primary};
 use super::report::{self, Omissions, key_in};
 use super::source::link::EOF_MARK_BYTES;
 
-const KEYS_A_QUESTION: usize = 4096;
+pub(super) const KEYS_A_QUESTION: usize = 4096;
 const NAMED_CLASHES: usize = 10;
 
 /// `--database FROM[:TO]`.
@@ -170,6 +170,22 @@ impl Survey {
     }
 }
 
+/// Fails if the cluster has any of `keys`. Each is a database and a name.
+pub(super) fn ensure_absent(
+    primary: &mut Primary<'_>,
+    keys: Vec<(u8, Vec<u8>)>,
+) -> anyhow::Result<()> {
+    let existing = primary.existing(keys)?;
+    let names = existing.iter().map(|(database, name)| key_in((*database).into(), name));
+    ensure!(
+        existing.is_empty(),
+        "nothing was written, since the cluster already has some of these keys, such as {}. \
+                Give --replace to overwrite those, or --flush to empty the cluster first",
+        Vec::from_iter(names.take(NAMED_CLASHES)).join(", ")
+    );
+    Ok(())
+}
+
 /// Fails if the cluster has any of the snapshot's keys.
 pub(super) fn ensure_no_clash(
     file: &File,
@@ -186,14 +202,7 @@ pub(super) fn ensure_no_clash(
             reader.read_value(|_| anyhow::Ok(()))?;
         }
         if is_over || unasked.len() == KEYS_A_QUESTION {
-            let existing = primary.existing(std::mem::take(&mut unasked))?;
-            let names = existing.iter().map(|(database, name)| key_in((*database).into(), name));
-            ensure!(
-                existing.is_empty(),
-                "nothing was written, since the cluster already has some of these keys, such as {}. \
-                Give --replace to overwrite those, or --flush to empty the cluster first",
-                Vec::from_iter(names.take(NAMED_CLASHES)).join(", ")
-            );
+            ensure_absent(primary, std::mem::take(&mut unasked))?;
         }
         if is_over {
             return Ok(());

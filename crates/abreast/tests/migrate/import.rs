@@ -187,3 +187,21 @@ fn an_unfinished_copy_of_a_server_is_replaced_only_if_the_cluster_has_no_other_k
     assert_has(&import(redis.url(), &cluster, &[]).success(), &["starting again"]);
     assert_same(&redis, &cluster);
 }
+
+#[test]
+fn a_second_run_keeps_a_key_that_was_created_after_the_first() {
+    let cluster = Cluster::start(2);
+    let (redis, mut primary) = (large_source(&cluster), cluster.connect_primary());
+    for source in [redis.save().display().to_string(), redis.url()] {
+        write(&mut primary, ["FLUSHALL"]);
+        kill(stalled_import(&source, &cluster), &cluster);
+        write(&mut redis.connect(), ["INCR changes"]);
+        let mut names = (0..).map(|n| format!("key:{n}"));
+        let ours = names.find(|name| primary.ask(&format!("EXISTS {name}")) == "0").unwrap();
+        // The number of keys stays the same.
+        let imported = primary.ask("RANDOMKEY");
+        write(&mut primary, [format!("DEL {imported}"), format!("SET {ours} mine")]);
+        assert_has(&import(&source, &cluster, &[]).failure(), &["nothing was written"]);
+        assert_eq!(primary.ask(&format!("GET {ours}")), "mine");
+    }
+}

@@ -164,6 +164,25 @@ impl Primary<'_> {
         Ok(keys.into_iter().zip(exist).filter_map(|(key, exists)| exists.then_some(key)).collect())
     }
 
+    /// The wrapping sum of `hash` over the database and the name of every key that has not expired.
+    pub(super) fn sum_keys(&mut self, hash: fn(u8, &[u8]) -> u64) -> anyhow::Result<u64> {
+        self.retry(|node| {
+            let mut sum = 0_u64;
+            for database in abreast_commands::Database::all().map(|it| it.number()) {
+                cmd("SELECT").arg(database).exec(node)?;
+                let mut next = Some(0_u64);
+                while let Some(cursor) = next {
+                    let (cursor, names): (u64, Vec<Vec<u8>>) =
+                        cmd("SCAN").arg(cursor).arg("COUNT").arg(4096).query(node)?;
+                    sum =
+                        names.iter().fold(sum, |sum, name| sum.wrapping_add(hash(database, name)));
+                    next = (cursor != 0).then_some(cursor);
+                }
+            }
+            Ok(sum)
+        })
+    }
+
     /// Loads the libraries that the cluster lacks. With `replaces`, they replace others of their names.
     pub(super) fn add_libraries(
         &mut self,
