@@ -1,8 +1,8 @@
 # A record for each key, and text by words
 
 **Decision, in force: each key's entries are compressed by themselves, and text is coded by a trained vocabulary over the symbols.**
-The store holds 24% less and the engine writes 10% less. A lookup in the page cache takes 35 to 55% less CPU outside the kernel.
-**Checkpoints and compaction together take no less CPU on real nodes, and perhaps a tenth more.** The aims of 190 bytes written and 67 held are [not reached](../measurements/storage-path-what-is-left.md).
+The store holds 15% less after 200 s at full size, and 24% less in a scaled-down ten minutes. A node writes 4 to 9% less.
+**Real nodes save no CPU:** checkpoints take as much more as compaction takes less, and the cheaper lookups do not show. The aims of 190 bytes written and 67 held are [not reached](../measurements/storage-path-what-is-left.md).
 
 **Problem.** A node held 90 to 95 bytes for each write of the main job, so ten minutes at 400,000 did not fit the disk. Half of the live bytes were text.
 A lookup decoded a whole block to find one key, and a merge decoded and encoded every entry.
@@ -60,8 +60,25 @@ A primary and a backup of 1,600 MiB on one disk, with a sixteenth of the users a
 | µs in checkpoints' threads, with copying out, digests and the scrub | **3.6; 3.5** | 3.9; 3.9 |
 | µs in compaction | 1.24; 1.10 | 0.90; 1.39 |
 
-In a profile of a third run, encoding was 52% of the checkpoints' threads: entries 20, words 18, other long values 9, and packing the codes 4. That is about twice what the same code takes alone.
-The likely cause is cold tables: a paced thread sleeps after each of 4,096 shards, which on so small a node is 0.3 ms of work. That was not tested.
+Four nodes with default options were then offered 400,000 writes a second for 200 s, on an idle 32-core machine. One run each, without profile-guided optimization. Neither was fresh, no answer was wrong, and `verify` passed.
+
+```sh
+WINDOW=100-195 scripts/bench-cpu.py --rate 400000 --seconds 200 --seed 4377
+```
+
+| for one write | `476d2ea5` | `48c69ae8` |
+| --- | --- | --- |
+| writes a second | 309,000 | 318,000 |
+| a backup's runs, at three moments; of that, live | 69 to 70; 52 | **58 to 61; 44** |
+| its bytes written, with the log | 279 | **268** |
+| µs in checkpoints' threads, on the four nodes | **3.3 to 3.4** | 3.8 to 4.1 |
+| µs in compaction | 2.2 to 2.6 | **1.8 to 2.0** |
+| µs in the primary's client threads | 21.1 | 21.3 |
+
+So short a run still holds much that the first, poorer dictionaries coded, which may be why it gains less.
+
+In a profile of the two small nodes, encoding was 52% of the checkpoints' threads: entries 20, words 18, other long values 9, and packing the codes 4. That is about twice what the same code takes alone.
+One cause may be cold tables: a paced thread sleeps after each of 4,096 shards, which on so small a node is 0.3 ms of work. That was not tested.
 
 ## Wrong guesses
 

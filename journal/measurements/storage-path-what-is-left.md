@@ -4,10 +4,10 @@ These measurements were made beside [records and words](../decisions/records-and
 
 | bytes for one write of the main job's ten minutes | `b7ed51c` | with records and words, estimated | the aim |
 | --- | --- | --- | --- |
-| written, with the log | about 355 | 330 | 190 |
-| held, with the log and the reserve | 90, after 185 million writes | 73 to 77 | 67 |
+| written, with the log | about 355 | 330 to 340 | 190 |
+| held, with the log and the reserve | 90, after 185 million writes | 72 to 79 | 67 |
 
-The estimates add the engine's scaled-down figures to a full-size log (1.1 GB) and reserve (3 GB). Ten minutes at 400,000 fit a disk of 75 GB below 78.
+The estimates add the engine's figures, from scaled-down runs and from 200 s at full size, to a full-size log (1.1 GB) and reserve (3 GB). Ten minutes at 400,000 fit a disk of 75 GB below 78.
 
 ## Why the rate falls in overload
 
@@ -20,7 +20,7 @@ Four nodes of `b7ed51c`, with default options, were offered 400,000 writes a sec
 | a backup's | 4.3; 0.5; 11.8 | 6.3; 1.5; 16.5 | **9.7**; 2.3; 21.2 |
 
 **Client threads are 78% of the primary's rise, and compaction is 8%.** The disk was not read. Reads a write stayed near two, and the fall began at about the time that the data outgrew `--memory`.
-So the likely cause is misses, which the engine answers from the page cache. That is inferred: the run was not profiled. Records make the engine's part of a lookup cheaper, and leave the system call.
+So the likely cause is misses, which the engine answers from the page cache. That is inferred: the run was not profiled. Records made a lookup cheaper in the engine alone, but not the client threads of real nodes. So most of a miss's cost may lie elsewhere.
 
 ## Young runs in memory
 
