@@ -215,6 +215,10 @@ impl Connection {
     pub(super) fn finish(&mut self, visit: &Visit<'_>) -> io::Result<Next> {
         let link = &mut self.link;
         let Some(state) = self.state.as_deref_mut() else { return Ok(Next::Wait(None, None)) };
+        // Whoever has seen a reply must find its command in `CLIENT LIST`.
+        let blocked =
+            matches!(state.pause, Pause::Position(..) | Pause::Backups(_) | Pause::Blocked(_));
+        state.session.publish_activity(state.input.backlog(), blocked);
         let sent = link.send(state).or_else(|error| link.put_off(error, state).map(|()| 0))?;
         (link.reading, link.event) = (Reading::Nothing, None);
         if sent > 0 && matches!(state.pause, Pause::Output) {
@@ -225,9 +229,9 @@ impl Connection {
         if matches!(state.pause, Pause::Thread) {
             return Ok(self.begin_errand(State::work_patiently));
         }
-        let blocked =
-            matches!(state.pause, Pause::Position(..) | Pause::Backups(_) | Pause::Blocked(_));
-        state.session.publish_activity(state.input.backlog(), blocked);
+        if sent > 0 {
+            state.session.publish_activity(state.input.backlog(), blocked);
+        }
         state.session.output.set_aside();
         let has_room = state.account_for_input(link.time_unread(state, visit.now));
         state.session.pass_turn(&mut state.input);
