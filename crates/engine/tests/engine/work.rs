@@ -94,11 +94,21 @@ fn a_scan_asks_for_no_room_for_a_huge_member_beyond_its_far_end() {
     assert_eq!([6, 5].map(|far_end| is_too_large(Direction::Backward, 9, far_end)), [false, true]);
 }
 
-/// There is one thread, and all the checkpoints come during one call of `compact`. Another partition
-/// waits for a long merge of its own, and needs the small ones too.
 #[test]
 fn a_long_merge_makes_way_for_the_small_ones_that_checkpoints_need() {
-    let (engine, rng) = (placed::open(&SimDisk::new(1), Tuning::default()), &mut seeded());
+    let on =
+        |merge_threads| checkpoints_in_a_long_merge(Tuning { merge_threads, ..Tuning::default() });
+    assert_eq!(on(1), 100);
+    // A helper's slice is one step, and timing decides how many slices go to helpers. One helper gets
+    // at most half, which leaves steps for more checkpoints than a partition may have runs.
+    assert!(on(2) > 64);
+    assert!(on(8) > 16);
+}
+
+/// Makes up to 100 checkpoints during one call of `compact`, none of which may stall the engine.
+/// Another partition waits for a long merge of its own, and needs the small ones too.
+fn checkpoints_in_a_long_merge(tuning: Tuning) -> u32 {
+    let (engine, rng) = (placed::open(&SimDisk::new(1), tuning), &mut seeded());
     (0..2).for_each(|_| checkpoint(&*engine, 0..2, || members(0..25_000, Some(1000), rng)));
     let (mut calls, mut checkpoints) = (0, 0);
     let mut pacer = |_| {
@@ -111,6 +121,6 @@ fn a_long_merge_makes_way_for_the_small_ones_that_checkpoints_need() {
         ControlFlow::Continue(())
     };
     assert!(engine.compact(false, &mut pacer).unwrap());
-    assert_eq!(checkpoints, 100);
     assert!(engine.stats().disk_bytes < 80 << 20, "the long merge was not finished");
+    checkpoints
 }
