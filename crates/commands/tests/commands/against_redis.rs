@@ -13,7 +13,7 @@ use abreast_resp::Protocol;
 use rand::prelude::*;
 
 const SEEDS: u64 = 60;
-const REQUESTS: usize = 1500;
+const REQUESTS: usize = 1620;
 
 pub(crate) struct Redis {
     process: Child,
@@ -318,7 +318,9 @@ fn replies_match_when_every_value_is_in_many_parts() {
 fn run_long_histories<T: Target>(ours: &mut T, audit: fn(&mut T)) {
     let mut redis = Redis::start();
     // A large map is scanned in several steps, which are not the same here as in Redis.
-    let is_left_out = |shape: &str| ["store", " A", "scan"].iter().any(|it| shape.contains(it));
+    // The last three would cut its history short.
+    let left_out = ["store", " A", "scan", "select", "swapdb", "flushdb"];
+    let is_left_out = |shape: &str| left_out.iter().any(|it| shape.contains(it));
     for (seed, kind) in "z z z h s k l l l g x x x".split(' ').enumerate() {
         let mut shapes = shapes();
         shapes.retain(|shape| family(shape) == kind && !is_left_out(shape));
