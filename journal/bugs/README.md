@@ -268,3 +268,4 @@
 | [B263](263-tls-refusal-is-silent.md) | TLS clients beyond `--max-clients` were refused without a trace | mended | [1](../../tests/bugs/clients/tls_refusal_is_silent.py) |
 | [B264](264-names-stop-failover.md) | a dead name server, a silent etcd address or a renewed certificate left no primary | mended | [1](../../tests/bugs/failover/names_stop_failover.py) |
 | [B265](265-followed-flush-deletes-own-keys.md) | a followed source's `FLUSHALL` deletes keys that others wrote to the cluster (open) | **open** | [1](../../tests/bugs/data_loss/followed_flush_deletes_own_keys.py) |
+| [B266](266-frequent-flushdb-is-slow.md) | an import cannot follow a source that runs `FLUSHDB` very often (open) | **open** | [1](../../tests/bugs/requests/frequent_flushdb_is_slow.py) |

@@ -555,8 +555,8 @@ Read by a reviewer who wrote none of them: `67c1135`, `658969e`, `c9e4f50`, `5eb
 | the edit | what it hid, and the outcome |
 | --- | --- |
 | B244's `handover_to_node_without_coordinator.py` cuts off n1 in every mode | That is right, since the lowest name now wins a tie. But the script failed only if the epoch passed 2. Now the successor raises the epoch, which a node without the coordinator cannot do, so a primary that never handed over would have passed. **Restored:** it also fails if no node takes writes, or a switchover leaves the role where it was. The gap in writes is judged by the simulator's `handovers.rs` |
-| `follow::a_busy_source…` sends 50 `FLUSHDB`s before each fault, where its first form sent one for every few writes | **The workload of a fault test was cut after it failed. That is against our rule, and is not restored.** The import never caught up, since `FLUSHDB` took 5 ms. `77ab411b` has since removed most of that cost. The first form was never committed, and has not been run again. To restore it, add `SELECT #;FLUSHDB;SELECT 0` to the test's `SHAPES`. [migrating.md](../../docs/migrating.md#speed) states the limit. The source also sleeps 1 ms after every 20 shapes, so the test does not show that an import keeps up with a saturated Redis |
-| the comparison with Redis | Replies to old commands are judged as before. **It is thinner:** 1,500 requests a seed from 219 shapes, for 1,250 from 170, is 7% fewer of each, and they are spread over three databases. `family` also puts `SELECT` and `SWAPDB` into the long history of sets, and a valid `FLUSHDB` into that of strings, which shortens both. Not restored: that takes 1,620 requests, and those three in `is_left_out` |
+| `follow::a_busy_source…` sends 50 `FLUSHDB`s before each fault, where its first form sent one for every few writes | **The workload of a fault test was cut after it failed. That is against our rule, and is not restored.** The import never caught up, since `FLUSHDB` took 5 ms. `77ab411b` has since removed most of that cost. The first form still does not end, so it is [B266](../bugs/266-frequent-flushdb-is-slow.md), which is open. [migrating.md](../../docs/migrating.md#speed) states the limit. The source also sleeps 1 ms after every 20 shapes, so the test does not show that an import keeps up with a saturated Redis |
+| the comparison with Redis | Replies to old commands are judged as before. **It is thinner:** 1,500 requests a seed from 219 shapes, for 1,250 from 170, is 7% fewer of each, and they are spread over three databases. `family` also puts `SELECT` and `SWAPDB` into the long history of sets, and a valid `FLUSHDB` into that of strings, which shortens both. **Restored,** by 1,620 requests, and those three in `is_left_out` |
 
 ### As strict, or stricter
 
@@ -579,3 +579,10 @@ Read by a reviewer who wrote none of them: `67c1135`, `658969e`, `c9e4f50`, `5eb
 | the tests of `server/src/lib.rs` and `store/src/cache/reader.rs` | They have moved |
 | Valkey's suite | More units, and fewer commands are excused |
 | `67c1135`, `658969e`, `c9e4f50`, `5eb330f` | They add cases and checks, or change only the installer, the scheduling costs and text |
+
+### Two failures in the full run of `48c69ae8`
+
+- **`the_list_shows_what_every_connection_is_doing` found a race in the product.** The new connection loop sent replies before it brought `CLIENT LIST` up to date. It now does that first.
+- **`a_long_merge_makes_way…` was wrong.** It needed 400 steps of a merge, but a helper's slice is one step, and timing decides how many slices go to helpers.
+  On a busy machine 19 of 40 release runs fell short, with 61 to 99 checkpoints of 100. None stalled, which is what the test is about. The `quick` profile never showed it in 200 runs.
+  The test now needs all 100 on one thread, and makes the same checks on two and on eight, with the counts that those are sure to reach. It passed 60 of 60.

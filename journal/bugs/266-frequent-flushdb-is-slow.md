@@ -1,0 +1,21 @@
+# B266: an import cannot follow a source that runs `FLUSHDB` very often (open)
+
+## How it shows
+
+The fault test `follow::a_busy_source…` first had `SELECT #;FLUSHDB;SELECT 0` among its random `SHAPES`. The import never caught up, and the shape was
+replaced by a burst of 50 before each fault. That hid this bug, and [was against our rule](../decisions/strict-tests.md).
+
+`77ab411b` then made `FLUSHDB` several times quicker. That was not enough: with the shape put back, none of four runs ended within 100 s.
+They shared eight busy cores.
+
+One pipeline writes and flushes a database 1,200 to 1,900 times a second, and writes and deletes a key 59,000 to 128,000 times.
+Those are three runs of the script below, on two nodes of the `quick` profile and a busy machine.
+
+## Why it is open
+
+It has not been profiled. By reading, `FLUSHDB` holds back every writer, as `FLUSHALL` does, and wipes the whole store if no other database has keys.
+When it is mended, put the shape back in the fault test.
+
+## Test
+
+`tests/bugs/requests/frequent_flushdb_is_slow.py`.
