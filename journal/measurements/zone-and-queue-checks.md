@@ -29,3 +29,19 @@ As a control, `--no-zones --layouts aabc --faults cut_then_destroy` failed as it
 - **7 of 48 writes of 8 MiB were refused** (`large_things`, P75), in the same run. [That is known](promise-checks.md#large-writes-at-once).
 - **`abreast-check` could not read the new manifest** of `48c69ae8`, so seeds 81721 and 81722 stopped at the fault `damaged-metadata`, before it had damaged anything.
   That was the checker's defect. Its parser now follows formats.md, and still refuses a manifest unless it understands every byte.
+- **A write was acknowledged "with every backup frozen"** (`handovers`, P78), on `c3cde172`. The scene did not wait for SIGSTOP to take effect.
+  In a loop, 11 of 175 writes that were sent at once were acknowledged, and 0 of 174 that were sent once every thread had stopped. The scene now waits for that.
+- **140 writes got `NOREPLICAS` while every backup's disk was slow** (`slow_backups`, P11), on `c3cde172`. The scene passed on `7c9bd1e6` and `1dd85c91`.
+- **Healthy nodes refused reads for up to 1 s during `down_to_two`** (`serving`), on `1dd85c91`: 113 reads in seed 81754 with `--memory 64`, and 4 in seed 81755 with `--memory 256`.
+  These two and `slow_backups` failed within the same 15 s, when too many checks shared eight cores and the load was about 420. So starved CPUs are the likely cause, which is not proven.
+  Six more such faults, at a load of about 50, met no refusal. The checks are unchanged.
+
+## The runs that came before the last
+
+[guarantees.md](../../docs/guarantees.md#results-on-this-build) has those of `1dd85c91`, whose seeds were 81751 to 81757.
+
+| check | seeds | size | result |
+| --- | --- | --- | --- |
+| `abreast-check` | 81701 to 81703, 81721, 81722, 81731, 81741 to 81743 | 3,827,513 operations, 175 faults | passed. Before the parser was mended, 81723 stopped as 81721 and 81722 did |
+| `promise_check.py` | 81704, 81705, 81724, 81725, 81734, 81735, 81744, 81745 | 2,005,758 requests, 91 faults | passed |
+| `zone_check.py` | 1 to 6, 11, 12, 81746, 81747 | 32 clusters, 1,523,775 requests, 228 faults | passed. Writes resumed at most 2.6 s after a fault was fully in place |
