@@ -36,4 +36,4 @@ So did [the race against RocksDB](lsm-engine.md#the-race), on both sides, and th
 
 - *The faults fell, so the setting worked.* We checked the symptom, and never that the arena existed. One line of the allocator's verbose output would have shown it.
 - *The slow runs were all the host's doing.* A pair against the earlier build, side by side, showed only 4% more CPU, but its nodes had 3 GiB and few arenas.
-- *Then they were all the arenas' doing.* With those mended, 260,000 still failed, and at full size the two builds [took the same CPU side by side](../../docs/performance.md#later-builds).
+- *Then they were all the arenas' doing.* With those mended, 260,000 still failed, and at full size the two builds [took the same CPU side by side](../measurements/earlier-runs.md#later-builds).

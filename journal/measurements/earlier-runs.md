@@ -1,6 +1,6 @@
 # Runs of earlier builds
 
-**History: none of this is of the present code.** [docs/performance.md](../../docs/performance.md) has that. The first section is of the engine before its pool and its codec. The others are of 0.1, on RocksDB and with a generator whose texts repeated.
+**History: none of this is of the present code.** [docs/performance.md](../../docs/performance.md) has that. The first section is of the engine before its pool and its codec. The last is of `35a28b1` and the builds after it. The others are of 0.1, on RocksDB and with a generator whose texts repeated.
 
 The workload is `viral`, with two reads a write, three backups and 320 connections, unless said. The machines were otherwise idle 32-core AMD EPYC virtual machines with 125 GiB, in January 2027.
 Their hosts had other tenants, and each table is from a different one unless said. No run had a wrong answer. Times are in ms.
@@ -320,3 +320,58 @@ The primary of `7f50f66` was killed twice at 150,000 with `--retry`. The new pri
 In memory, acks' p99 was back to the 14 to 20 ms of before within 3 s. Beyond memory the backlog was gone as soon, but p99 stayed at 24 to 120 ms, against 11 to 29 before: the new primary's machine had six of its eight cores busy.
 
 With 40 million writes on nodes of 1 GiB and a quarter of the files cached, one search each gave 20,625 for `f291d34`, built without LTO, and 16,875 for `6598b57`.
+
+## Ten minutes on `35a28b1`
+
+**One run each,** on an Intel Xeon host, on a new store, with syncs, digests and the scrub on. `--memory` was at its default: 12.5 GiB for each of four nodes, or 25 GiB for two. The data outgrew that within five minutes.
+
+```sh
+scripts/bench-local.sh --rate 260000 --seconds 600 --timeline --seed 911
+BACKUPS=1 scripts/bench-local.sh --rate 400000 --reads-per-write 0.93 --backup-share 0.57 --seconds 600 --timeline --seed 913
+```
+
+| p50 / p99 / p99.9 / max | acks | lag | reads | seconds with acks' p99 over 20 | objects a second | connections | on disk |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **four nodes, 260,000: fresh** | 3.8 / 8.3 / 15 / 140 | 4.8 / 9.8 / 15 / 47 | 1.2 / 4.5 / 8.2 / 149 | 3 | 952,000 | 320 | 59 GiB |
+| four nodes, 280,000: not fresh | 4.7 / missed | 5.3 / 113 / 422 / 834 | 1.6 / missed | 261 | 1,001,000 | 320 | 66 GiB |
+| four nodes, 300,000: not fresh | 4.4 / 59 / 216 / 439 | 5.4 / 16 / 149 / 398 | 1.3 / 10 / 50 / 489 | 108 | 1,098,000 | 325 | 70 GiB |
+| **two nodes, 400,000: fresh** | 4.3 / 6.9 / 15 / 79 | 5.4 / 7.9 / 16 / 191 | 0.9 / 2.7 / 6.0 / 215 | 12 | 1,464,000 | 198 | 48 GiB |
+
+At 280,000, 1.7% of the requests were never sent or answered, since the generator fell behind the backlog. In the other runs nothing was refused or unanswered. The two-node run is a diagnostic and not the main job: its primary ships one log, not three.
+Nodes peaked at 1.13 to 1.20 times `--memory`. Compaction's debt on a node swung between 1 and 2 GB, and rose to 2 to 4.5 GB in the last two minutes, when the second tier of merges began. So it was **not level** at the end.
+
+An earlier build, on an AMD EPYC host, was fresh at 200,000 and not at 220,000, and its two nodes had a p99 of 456 to 1,654 at 400,000. It was not run on this host, so those are not pairs.
+
+### What limits it
+
+At 300,000, 0.6% of the writes in the first nine minutes were slow, and a fifth of those in the last. The primary's histograms say that it is not locks, reads from the disk or admission: under 0.002% of writes waited over 20 ms for any of those.
+A tenth of the slow writes waited that long for their commit. The rest presumably queued for the primary's eight client threads, which by then ran three quarters of the time on a machine with 25 of 32 cores busy. [More threads, or cores of their own,](../decisions/scheduling.md) have not helped.
+
+| cores, at the end of the run at 300,000 | clients | replay | compaction | the rest, mostly checkpoints | in all |
+| --- | --- | --- | --- | --- | --- |
+| the primary | 5.9 | | 0.8 | 1.8 | 8.5 |
+| each backup | 2.2 | 0.9 | 0.8 | 1.0 | 4.9 |
+
+The generator takes 2.6 more. The disk is the next limit: the four nodes ended by writing 590 MiB a second, with 8 GiB free.
+
+The run at 280,000 was the last of the day's five. From 240 s on, the disk took as little as 260 MiB a second at times, with no discards, and 7% of all writes waited over 20 ms for their commit.
+Checkpoints and compaction paused and then caught up in bursts. From 420 s the primary's client threads had a backlog of seconds, which they never cleared. That the host's disk had a slow spell is inferred.
+
+### Later builds
+
+**None has had a fresh ten-minute run at that rate.** `23290d7` was tried once at 260,000, with a tenth less cache than later builds have, and was stopped after six minutes. From 270 s on, 4% or more of the writes were slow, with 23 or more cores busy.
+[The kernel leaves cores idle](../decisions/scheduling.md#why-the-machine-is-never-more-than-85-busy) from about that load on, while threads wait for them.
+
+That was mostly the host, it seems. The two builds then ran side by side, each with two nodes, 200,000 writes a second and the same size of cache, for 385 s. The pair ran once:
+
+| | `35a28b1`'s server | `23290d7` |
+| --- | --- | --- |
+| cores at the end: the primary; the backup | 6.2; 3.7 | 6.1; 3.6 |
+| acks' p99, ms | 10.6 | 10.3 |
+| the larger peak of resident memory, MiB | 13,878 | 13,370 |
+
+Over ten minutes at 220,000, with the present formats, a node of `1ccc062` wrote 320 bytes for each write and held 94, its log and reserve included. `35a28b1` wrote 375 and held 102, at 260,000. The aims are 240 and 85.
+Compaction's debt swung between 0.3 and 1.5 GB. The second tier of merges now begins [later than that run lasted](../decisions/fewer-bytes.md#the-policy).
+
+**The fixes for the numbered bugs** came after all those runs. Over ten minutes at 200,000, in one run each, `f9b4d84` was as fresh as `a240445`, the last build before them, with a p99 of 8.2 ms against 9.3. It took 4% more CPU, and as much disk.
+On that host two nodes at 400,000 were **not fresh** on either build: `a240445` had a p99 of 0.3 s, and `a5188a2` one of 6.8 s, with 8 to 10% more CPU. [The journal](cost-of-the-fixes.md) has the runs, and those of replay and `verify`.
