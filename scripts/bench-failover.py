@@ -11,93 +11,23 @@ again within 3 s, no surviving node refuses a read, and no answer is wrong.
 """
 
 import argparse
-import contextlib
 import json
 import os
 import random
-import shlex
 import signal
 import socket
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).resolve().parent.parent
-HOST = "127.0.0.1"
+from local_cluster import HOST, Cluster, Server, add_options
+
 FAULTS = ["kill", "freeze", "kill-zone", "freeze-zone"]
 # So many fresh seconds in a row count as being fresh again.
 FRESH_RUN = 3
-
-
-@dataclass
-class Server:
-    """A node, or a member of etcd."""
-
-    port: int
-    pid: int
-    zone: str
-
-
-class Cluster(contextlib.ExitStack):
-    """Its first node is the primary, and its first member of etcd leads that."""
-
-    def __init__(self, args: argparse.Namespace, name: str) -> None:
-        super().__init__()
-        self.args, self.name = args, name
-        self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="abreast-")))
-        self.nodes: list[Server] = []
-        self.etcd: list[Server] = []
-
-    def spawn(self, name: str, command: str) -> int:
-        with open((self.args.logs or self.folder) / f"{self.name}-{name}.log", "w") as log:
-            process = subprocess.Popen(shlex.split(command), cwd=self.folder, stderr=log)
-        self.enter_context(process)
-        self.callback(process.kill)
-        return process.pid
-
-    def start_etcd(self, zones: list[str]) -> str:
-        ports = {zone: self.args.port + 200 + 2 * i for i, zone in enumerate(dict.fromkeys(zones))}
-        everyone = ",".join(f"{zone}=http://{HOST}:{port + 1}" for zone, port in ports.items())
-        for zone, port in ports.items():
-            client, peer = f"http://{HOST}:{port}", f"http://{HOST}:{port + 1}"
-            # The timing is that of deploy/etcd.env.
-            command = f"""etcd --name {zone} --initial-cluster {everyone}
-                --listen-client-urls {client} --advertise-client-urls {client}
-                --listen-peer-urls {peer} --initial-advertise-peer-urls {peer}
-                --heartbeat-interval 50 --election-timeout 500"""
-            self.etcd.append(Server(port, self.spawn(f"etcd-{zone}", command), zone))
-        endpoints = ",".join(f"{HOST}:{port}" for port in ports.values())
-        etcdctl = ["etcdctl", "--endpoints", endpoints]
-        status = json.loads(eventually([*etcdctl, "endpoint", "status", "-w", "json"]))
-        eventually([*etcdctl, "move-leader", f"{status[0]['Status']['header']['member_id']:x}"])
-        return f"etcd://{endpoints}/bench"
-
-    def start(self) -> None:
-        args, zones = self.args, self.args.zones.split(",")
-        url = self.start_etcd(zones) if args.etcd else f"file://{self.folder}/coordinator"
-        members = ",".join(f"n{i}={HOST}:{args.port + 100 + i}" for i in range(len(zones)))
-        eventually([args.abreast, "init", "--coordinator", url, "--members", members])
-        for i, zone in enumerate(zones):
-            command = shlex.join([args.abreast, "node", "--coordinator", url])
-            command += f""" --name n{i} --dir n{i} --zone {zone} --memory {args.memory}
-                --listen {HOST}:{args.port + i} --peer-listen {HOST}:{args.port + 100 + i}
-                {args.node_options}"""
-            self.nodes.append(Server(args.port + i, self.spawn(f"n{i}", command), zone))
-
-
-def eventually(command: list[str]) -> str:
-    for _ in range(50):
-        ran = subprocess.run(command, capture_output=True, text=True, check=False)
-        if ran.returncode == 0:
-            return ran.stdout
-        time.sleep(0.2)
-    sys.exit(f"{shlex.join(command)} failed: {ran.stderr}")
 
 
 def ask(connection: socket.socket, request: bytes) -> bytes:
@@ -196,19 +126,12 @@ def main() -> int:
     option = parser.add_argument
     option("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     option("--rate", type=int, default=100_000, help="writes a second")
-    option("--memory", default="256MiB", help="of each node")
     option("--preload", type=int, default=5_000_000, help="writes; each takes 200 bytes of memory")
-    option("--zones", default="a,a,b,c", help="of each node; the first is the primary")
-    option("--etcd", action="store_true", help="use etcd, with its leader in the primary's zone")
     option("--before", type=int, default=10, help="seconds of load before the fault")
     option("--after", type=int, default=15, help="seconds of load after it")
-    option("--node-options", default="", help="more for `abreast node`")
-    option("--port", type=int, default=17000)
-    option("--abreast", default=os.environ.get("ABREAST", f"{ROOT}/target/release/abreast"))
     option("--timeline", action="store_true", help="print the load's line for each second")
-    option("--logs", type=Path, help="a folder in which to keep the nodes' logs")
+    add_options(parser)
     args, load_options = parser.parse_known_args()
-    args.abreast = os.path.abspath(args.abreast)
     outcomes = [measure(args, load_options, fault) for fault in args.faults]
     return 0 if all(outcomes) else 1
 
