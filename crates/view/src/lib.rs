@@ -117,6 +117,8 @@ pub type Borrower<'a> = dyn FnMut(&[u8]) + 'a;
 /// Is given each field and value that a scan finds, and says whether to go on.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
+const READ_ONLY: &str = "this view only reads";
+
 /// The data at one position of the log, and the writes made through this view on top of it.
 ///
 /// A view that can write holds locks on the keys that its commands declared, and may touch no
@@ -227,8 +229,10 @@ pub trait View {
         Ok(())
     }
 
-    /// Whether the methods below may be called. They panic on a view that only reads.
-    fn is_writable(&self) -> bool;
+    /// Whether the methods below may be called. By default a view only reads, and they panic.
+    fn is_writable(&self) -> bool {
+        false
+    }
 
     /// About the size of its writes so far, if they have to fit in one record. A command writes more
     /// than it must, to spare later ones some work, only while this leaves room.
@@ -237,24 +241,34 @@ pub trait View {
     }
 
     /// Sets an object to the bytes of `parts`, laid end to end.
-    fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]);
+    fn write(&mut self, _key: HashedKey<'_>, _field: &[u8], _parts: &[&[u8]]) {
+        panic!("{READ_ONLY}")
+    }
 
     /// Deletes an object.
-    fn erase(&mut self, key: HashedKey<'_>, field: &[u8]);
+    fn erase(&mut self, _key: HashedKey<'_>, _field: &[u8]) {
+        panic!("{READ_ONLY}")
+    }
 
     /// Deletes all of a key's members, at a cost that does not depend on their number, and leaves
     /// its header. No scan has to step over them.
-    fn erase_members(&mut self, key: HashedKey<'_>);
+    fn erase_members(&mut self, _key: HashedKey<'_>) {
+        panic!("{READ_ONLY}")
+    }
 
     /// Adds an [event](abreast_log::Event) to the record, whose payload is `parts` laid end to end.
     /// A view with no log drops it.
     fn log_event(&mut self, _kind: u8, _parts: &[&[u8]]) {}
 
     /// Deletes everything, and sets the totals to zero. Events stay, and the catalog is [emptied](Catalog::emptied).
-    fn clear_all(&mut self);
+    fn clear_all(&mut self) {
+        panic!("{READ_ONLY}")
+    }
 
     /// Records that keys, or their deadlines, came or went.
-    fn add_to_totals(&mut self, change: Totals);
+    fn add_to_totals(&mut self, _change: Totals) {
+        panic!("{READ_ONLY}")
+    }
 
     /// The same for one key, which may lie outside space 0. If it does,
     /// [`save_counts`](Self::save_counts) must follow before anything is counted or committed.
@@ -269,5 +283,7 @@ pub trait View {
 
     /// Records that a key's expiry has changed. Every change must be recorded, the key's deletion
     /// included, since the store deletes the key once the last recorded deadline has passed.
-    fn record_expiry(&mut self, key: HashedKey<'_>, old: Option<Expiry>, new: Option<Expiry>);
+    fn record_expiry(&mut self, _key: HashedKey<'_>, _old: Option<Expiry>, _new: Option<Expiry>) {
+        panic!("{READ_ONLY}")
+    }
 }

@@ -10,8 +10,8 @@ use std::ops::{ControlFlow, RangeBounds};
 use abreast_engine::{ALL_HASHES, Bytes, Found, Lookup, Snapshot, Target};
 use abreast_log::{Mark, Totals};
 use abreast_view::{
-    Borrower, Catalog, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted,
-    View, Visitor,
+    Borrower, Catalog, Direction, FieldRange, HEADER, HashSecret, HashedKey, Interrupted, View,
+    Visitor,
 };
 
 use crate::Error;
@@ -96,8 +96,6 @@ struct PinnedView<'a> {
     /// A key and its header.
     known_header: Option<(&'a [u8], &'a [u8])>,
 }
-
-const BY_NAME_ONLY: &str = "a checkpoint's view only reads keys by name";
 
 impl View for PinnedView<'_> {
     fn hash_secret(&self) -> &HashSecret {
@@ -188,35 +186,7 @@ impl View for PinnedView<'_> {
         self.checkpoint.mark.totals
     }
 
-    fn is_writable(&self) -> bool {
-        false
-    }
-
     fn keys(&mut self, _: u64, _: usize, _: &mut Vec<Vec<u8>>) -> Result<u64, Interrupted> {
-        panic!("{BY_NAME_ONLY}");
-    }
-
-    fn write(&mut self, _: HashedKey<'_>, _: &[u8], _: &[&[u8]]) {
-        panic!("{BY_NAME_ONLY}");
-    }
-
-    fn erase(&mut self, _: HashedKey<'_>, _: &[u8]) {
-        panic!("{BY_NAME_ONLY}");
-    }
-
-    fn erase_members(&mut self, _: HashedKey<'_>) {
-        panic!("{BY_NAME_ONLY}");
-    }
-
-    fn clear_all(&mut self) {
-        panic!("{BY_NAME_ONLY}");
-    }
-
-    fn add_to_totals(&mut self, _: Totals) {
-        panic!("{BY_NAME_ONLY}");
-    }
-
-    fn record_expiry(&mut self, _: HashedKey<'_>, _: Option<Expiry>, _: Option<Expiry>) {
-        panic!("{BY_NAME_ONLY}");
+        panic!("a checkpoint's view only reads keys by name");
     }
 }

@@ -4,8 +4,8 @@ use std::cell::OnceCell;
 
 use abreast_log::{Mark, Position, Totals};
 use abreast_view::{
-    Borrower, Catalog, ClockUse, Direction, Expiry, FieldRange, HashSecret, HashedKey, Interrupted,
-    Space, SpaceTotals, View, Visitor,
+    Borrower, Catalog, ClockUse, Direction, FieldRange, HashSecret, HashedKey, Interrupted, Space,
+    SpaceTotals, View, Visitor,
 };
 
 use crate::cache::reader::Reader;
@@ -77,8 +77,6 @@ impl Versioned for Snapshot<'_> {
         self.reader.came_and_went(self.reader.key(key), position)
     }
 }
-
-const READ_ONLY: &str = "a snapshot cannot be written to";
 
 impl View for Snapshot<'_> {
     fn hash_secret(&self) -> &HashSecret {
@@ -156,33 +154,5 @@ impl View for Snapshot<'_> {
         cursor: u64,
     ) -> Result<Option<u64>, Interrupted> {
         counts::skip_to(self, spaces, cursor)
-    }
-
-    fn is_writable(&self) -> bool {
-        false
-    }
-
-    fn write(&mut self, _: HashedKey<'_>, _: &[u8], _: &[&[u8]]) {
-        panic!("{READ_ONLY}");
-    }
-
-    fn erase(&mut self, _: HashedKey<'_>, _: &[u8]) {
-        panic!("{READ_ONLY}");
-    }
-
-    fn erase_members(&mut self, _: HashedKey<'_>) {
-        panic!("{READ_ONLY}");
-    }
-
-    fn clear_all(&mut self) {
-        panic!("{READ_ONLY}");
-    }
-
-    fn add_to_totals(&mut self, _: Totals) {
-        panic!("{READ_ONLY}");
-    }
-
-    fn record_expiry(&mut self, _: HashedKey<'_>, _: Option<Expiry>, _: Option<Expiry>) {
-        panic!("{READ_ONLY}");
     }
 }

@@ -1,0 +1,92 @@
+//! Gives a finished transaction its position in the log, and installs its writes.
+
+use abreast_log::{ClockOffset, Draft, Position, Refusal, Totals};
+use abreast_view::Interrupted;
+
+use super::Transaction;
+use crate::KeyId;
+use crate::cache::reader::Reader;
+use crate::mvcc::rows::Context;
+
+impl Transaction<'_> {
+    /// Whether it must give way, since it has written a key that another has [reserved](crate::Store::reserve).
+    /// If it tries to commit instead, it is outdated.
+    #[inline]
+    pub fn check_reservations(&self) -> Result<(), Interrupted> {
+        let hashes = || (!self.has_wiped()).then(|| self.writes.keys().map(|(key, _)| key.hash));
+        let reservations = &self.reader.store.reservations;
+        match reservations.has_any_of(hashes, self.reservation) && !self.writes.is_empty() {
+            true => Err(Interrupted::Locked),
+            false => Ok(()),
+        }
+    }
+
+    /// Logs the writes and returns their position or, if there are none, the position that was
+    /// read. Either way, nothing may be told to a client until that position is committed.
+    /// A request that has gone over its memory budget is refused as [`Refusal::TooLarge`].
+    ///
+    /// # Panics
+    ///
+    /// If this is a rehearsal, or has not locked all its keys.
+    pub fn commit(mut self) -> Result<Position, Refusal> {
+        self.commit_when(|| true)
+    }
+
+    /// The same, but last of all it calls `is_due`, which may wait. If that says no, it is outdated.
+    /// Afterwards the transaction must be dropped. It is borrowed only because it is large.
+    #[inline]
+    pub fn commit_when(&mut self, is_due: impl FnOnce() -> bool) -> Result<Position, Refusal> {
+        let outcome = self.log_and_install(is_due);
+        self.reader.locks = None;
+        if let Ok(position) = outcome
+            && !self.writes.is_empty()
+        {
+            self.reader.store.hot_keys.sample(position, self.writes.record());
+            let awaited = &self.reader.store.awaited;
+            if !awaited.is_empty() || self.has_wiped() {
+                let keys = self.writes.keys().map(|(key, _)| KeyId(key.hash));
+                awaited.report((position, self.writes.record()), keys, self.has_wiped());
+            }
+        }
+        outcome
+    }
+
+    fn log_and_install(&mut self, is_due: impl FnOnce() -> bool) -> Result<Position, Refusal> {
+        self.check_reservations().map_err(|_| Refusal::Outdated)?;
+        let Reader { store, locks, prefix, valid_before_ms, .. } = &mut self.reader;
+        let locks = locks.as_mut().expect("a rehearsal is not committed");
+        assert!(locks.holds_all(), "a transaction locks all its keys before it commits");
+        // A write that was over the memory budget has been dropped, so the others must be too.
+        abreast_budget::check().map_err(|_| Refusal::TooLarge)?;
+        assert!(self.uncounted.is_empty(), "the counts are saved before the commit");
+        self.catalog.validate(store)?;
+        let clock_offset = ClockOffset::Assumed(self.clock_offset_ms);
+        let draft =
+            Draft { valid_before_ms: *valid_before_ms, clock_offset, ..Draft::tick(self.now_ms) };
+        if self.writes.is_empty() {
+            return if is_due() { self.sequencer.observe(draft) } else { Err(Refusal::Outdated) };
+        }
+        self.writes.encode()?;
+        if !is_due() {
+            return Err(Refusal::Outdated);
+        }
+        let mut change = self.change;
+        if self.writes.wiped {
+            let Totals { keys, expiring } = self.sequencer.end().totals;
+            change = change + Totals { keys: -keys, expiring: -expiring };
+        }
+        let record = self.writes.record();
+        let append = || self.sequencer.append(Draft { record, change, ..draft });
+        let slot = self.catalog.commit(store, append)?;
+        store.newest_space_totals.commit(&self.counted, self.writes.wiped);
+
+        // The record may be committed before this is done, but its readers wait for the locks.
+        let position = slot.position;
+        let context = Context { batch: (slot.batch_first, position), prefix };
+        if self.writes.wiped {
+            locks.shards().for_each(|shard| shard.wipe_in_order(position, context));
+        }
+        self.writes.install(locks, position, context);
+        Ok(position)
+    }
+}

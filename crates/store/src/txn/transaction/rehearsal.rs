@@ -1,0 +1,130 @@
+//! Validates a transaction that has run with no locks, and takes the locks for its commit.
+
+use std::ops::Bound::Unbounded;
+
+use abreast_log::Position;
+use abreast_view::{Direction, Interrupted};
+
+use super::Transaction;
+use crate::Reservation;
+use crate::cache::reader::{IoMode, Reader};
+use crate::expiry::{IndexShard, Place};
+use crate::key::Key;
+use crate::mvcc::pages::Window;
+use crate::mvcc::shard::Shard;
+use crate::txn::lock_set::LockSet;
+
+impl<'a> Transaction<'a> {
+    /// Has a rehearsal read the newest versions, since `reservation` has all the keys that it names.
+    /// It must be the first step.
+    pub fn rely_on(&mut self, reservation: &'a Reservation<'a>) {
+        assert!(self.reader.locks.is_none() && self.writes.is_empty());
+        self.reservation = Some(reservation);
+        self.reader.read_reserved(self.sequencer);
+    }
+
+    /// Whether it has listed or counted the store's keys. If it is a rehearsal, it can then commit
+    /// only with every key reserved.
+    pub fn depends_on_all_keys(&self) -> bool {
+        self.depends_on_all_keys.get()
+    }
+
+    /// Whether it has written so much that validating and encoding that should hold no locks.
+    pub fn is_bulky(&self) -> bool {
+        self.writes.are_very_many()
+    }
+
+    /// For a rehearsal that is over, and whose `keys` have been reserved only since: says whether none
+    /// has been written since its snapshot. If so that stays true, and is not checked again under the
+    /// locks. If not, it must be dropped.
+    pub fn rely_on_if_unchanged(
+        &mut self,
+        reservation: &'a Reservation<'a>,
+        keys: impl FnOnce(&mut dyn FnMut(&[u8])),
+    ) -> bool {
+        assert!(self.reader.locks.is_none() && self.reservation.is_none());
+        assert!(!reservation.is_everything(), "only the keys that it names are checked");
+        let (memory, read_at) = (&self.reader.store.memory, self.reader.prefix.end.position);
+        let mut is_unchanged = true;
+        keys(&mut |key| {
+            let key = memory.key(key);
+            let shard = memory.read_at(key.shard(), IoMode::Blocking);
+            is_unchanged &= shard.is_some_and(|shard| is_as_read(&shard, key, read_at));
+        });
+        self.reservation = is_unchanged.then_some(reservation);
+        is_unchanged
+    }
+
+    /// Makes its record now. It must write nothing more. If that fails, so does the commit.
+    pub fn encode_early(&mut self) {
+        _ = self.writes.encode();
+    }
+
+    /// Locks `lock_set` for a rehearsal that is over, and says whether it may commit: whether the keys are
+    /// reserved, or none has been written since its snapshot. `keys` must show every key that it has
+    /// named. If it may not commit, it must be dropped.
+    pub fn lock_if_unchanged(
+        &mut self,
+        lock_set: LockSet,
+        keys: impl FnOnce(&mut dyn FnMut(&[u8])),
+    ) -> Result<bool, Interrupted> {
+        assert!(self.reader.locks.is_none());
+        assert!(lock_set.is_everything() || !self.writes.wiped && self.counts.is_empty());
+        if self.depends_on_all_keys() && !self.reservation.is_some_and(Reservation::is_everything) {
+            return Ok(false);
+        }
+        let (store, read_at) = (self.reader.store, self.reader.prefix.end.position);
+        let first_deadlines = self.first_deadlines();
+        let locks = lock_set.lock(&store.memory, IoMode::Blocking)?;
+        // As at the start.
+        if self.sequencer.is_closed() {
+            return Err(Interrupted::Closed);
+        }
+        let mut is_unchanged = true;
+        if self.reservation.is_none() {
+            keys(&mut |key| {
+                let key = store.memory.key(key);
+                is_unchanged &= is_as_read(locks.get(key.shard()), key, read_at);
+            });
+        }
+        if !is_unchanged {
+            return Ok(false);
+        }
+        // A sweep may have raised the bounds since its entries in the expiry index lowered them.
+        first_deadlines.into_iter().for_each(|(shard, at)| store.expiry_bounds.lower(shard, at));
+        let valid_before_ms = self.reader.valid_before_ms;
+        self.reader = Reader::new(store, Some(locks), IoMode::Blocking);
+        self.reader.valid_before_ms = valid_before_ms;
+        Ok(true)
+    }
+
+    /// The first entry that it adds to each shard of the expiry index.
+    fn first_deadlines(&self) -> Vec<(IndexShard, Place)> {
+        let all = Window::of_members((Unbounded, Unbounded));
+        let first_of = |(key, _): (Key<'_>, _)| {
+            let shard = IndexShard::of_reserved_key(key.bytes)?;
+            let (_, mut members) = self.writes.members(key, &all, Direction::Forward);
+            Some((shard, Place::of_field(members.find(|(_, value)| value.is_some())?.0)))
+        };
+        self.writes.keys().filter_map(first_of).collect()
+    }
+
+    /// The tag and the result of each count that it has [put off](crate::Versioned::defer_count). It must
+    /// have locked every key.
+    pub fn take_counts(&mut self) -> Vec<(usize, i64)> {
+        let mut counts = std::mem::take(&mut self.counts);
+        if !counts.is_empty() {
+            let keys = self.sequencer.end().totals.keys;
+            counts.iter_mut().for_each(|(_, count)| *count += keys);
+        }
+        counts
+    }
+}
+
+/// Whether `key` has not been written after `read_at`.
+pub(crate) fn is_as_read(shard: &Shard, key: Key<'_>, read_at: Position) -> bool {
+    // A shard has all that was written after its checkpoint, committed or not.
+    shard.checkpointed <= read_at
+        && shard.wiped_at(Position::MAX) <= read_at
+        && !shard.changed_since(key, read_at)
+}

@@ -1,0 +1,55 @@
+//! How a transaction waits for its locks.
+
+use abreast_log::Epoch;
+use abreast_view::HashSecret;
+
+use super::*;
+use crate::key::Key;
+use crate::{Options, Store};
+
+#[test]
+fn a_patient_transaction_keeps_no_shard_while_it_waits_for_a_slow_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
+    let sequencer = Sequencer::new(store.readable(), Epoch(1));
+    let (memory, mut everything) = (&store.shared.memory, store.lock_set());
+    everything.add_everything();
+    let pause = || std::thread::sleep(std::time::Duration::from_millis(50));
+    std::thread::scope(|threads| {
+        // Each of the first defeats one polite attempt.
+        let mut holders: Vec<_> = (1..=4).rev().map(|n| memory.write(1000 * n)).collect();
+        holders[0].warn_of_slowness();
+        threads.spawn(|| drop(store.begin(&sequencer, everything, 0, IoMode::Blocking)));
+        while holders.len() > 1 {
+            pause();
+            holders.pop();
+        }
+        pause();
+        assert!((0..400).any(|_| {
+            pause();
+            memory.try_read(0).is_some()
+        }));
+    });
+}
+
+#[test]
+fn a_stage_that_cannot_have_its_shard_lets_go_of_the_others() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
+    let sequencer = Sequencer::new(store.readable(), Epoch(1));
+    let lock_set = |keys: &[&str]| {
+        let mut lock_set = store.lock_set();
+        keys.iter().for_each(|key| lock_set.add(key.as_bytes()));
+        lock_set
+    };
+    let in_stages =
+        |keys| store.begin(&sequencer, lock_set(keys).in_stages(), 0, IoMode::NonBlocking);
+    (0..100).for_each(|_| drop(in_stages(&["hot"])));
+
+    let _holder = store.begin(&sequencer, lock_set(&["hot"]), 0, IoMode::Blocking).unwrap();
+    let mut waiter = in_stages(&["cold", "hot"]).unwrap();
+    let has_locked = |key| waiter.has_locked(HashSecret::PUBLIC.hash_key(key));
+    assert!(has_locked(b"cold") && !has_locked(b"hot"));
+    assert_eq!(waiter.lock_more(), Err(Interrupted::Retry));
+    assert!(store.shared.memory.try_read(Key::public(b"cold").shard()).is_some());
+}

@@ -1,0 +1,317 @@
+//! What commands see of a transaction: the stored objects, with its own writes on top.
+
+use std::ops::ControlFlow;
+
+use abreast_log::{MAX_RECORD_BYTES, Position, Totals};
+use abreast_view::{
+    Borrower, ByName, Catalog, ClockUse, Direction, Expiry, FieldRange, HEADER, HashSecret,
+    HashedKey, Interrupted, Space, SpaceTotals, View, Visitor,
+};
+
+use super::Transaction;
+use crate::databases::counts;
+use crate::expiry::{self, IndexShard};
+use crate::key::{Cursor, Key};
+use crate::mvcc::pages::Window;
+use crate::txn::overlay::Overlay;
+use crate::{Reservation, Versioned};
+
+impl Transaction<'_> {
+    /// Writes the catalog, whose key has been declared.
+    fn write_catalog(&mut self, catalog: Catalog) {
+        self.put(Catalog::KEY, Catalog::FIELD, &catalog.encode());
+        self.catalog.replace(catalog);
+    }
+}
+
+impl Versioned for Transaction<'_> {
+    fn read_ahead(&mut self) {
+        self.reader.is_reading_ahead = true;
+    }
+
+    fn defer_count(&mut self, tag: usize) -> bool {
+        let defers = self.reader.locks.is_none() && !self.writes.wiped;
+        self.counts.extend(defers.then_some((tag, self.change.keys)));
+        defers
+    }
+
+    fn declare_everything(&mut self) -> Result<(), Interrupted> {
+        self.undeclared.everything = true;
+        match &self.reader.locks {
+            Some(locks) if !locks.is_everything() => Err(Interrupted::TooMuchWork),
+            _ => Ok(()),
+        }
+    }
+
+    fn peek(
+        &mut self,
+        key: &[u8],
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<bool, Interrupted> {
+        let key = self.reader.key(key);
+        match self.writes.get(key, field) {
+            None if !self.writes.wiped => self.reader.get_newest(key, field, take),
+            own => Ok(own.flatten().map(take).is_some()),
+        }
+    }
+
+    fn be_frugal(&mut self) {
+        self.is_frugal = true;
+    }
+
+    fn changed_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
+        self.reader.changed_since(self.reader.key(key), position)
+    }
+
+    fn came_and_went(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
+        self.reader.came_and_went(self.reader.key(key), position)
+    }
+}
+
+impl View for Transaction<'_> {
+    fn hash_secret(&self) -> &HashSecret {
+        &self.reader.store.memory.secret
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    fn count_from_ms(&self) -> u64 {
+        self.now_ms.max(self.count_from_ms)
+    }
+
+    fn clock_offset_ms(&self) -> u64 {
+        self.clock_offset_ms
+    }
+
+    fn require_clock(&mut self, used: ClockUse) {
+        self.required_clock = self.required_clock.and(used);
+    }
+
+    fn has_passed(&mut self, deadline_ms: u64) -> bool {
+        !self.holds_deadlines && self.reader.has_passed(deadline_ms, self.now_ms)
+    }
+
+    fn expiry_time_ms(&self) -> u64 {
+        if self.holds_deadlines { 0 } else { self.now_ms }
+    }
+
+    fn hold_deadlines(&mut self) {
+        self.holds_deadlines = true;
+    }
+
+    fn is_provisional(&self) -> bool {
+        self.reader.locks.is_none() && self.reader.reserved_under.is_none()
+    }
+
+    fn read(
+        &mut self,
+        key: HashedKey<'_>,
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<bool, Interrupted> {
+        abreast_budget::step()?;
+        let key = Key::from(key);
+        match self.writes.get(key, field) {
+            Some(Some(value)) => {
+                take(value);
+                Ok(true)
+            }
+            None if !self.writes.wiped => self.reader.get(key, field, take),
+            _ => Ok(false),
+        }
+    }
+
+    fn read_members(
+        &mut self,
+        key: HashedKey<'_>,
+        range: FieldRange<'_>,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Interrupted> {
+        abreast_budget::step()?;
+        let (key, window) = (Key::from(key), Window::of_members(range));
+        if window.is_empty() {
+            return Ok(());
+        }
+        let (cleared, members) = self.writes.members(key, &window, direction);
+        let mut own = Overlay::new(members, direction);
+        let mut flow = ControlFlow::Continue(());
+        if !self.writes.wiped && !cleared {
+            self.reader.scan(key, window.clone(), direction, &mut |field, value| {
+                flow = own.visit_through(Some((field, value)), visit);
+                flow
+            })?;
+        }
+        if flow.is_continue() {
+            let _ = own.visit_through(None, visit);
+        }
+        Ok(())
+    }
+
+    fn keys(
+        &mut self,
+        cursor: u64,
+        count: usize,
+        keys: &mut Vec<Vec<u8>>,
+    ) -> Result<u64, Interrupted> {
+        if !self.writes.wiped {
+            self.depends_on_all_keys.set(true);
+            if self.reservation.is_some_and(|it| !it.is_everything()) {
+                return Err(Interrupted::Retry);
+            }
+        }
+        let (cursor, mut stored) = (Cursor::of(cursor), Vec::new());
+        let next =
+            if self.writes.wiped { 0 } else { self.reader.keys(cursor, count, &mut stored)? };
+        let untouched = |key: &Vec<u8>| self.writes.get(self.reader.key(key), HEADER).is_none();
+        keys.extend(stored.into_iter().filter(untouched));
+        let own = self.writes.keys().filter(|(_, has_header)| *has_header == Some(true));
+        let own = own
+            .map(|(key, _)| key)
+            .filter(|k| Cursor::of(k.hash) >= cursor && (next == 0 || k.hash < next));
+        keys.extend(own.map(|key| key.bytes.to_vec()));
+        Ok(next)
+    }
+
+    fn totals(&self) -> Totals {
+        if self.writes.wiped {
+            return self.change;
+        }
+        self.depends_on_all_keys.set(true);
+        self.sequencer.end().totals + self.change
+    }
+
+    #[inline]
+    fn catalog(&mut self) -> Result<&Catalog, Interrupted> {
+        self.catalog.get(self.reader.store, self.reader.position)
+    }
+
+    fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
+        self.declare_name(Catalog::KEY).map(|()| self.write_catalog(catalog))
+    }
+
+    fn space_totals(&mut self) -> Result<SpaceTotals, Interrupted> {
+        let (newest, io_mode) = (&self.reader.store.newest_space_totals, self.reader.io_mode);
+        if !self.writes.wiped
+            && let Some(sums) = newest.get(&self.counted, self.totals())
+        {
+            return Ok(sums);
+        }
+        let sums = counts::sum(self, io_mode)?;
+        if self.reservation.is_some_and(Reservation::is_everything)
+            && !self.writes.wiped
+            && self.counted.is_empty()
+        {
+            newest.start(sums.clone(), self.sequencer);
+        }
+        Ok(sums)
+    }
+
+    fn skip_to_spaces(
+        &mut self,
+        spaces: &[Space],
+        cursor: u64,
+    ) -> Result<Option<u64>, Interrupted> {
+        counts::skip_to(self, spaces, cursor)
+    }
+
+    fn count_key(&mut self, key: HashedKey<'_>, change: Totals) {
+        self.add_to_totals(change);
+        let (space, _) = Space::of(self.hash_secret(), key.bytes());
+        if space != Space::ZERO {
+            self.uncounted.add(Key::from(key).shard(), space, change);
+        }
+    }
+
+    fn save_counts(&mut self) -> Result<(), Interrupted> {
+        if self.uncounted.is_empty() {
+            Ok(())
+        } else {
+            self.uncounted.add_to(&mut self.counted);
+            std::mem::take(&mut self.uncounted).save(self)
+        }
+    }
+
+    fn declare(&mut self, key: HashedKey<'_>) -> Result<(), Interrupted> {
+        let (key, memory) = (Key::from(key), &self.reader.store.memory);
+        let Some(locks) = &mut self.reader.locks else {
+            self.undeclared.add(key.bytes)?;
+            return self
+                .reservation
+                .map_or(Ok(()), |it| it.widen(memory, self.sequencer, key.hash));
+        };
+        let is_included = locks.includes(key.shard());
+        if is_included && locks.holds(key.shard()) {
+            return Ok(());
+        }
+        self.undeclared.add(key.bytes)?;
+        // A shard that is included and not held belongs to a later stage.
+        if is_included || !locks.widen(memory, key.shard()) {
+            return Err(Interrupted::Retry);
+        }
+        // As at the start.
+        if self.sequencer.is_closed() { Err(Interrupted::Closed) } else { Ok(()) }
+    }
+
+    fn is_writable(&self) -> bool {
+        true
+    }
+
+    fn written_bytes(&self) -> usize {
+        if self.is_frugal { MAX_RECORD_BYTES } else { self.writes.memory_bytes() }
+    }
+
+    fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]) {
+        _ = self.writes.set_parts(&self.reader.store.memory.secret, key.into(), field, Some(parts));
+    }
+
+    fn erase(&mut self, key: HashedKey<'_>, field: &[u8]) {
+        _ = self.writes.set(&self.reader.store.memory.secret, key.into(), field, None);
+    }
+
+    fn erase_members(&mut self, key: HashedKey<'_>) {
+        _ = self.writes.clear_members(&self.reader.store.memory.secret, key.into());
+    }
+
+    fn log_event(&mut self, kind: u8, parts: &[&[u8]]) {
+        _ = self.writes.events.push(kind, parts);
+    }
+
+    fn clear_all(&mut self) {
+        self.writes.wipe();
+        (self.change, self.uncounted, self.counted) = Default::default();
+        if let Some(catalog) = self.catalog.after_wipe(self.reader.store) {
+            self.write_catalog(catalog);
+        }
+    }
+
+    fn add_to_totals(&mut self, change: Totals) {
+        self.change = self.change + change;
+    }
+
+    fn record_expiry(&mut self, key: HashedKey<'_>, old: Option<Expiry>, new: Option<Expiry>) {
+        let key = Key::from(key);
+        let [old, new] = [old, new].map(|it| it.map(|expiry| expiry::Entry::new(key, expiry)));
+        if old == new {
+            return;
+        }
+        let shard = IndexShard(key.shard());
+        let index =
+            Key { bytes: &shard.key(), hash: self.reader.store.expiry_bounds.key_hash(shard) };
+        if let Some(old) = old {
+            _ = self.writes.set(&self.reader.store.memory.secret, index, &old.field(key), None);
+        }
+        if let Some(new) = new {
+            _ = self.writes.set(
+                &self.reader.store.memory.secret,
+                index,
+                &new.field(key),
+                Some(new.value()),
+            );
+            self.reader.store.expiry_bounds.lower(shard, new.place);
+        }
+    }
+}
