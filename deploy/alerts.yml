@@ -1,5 +1,5 @@
 # Prometheus rules. Each `see` is a heading in docs/operations.md.
-# Also alert on free space in the data folder, on etcd's health and on abreast-backup.service.
+# Also alert on abreast_disk_free_bytes, at a level that suits the disk, on etcd's health and on abreast-backup.service.
 groups:
   - name: abreast
     interval: 5s

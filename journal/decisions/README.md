@@ -88,6 +88,7 @@
 - [Shipping: fewer bytes, and fewer copies](shipping.md)
 - [A backup on a disk that is short of operations](slow-disk.md)
 - [A primary on a slow disk](slow-primary.md)
+- [Each thread counts for itself, and reads the clock once a request](statistics.md)
 - [Steady clocks: three rules for the cluster's time](steady-clocks.md)
 - [Where the objects live](storage.md)
 - [Each backup is waited for out of a credit](straggler-credit.md)

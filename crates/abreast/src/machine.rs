@@ -18,17 +18,9 @@ pub(crate) fn cores() -> usize {
 
 /// The bytes of memory that this process may use.
 pub(crate) fn memory() -> u64 {
-    let info = rustix::system::sysinfo();
-    let installed = info.totalram * u64::from(info.mem_unit);
+    let installed = abreast_server::installed_memory();
     let limit = crate::cgroup::memory_limit(|path| std::fs::read_to_string(path).ok());
     limit.unwrap_or(installed).min(installed)
-}
-
-/// The bytes of memory that this process holds now.
-pub(crate) fn resident_memory() -> Option<u64> {
-    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let pages: u64 = sizes.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size() as u64)
 }
 
 /// Whether only this machine can reach `address`.

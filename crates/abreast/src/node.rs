@@ -209,7 +209,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
     resident::start(node.clone(), memory.as_u64(), budget)?;
     if let Some(listener) = http_listener {
         let (users, tls) = (reloader.users(), acceptor(Ports::Http));
-        abreast_monitor::start(node.clone(), budget, listener, users, tls)?;
+        abreast_monitor::start(node.clone(), server.clone(), listener, users, tls)?;
     }
     reloader.start(node.clone())?;
 

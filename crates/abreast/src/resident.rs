@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use abreast_budget::Budget;
 use abreast_cluster::Node;
 
-use crate::{allocator, machine};
+use crate::allocator;
 
 /// Writers can add several mebibytes in this time.
 const POLL: Duration = Duration::from_millis(10);
@@ -53,7 +53,7 @@ pub(crate) fn start(node: Arc<Node>, memory: u64, budget: &'static Budget) -> io
     std::thread::Builder::new().name("purge".into()).spawn(move || purge(&levels, memory))?;
     let control = move || {
         let (mut controller, mut polled) = (Controller::new(memory), Instant::now());
-        while let Some(resident) = machine::resident_memory() {
+        while let Some(resident) = abreast_server::resident_memory() {
             let had_pressure = controller.pressure > 0.0;
             let elapsed = std::mem::replace(&mut polled, Instant::now()).elapsed();
             controller.allow_for(node.largest_piece_bytes());

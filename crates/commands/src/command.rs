@@ -13,6 +13,7 @@ use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use crate::notifications::run_and_notify;
 use crate::request::{Args, keep_hash};
 use crate::server_command::{ScriptCommand, ServerCommand};
+use crate::{absent, key_usage};
 
 pub(crate) type Handler = fn(&mut dyn View, &Args, &mut Reply) -> Outcome;
 
@@ -46,7 +47,8 @@ pub struct Command {
     pub(crate) arity: i8,
     pub(crate) keys: KeySpec,
     pub(crate) action: Action,
-    pub(crate) subcommands: &'static [Command],
+    /// Its subcommands, if it has any.
+    pub subcommands: &'static [Command],
     pub(crate) hint: Option<Hint>,
     /// With at least this many arguments, it probably gives its key a deadline.
     pub(crate) deadline_argc: Option<u8>,
@@ -232,6 +234,7 @@ impl Command {
             reply.error(KEY_TOO_LONG);
             return Ok(None);
         }
+        key_usage::begin(self);
         let start = reply.mark();
         let catalog = view.catalog()?;
         let space = catalog.space(args.context().database);
@@ -310,6 +313,9 @@ pub(crate) fn clipped(arg: &[u8], max_bytes: usize) -> &[u8] {
 
 /// Writes the error for a request whose name, `args[0]`, is no command's.
 pub fn unknown_command(args: &[&[u8]], reply: &mut Reply) {
+    if let Some(advice) = absent::advice(&args[..1]) {
+        return reply.error(format!("ERR unknown command '{}': {advice}", args[0].escape_ascii()));
+    }
     let mut quoted = Vec::new();
     for arg in &args[1..] {
         let Some(room @ 1..) = QUOTED_BYTES.checked_sub(quoted.len()) else { break };
@@ -321,6 +327,10 @@ pub fn unknown_command(args: &[&[u8]], reply: &mut Reply) {
 
 /// Writes the error for a request whose `args[1]` is none of its command's subcommands.
 pub fn unknown_subcommand(args: &[&[u8]], reply: &mut Reply) {
+    if let Some(advice) = absent::advice(&args[..2]) {
+        return reply
+            .error(format!("ERR unknown subcommand '{}': {advice}", args[1].escape_ascii()));
+    }
     let (name, unknown) = (args[0].to_ascii_uppercase(), clipped(args[1], QUOTED_BYTES));
     reply.error([b"ERR unknown subcommand '", unknown, b"'. Try ", &name, b" HELP."].concat());
 }

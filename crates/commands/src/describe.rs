@@ -1,5 +1,7 @@
 //! `COMMAND`: the table, as clients expect to read it.
 
+use std::collections::BTreeSet;
+
 use abreast_resp::Reply;
 
 use crate::args::{Rest, keyword};
@@ -65,6 +67,22 @@ pub fn help(args: &[&[u8]], reply: &mut Reply) {
     reply.array(subcommands.len());
     for Command { name, summary, .. } in subcommands {
         reply.simple(format!("{}: {summary}", name.to_uppercase().replace('|', " ")));
+    }
+}
+
+/// Answers `ACL CAT`, given the words after those two.
+pub fn list_categories(words: &[&[u8]], reply: &mut Reply) {
+    let all = BTreeSet::from_iter(Command::all().flat_map(categories).map(|name| &name[1..]));
+    match words {
+        [] => {
+            reply.array(all.len());
+            all.iter().for_each(|name| reply.bulk(name));
+        }
+        [wanted] if all.iter().any(|name| wanted.eq_ignore_ascii_case(name.as_bytes())) => {
+            list(&[b"filterby", b"aclcat", wanted], reply);
+        }
+        [_] => reply.error("ERR Unknown category: ACL CAT lists them"),
+        _ => wrong_arity("acl|cat", reply),
     }
 }
 

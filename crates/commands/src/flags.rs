@@ -3,7 +3,7 @@
 bitflags::bitflags! {
     /// Properties of a command, besides its [`Access`](crate::Access).
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-    pub struct Flags: u16 {
+    pub struct Flags: u32 {
         /// A client may send it before signing in.
         const NO_AUTH = 1 << 0;
         /// Only an administrator may run it.
@@ -33,6 +33,10 @@ bitflags::bitflags! {
         const WRITERS_ONLY = 1 << 11;
         /// It may [declare](abreast_view::View::declare) keys that its words do not name.
         const FINDS_KEYS = 1 << 15;
+        /// It leaves a line in the node's log, unless it fails.
+        const LOGGED = 1 << 16;
+        /// It is a write only if it names a setting of the whole cluster. Otherwise the server answers it.
+        const CONFIGURES = 1 << 17;
     }
 }
 

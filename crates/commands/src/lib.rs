@@ -5,6 +5,7 @@
 //! logs or roles, and a command touches nothing but its view and its reply, so it may be
 //! abandoned and run again.
 
+mod absent;
 mod args;
 mod blocking;
 mod command;
@@ -18,6 +19,7 @@ mod glob;
 mod handlers;
 mod hyperloglog;
 mod key_spec;
+pub mod key_usage;
 mod layout;
 pub mod limits;
 mod lookup;
@@ -32,7 +34,7 @@ pub use args::{Words, keyword};
 pub use blocking::{Attempt, Wait};
 pub use command::{Access, Command, unknown_command, unknown_subcommand, wrong_arity};
 pub use context::{Context, Tracked, parse_database};
-pub use describe::{describe, help};
+pub use describe::{describe, help, list_categories};
 pub use events::{
     Audience, MAX_CHANNEL_BYTES, Message, NEW_REPLICA, SWITCH_MASTER, is_sentinel_channel,
 };
@@ -46,6 +48,6 @@ pub use notifications::{Classes, Notification, notify_expired};
 pub use reference::reference_page;
 pub use request::{Args, Unlisted, kept_hashes};
 pub use server_command::{
-    ClientCommand, ClusterCommand, ScriptCommand, ScriptKind, ServerCommand, Subscription,
-    TrackingCommand,
+    ClientCommand, ClusterCommand, ReportCommand, ScriptCommand, ScriptKind, ServerCommand,
+    Subscription, TrackingCommand,
 };

@@ -1,5 +1,6 @@
 //! `docs/commands.md`: the table, for people.
 
+use crate::absent::ABSENT;
 use crate::command::Access;
 use crate::limits::{HASH_PACKING, MAX_STRING_BYTES, MOST_MOVED_BYTES, PACKING, Sizes};
 use crate::table::GROUPS;
@@ -18,6 +19,10 @@ pub fn reference_page() -> String {
             let (name, cost) = (command.name.to_uppercase(), command.cost.unwrap_or_default());
             page += &format!("| `{name}` | {node} | {} | {cost} |\n", command.summary);
         }
+    }
+    page += "\n## Not here\n\n| command | why, or what to do instead |\n| --- | --- |\n";
+    for (names, advice) in ABSENT {
+        page += &format!("| `{}` | {advice} |\n", names.join("`, `").to_uppercase());
     }
     page
 }

@@ -25,6 +25,7 @@ pub enum ServerCommand {
     /// `CLIENT KILL`.
     KillClients,
     KillScript(ScriptKind),
+    Monitor,
     Multi,
     Ping,
     Position,
@@ -32,6 +33,9 @@ pub enum ServerCommand {
     /// `READONLY` if true, or else `READWRITE`.
     ReadBackups(bool),
     ReplConf,
+    /// `CLIENT REPLY`.
+    ReplyMode,
+    Report(ReportCommand),
     Reset,
     Role,
     Script(ScriptCommand),
@@ -66,6 +70,32 @@ pub enum ClientCommand {
     MaxDelay,
     SetInfo,
     SetName,
+}
+
+/// The commands that report on the node, or reset a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each has a row with a summary")]
+pub enum ReportCommand {
+    AclCategories,
+    AclDryRun,
+    AclList,
+    AclNames,
+    AclNewPassword,
+    AclUser,
+    AclWhoAmI,
+    LastSave,
+    LatencyDoctor,
+    LatencyHistogram,
+    LatencyHistory,
+    LatencyLatest,
+    LatencyReset,
+    MemoryDoctor,
+    MemoryStats,
+    Modules,
+    ResetStatistics,
+    SlowLogGet,
+    SlowLogLen,
+    SlowLogReset,
 }
 
 /// The subcommands of `CLUSTER`.

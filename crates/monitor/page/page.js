@@ -35,7 +35,9 @@ async function poll() {
 
 async function fetchReport() {
   const since = samples.at(-1)?.time_ms ?? 0;
-  const response = await fetch(`report?since=${since}`, { signal: AbortSignal.timeout(SILENCE_MS) });
+  // A relative URL would inherit any password in the page's, which fetch refuses. The browser sends it anyway.
+  const url = new URL(`report?since=${since}`, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(SILENCE_MS) });
   const report = await response.json();
   return report.age_ms < SILENCE_MS ? report : null;
 }
@@ -61,6 +63,8 @@ function show(report) {
   $("nodes").replaceChildren(...report.members.map((member) => nodeRow(member, report)));
   showSummary(report);
   showDigests(report);
+  showTraffic(report);
+  showZones(report);
   showCharts(report);
   list("hot", (store?.hot_keys ?? []).slice(0, 5).map(hotKey), store ? "No key stands out." : "This node is not serving.");
   list("failovers", report.failovers.slice(-5).reverse().map(failover), `None since ${report.name} started.`);
@@ -102,6 +106,25 @@ function showDigests({ primary, members }) {
   }
 }
 
+function showTraffic({ traffic, clients, store, log_bytes, disk_free_bytes }) {
+  figure("reads", count(traffic.reads), "", `${count(clients)} ${clients === 1 ? "client" : "clients"} connected`);
+  figure("misses", count(traffic.cache_misses), "", store ? `${size(store.memory_bytes)} of ${size(store.memory_budget)} in memory` : "");
+  const used = `The store takes ${size(store?.disk_bytes ?? 0)}, the log ${size(log_bytes)}`;
+  figure("disk", disk_free_bytes === null ? "–" : size(disk_free_bytes), "", used);
+  for (const id of ["commands", "errors"]) {
+    const top = traffic[id].filter(([, rate]) => rate > 0).sort((a, b) => b[1] - a[1]).slice(0, 6);
+    list(id, top.map(([name, rate]) => ranked(name, rate / top[0][1], count(Math.ceil(rate)))), "None in the last two seconds.");
+  }
+}
+
+function showZones({ members, zone_risk }) {
+  const zones = (some) => new Set(some.flatMap((member) => member.zone ?? [])).size;
+  const [all, up] = [zones(members), zones(members.filter((member) => member.reachable))];
+  if (all === 0) return figure("zones", "None named", "faint", "Each node counts as its own");
+  const note = `The loss of one would ${zone_risk ? "not " : ""}be survived`;
+  figure("zones", `${up} of ${all} up`, zone_risk || up < all ? "warn" : "good", up < all ? "" : note);
+}
+
 function showCharts({ members, failovers }) {
   if (!samples.length) return;
   const to = samples.at(-1).time_ms;
@@ -111,6 +134,10 @@ function showCharts({ members, failovers }) {
   drawChart($("rate-chart"), { from, to, marks, least: 4, lines: [{ colour: themed("--accent"), points, filled: true }] });
   const lines = members.map(({ name, colour }) => ({ colour, points: samples.map((s) => [s.time_ms, s.lag_ms[name] ?? null]) }));
   drawChart($("lag-chart"), { from, to, marks, least: 200, lines });
+  for (const [id, field] of [["reads-chart", "reads"], ["latency-chart", "read_p99_us"]]) {
+    const points = samples.map((sample) => [sample.time_ms, sample[field]]);
+    drawChart($(id), { from, to, marks, least: 4, lines: [{ colour: themed("--accent"), points, filled: true }] });
+  }
   $("legend").replaceChildren(...members.map((member) => tag("span", "", dot(member), member.name)));
 }
 
@@ -149,9 +176,13 @@ function state({ reachable, store, rebuilding, holdup, congested, slows_replay, 
 }
 
 function hotKey([key, share]) {
+  return ranked(key, share, `${(share * 100).toFixed(1)}%`);
+}
+
+function ranked(name, share, text) {
   const filled = tag("span");
   filled.style.width = `${Math.min(share, 1) * 100}%`;
-  return tag("li", "", tag("code", "", key), tag("span", "bar", filled), tag("span", "share", `${(share * 100).toFixed(1)}%`));
+  return tag("li", "", tag("code", "", name), tag("span", "bar", filled), tag("span", "share", text));
 }
 
 function failover({ time_ms, epoch, from, to }) {

@@ -2,13 +2,15 @@
 //!
 //! Watching a node must not slow it, however many watch. So one thread asks the node for a report
 //! twice a second ([`history`]), and another answers every request from the last one ([`routes`]).
-//! Only the checks look at the node itself, through the same atomics that admit a client's read.
+//! Only the checks look at the node itself, through the same atomics that admit a client's read, and
+//! the metrics sum the client threads' counters.
 //! Nothing here can change anything.
 
 mod guard;
 mod history;
 mod metrics;
 mod routes;
+mod traffic;
 
 use std::io;
 use std::net::TcpListener;
@@ -16,10 +18,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_budget::Budget;
 use abreast_cluster::Node;
 use abreast_lobby::{Guest, Limits, Lobby, share_of_descriptors};
 use abreast_security::{Live, TlsAcceptor, Users};
+use abreast_server::Serving;
 use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
@@ -37,7 +39,7 @@ const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
 /// `users`, all but the checks need one's password. With `tls`, only HTTPS is spoken.
 pub fn start(
     node: Arc<Node>,
-    budget: &'static Budget,
+    server: Serving,
     listener: TcpListener,
     users: Live<Users>,
     tls: Option<TlsAcceptor>,
@@ -52,7 +54,7 @@ pub fn start(
         badge: None,
     };
     let lobby = Lobby::new("http", limits, tls)?;
-    let router = routes::router(node.clone(), budget, History::record(node)?, users);
+    let router = routes::router(node.clone(), server, History::record(node)?, users);
     let serve = move || accept(&listener, &lobby, &router);
     std::thread::Builder::new().name("http-port".into()).spawn(serve).map(drop)
 }

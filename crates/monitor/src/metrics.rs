@@ -7,9 +7,11 @@ use abreast_budget::Budget;
 use abreast_cluster::{
     Bottleneck, Cause, DigestCheck, MemberStatus, Pass, StoreHealth, bottleneck_label,
 };
-use abreast_server::{Histogram, Report, Wait};
+use abreast_server::{CommandTotals, Durations, Event, Gauges, Histogram, Report, Totals, Wait};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
+use prometheus_client::encoding::{
+    DescriptorEncoder, EncodeCounterValue, EncodeMetric, NoLabelSet, text,
+};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -27,6 +29,8 @@ pub(crate) struct Scrape {
     pub(crate) serves_reads: bool,
     pub(crate) report: Report,
     pub(crate) budget: &'static Budget,
+    pub(crate) gauges: Gauges,
+    pub(crate) totals: Totals,
 }
 
 impl Scrape {
@@ -64,12 +68,17 @@ impl Scrape {
             "Troubles that `abreast status` lists",
             status.troubles.len() as u64,
         )?;
+        if let Some(free) = status.disk_free_bytes {
+            out.gauge("disk_free_bytes", "The room left on this node's disk", free)?;
+        }
         out.gauge("log_bytes", "The size of the log on disk", status.log_bytes)
     }
 
     fn node(&self, out: &mut Metrics<'_>) -> fmt::Result {
         let status = &self.report.cluster;
         let Some(own) = status.member(&status.name) else { return Ok(()) };
+        let zone = own.zone.as_deref().map(|zone| (zone, ConstGauge::new(1_u64)));
+        out.family(("zone", "This node's zone, as a label"), MetricType::Gauge, "zone", zone)?;
         out.gauge("durable_position", "The end of the log on this disk", own.durable.0)?;
         out.gauge("committed_position", "The end of what is saved", own.committed.0)?;
         out.gauge("readable_position", "The end of what reads see", own.readable.0)?;
@@ -112,11 +121,54 @@ impl Scrape {
     }
 
     fn clients(&self, out: &mut Metrics<'_>) -> fmt::Result {
+        let Gauges { clients, max_clients, blocked_clients, channels, .. } = self.gauges;
+        out.gauge("clients", "Open connections", clients as u64)?;
+        out.gauge("max_clients", "How many there may be", max_clients as u64)?;
+        out.gauge("blocked_clients", "Those in a blocking command", blocked_clients as u64)?;
+        out.gauge("channels", "Channels that have subscribers", channels as u64)?;
+        out.counter("connections", "Connections accepted", self.gauges.connections)?;
+        out.counter("rejected_connections", "Turned away", self.gauges.rejected_connections)?;
         let (used, limit) = (self.budget.used() as u64, self.budget.limit() as u64);
         out.gauge("client_memory_bytes", "What requests, write sets and replies hold", used)?;
         out.gauge("client_memory_budget_bytes", "What they may hold together", limit)?;
         let shortages = ConstCounter::new(self.budget.shortages());
         out.add("client_memory_shortages", "Times that a client found no room there", shortages)
+    }
+
+    fn requests(&self, out: &mut Metrics<'_>) -> fmt::Result {
+        let Totals { reads, writes, errors, commands, .. } = &self.totals;
+        out.durations("read_duration_seconds", "How long each read took", reads)?;
+        out.durations("write_duration_seconds", "How long each write took to run", writes)?;
+        let errors = errors.iter().map(|(code, count)| (*code, ConstCounter::new(*count)));
+        out.family(("errors", "Errors sent to clients"), MetricType::Counter, "code", errors)?;
+        let mut by_command = |name, help, figure: fn(&CommandTotals) -> f64| {
+            let figures = commands.iter().map(|(name, it)| (*name, ConstCounter::new(figure(it))));
+            out.family((name, help), MetricType::Counter, "command", figures)
+        };
+        by_command("commands", "Commands run, also in blocks and scripts", |it| it.calls as f64)?;
+        by_command("commands_failed", "Those that gave an error", |it| it.failed as f64)?;
+        by_command("commands_rejected", "Commands refused", |it| it.rejected as f64)?;
+        by_command("command_seconds", "The time of requests", |it| {
+            it.durations.total.as_secs_f64()
+        })?;
+        for (event, name, help) in [
+            (Event::KeyHit, "keyspace_hits", "Keys that reads have found"),
+            (Event::KeyMiss, "keyspace_misses", "Keys that reads have not found"),
+            (Event::KeyExpired, "expired_keys", "Expired keys that this node has deleted"),
+            (Event::SlowRequest, "slow_requests", "Requests that went into the slow log"),
+            (Event::BytesIn, "client_input_bytes", "Bytes read from clients"),
+            (Event::BytesOut, "client_output_bytes", "Bytes sent to clients"),
+        ] {
+            out.counter(name, help, self.totals.count(event))?;
+        }
+        Ok(())
+    }
+
+    fn process(&self, out: &mut Metrics<'_>) -> fmt::Result {
+        let Gauges { resident_bytes, user_time, system_time, uptime, .. } = self.gauges;
+        out.gauge("resident_memory_bytes", "What the process holds", resident_bytes)?;
+        out.counter("cpu_seconds", "Its CPU time", (user_time + system_time).as_secs_f64())?;
+        out.gauge("uptime_seconds", "Since it began to serve", uptime.as_secs())
     }
 
     fn store(&self, out: &mut Metrics<'_>) -> fmt::Result {
@@ -144,6 +196,8 @@ impl Collector for Scrape {
         self.cluster(out)?;
         self.node(out)?;
         self.clients(out)?;
+        self.requests(out)?;
+        self.process(out)?;
         write_waits(out)?;
         self.store(out)
     }
@@ -173,6 +227,34 @@ impl Metrics<'_> {
         self.add(name, help, ConstGauge::new(value))
     }
 
+    fn counter(&mut self, name: &str, help: &str, value: impl EncodeCounterValue) -> fmt::Result {
+        self.add(name, help, ConstCounter::new(value))
+    }
+
+    /// A bucket for each power of two microseconds. The last one has no bound.
+    fn durations(&mut self, name: &str, help: &str, durations: &Durations) -> fmt::Result {
+        let mut before = 0;
+        let mut buckets =
+            Vec::from_iter(durations.by_powers_of_two().map(|(bound, sum)| {
+                (bound.as_secs_f64(), sum - std::mem::replace(&mut before, sum))
+            }));
+        buckets.last_mut().expect("there are buckets").0 = f64::INFINITY;
+        self.histogram(name, help, &Histogram { total: durations.total, writes: before, buckets })
+    }
+
+    /// A metric for each value of one `label`.
+    fn family<'a>(
+        &mut self,
+        (name, help): (&str, &str),
+        kind: MetricType,
+        label: &str,
+        members: impl IntoIterator<Item = (&'a str, impl EncodeMetric)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, kind)?;
+        (members.into_iter())
+            .try_for_each(|(value, metric)| metric.encode(family.encode_family(&[(label, value)])?))
+    }
+
     fn histogram(&mut self, name: &str, help: &str, waits: &Histogram) -> fmt::Result {
         let mut encoder = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
         let total = waits.total.as_secs_f64();
@@ -190,10 +272,8 @@ impl Metrics<'_> {
         help: &str,
         causes: [(&str, bool); N],
     ) -> fmt::Result {
-        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
-        causes.into_iter().try_for_each(|(cause, holds)| {
-            ConstGauge::new(u64::from(holds)).encode(family.encode_family(&[("cause", cause)])?)
-        })
+        let flags = causes.map(|(cause, holds)| (cause, ConstGauge::new(u64::from(holds))));
+        self.family((name, help), MetricType::Gauge, "cause", flags)
     }
 
     fn seconds(&mut self, name: &str, help: &str, ms: u64) -> fmt::Result {

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_budget::Budget;
 use abreast_cluster::{Node, Unavailable};
 use abreast_security::{Live, Users};
-use abreast_server::Report;
+use abreast_server::{Report, Serving, Totals};
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
@@ -18,6 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{History, Sample};
+use crate::traffic::Traffic;
 use crate::{guard, metrics};
 
 /// A node that has given no report for this long is stuck.
@@ -28,13 +28,13 @@ const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'"
 #[derive(Clone)]
 struct Watched {
     node: Arc<Node>,
-    budget: &'static Budget,
+    server: Serving,
     history: Arc<Mutex<History>>,
 }
 
 pub(crate) fn router(
     node: Arc<Node>,
-    budget: &'static Budget,
+    server: Serving,
     history: Arc<Mutex<History>>,
     users: Live<Users>,
 ) -> Router {
@@ -51,7 +51,7 @@ pub(crate) fn router(
         .route("/ready", check(Watched::serves_reads))
         .route("/primary", check(Watched::claim_primary))
         .route("/backup", check(Watched::is_backup))
-        .with_state(Watched { node, budget, history })
+        .with_state(Watched { node, server, history })
 }
 
 fn file(kind: &'static str, text: &'static str) -> MethodRouter<Watched> {
@@ -112,7 +112,9 @@ async fn metrics(State(watched): State<Watched>) -> impl IntoResponse {
         is_primary: watched.is_primary().is_ok(),
         serves_reads: watched.serves_reads().is_ok(),
         report: watched.history.lock().report.clone(),
-        budget: watched.budget,
+        budget: watched.server.budget(),
+        gauges: watched.server.gauges(),
+        totals: Totals::now(),
     };
     ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], scrape.into_text())
 }
@@ -131,6 +133,8 @@ struct News {
     /// How long ago the report was taken.
     age_ms: u64,
     samples: Vec<Sample>,
+    clients: usize,
+    traffic: Traffic,
 }
 
 async fn report(
@@ -141,6 +145,8 @@ async fn report(
     Json(News {
         report: history.report.clone(),
         age_ms: history.reported_at.elapsed().as_millis() as u64,
+        clients: watched.server.gauges().clients,
+        traffic: history.recent.traffic(),
         samples: history.samples.iter().filter(|sample| sample.time_ms > since).cloned().collect(),
     })
 }

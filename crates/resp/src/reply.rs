@@ -71,6 +71,12 @@ impl<'a> Reply<'a> {
         self.out.len()
     }
 
+    /// All that was written since [`mark`](Self::mark).
+    #[inline]
+    pub fn since(&self, mark: usize) -> &[u8] {
+        &self.out[mark..]
+    }
+
     /// Takes back all that was written since [`mark`](Self::mark).
     pub fn rewind(&mut self, mark: usize) {
         self.out.truncate(mark);

@@ -1,5 +1,6 @@
 //! Users, their roles, and the check of a password.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::{Credentials, Error, SecretText};
@@ -52,14 +53,14 @@ impl fmt::Debug for Grant {
 
 /// Those who may sign in. A name may come twice, so that its password can be changed gradually.
 #[derive(Clone, Default)]
-pub struct Users(Vec<(blake3::Hash, Role)>);
+pub struct Users(Vec<(blake3::Hash, Role, String)>);
 
 impl Users {
-    /// Keeps only a hash of each name and password.
+    /// Keeps only a hash of each password.
     pub fn new(users: &[(Credentials, Role)]) -> Self {
         let entry = |(Credentials { user, password }, role): &(Credentials, Role)| {
             let name = user.as_deref().unwrap_or(DEFAULT_USER);
-            (fingerprint(name.as_bytes(), password.expose().as_bytes()), *role)
+            (fingerprint(name.as_bytes(), password.expose().as_bytes()), *role, name.to_owned())
         };
         Self(users.iter().map(entry).collect())
     }
@@ -86,8 +87,17 @@ impl Users {
         self.role_of(grant.fingerprint) >= Some(grant.role)
     }
 
+    /// Each name with its highest role. With no users, `default` may do everything.
+    pub fn roles(&self) -> BTreeMap<&str, Role> {
+        let mut roles = BTreeMap::from_iter(self.anonymous().map(|role| (DEFAULT_USER, role)));
+        for (_, role, name) in &self.0 {
+            roles.entry(name).and_modify(|known| *known = *role.max(known)).or_insert(*role);
+        }
+        roles
+    }
+
     fn role_of(&self, given: blake3::Hash) -> Option<Role> {
-        self.0.iter().filter(|(known, _)| *known == given).map(|(_, role)| *role).max()
+        self.0.iter().filter(|(known, ..)| *known == given).map(|(_, role, _)| *role).max()
     }
 }
 

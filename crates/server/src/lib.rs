@@ -12,11 +12,13 @@ mod commands;
 mod databases;
 mod errors;
 mod exec;
+mod gauges;
 mod key_changes;
 mod net;
 mod pubsub;
 mod scripting;
 mod session;
+mod stats;
 mod tracking;
 
 use std::io;
@@ -34,6 +36,10 @@ use abreast_security::{Live, TlsAcceptor, Users};
 
 pub use client::latency::{Histogram, Wait};
 pub use commands::admin::Report;
+pub use gauges::Gauges;
+pub use stats::counters::{CommandTotals, Event, Totals};
+pub use stats::histogram::Durations;
+pub use stats::process::{installed_memory, resident_memory};
 
 use crate::client::registry::{Entry, Registry};
 use crate::commands::sentinel::{Port, PrimaryWatch};
@@ -86,6 +92,9 @@ struct Server {
     key_feed: tokio::sync::watch::Sender<key_changes::feed::Demand>,
     holdings: commands::wait::Holdings,
     started: Instant,
+    /// Tells this process from every other, in 40 hexadecimal digits.
+    run_id: String,
+    trends: stats::trends::Trends,
     port: u16,
     memory: u64,
     max_clients: usize,
@@ -114,6 +123,11 @@ impl Server {
         }
     }
 
+    /// Its store's figures, which are all zero while it is loading.
+    fn store_stats(&self) -> abreast_store::Stats {
+        self.node.service().map(|service| service.store.stats()).unwrap_or_default()
+    }
+
     /// How many callers have been turned away for want of room.
     fn rejected_connections(&self) -> u64 {
         self.refused_callers.load(Relaxed) + self.lobby.as_ref().map_or(0, Lobby::turned_away)
@@ -121,12 +135,18 @@ impl Server {
 }
 
 /// A server that has been started.
+#[derive(Clone)]
 pub struct Serving(Arc<Server>);
 
 impl Serving {
     /// The memory budget that its clients share.
     pub fn budget(&self) -> &'static Budget {
         self.0.budget
+    }
+
+    /// The state of its clients and of the process.
+    pub fn gauges(&self) -> Gauges {
+        self.0.gauges()
     }
 
     /// Waits until clients have been sent their last replies, or until `deadline`. Call it once the
@@ -159,6 +179,8 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         key_feed: Default::default(),
         holdings: commands::wait::Holdings::default(),
         started: Instant::now(),
+        run_id: format!("{:032x}{:08x}", rand::random::<u128>(), rand::random::<u32>()),
+        trends: Default::default(),
         port: options.listener.local_addr()?.port(),
         memory: options.memory,
         max_clients: options.max_clients,
@@ -193,6 +215,12 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
     spawn("key-feed", &server, key_changes::feed::run)?;
     spawn("databases", &server, databases::run)?;
     spawn("tidy", &server, |server| tidy(server))?;
+    spawn("trends", &server, |server| {
+        loop {
+            server.trends.sample(server.store_stats().memory_bytes);
+            std::thread::sleep(stats::trends::SAMPLE_INTERVAL);
+        }
+    })?;
     Ok(Serving(server))
 }
 

@@ -31,6 +31,7 @@ mod released_data;
 mod rolling_upgrade;
 mod sentinel;
 mod sizes;
+mod statistics;
 mod tracking;
 mod transactions;
 mod up;

@@ -6,9 +6,10 @@ mod common;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 
 use browser::Browser;
-use common::{Cluster, cli, eventually, wait_until};
+use common::{Cluster, cli, eventually, run, wait_until};
 
 /// The status code and the body.
 fn request(cluster: &Cluster, node: usize, line: &str) -> (u16, String) {
@@ -112,6 +113,61 @@ fn the_dashboard_shows_a_failover_and_says_when_its_node_has_gone() {
         let inked = format!("{pen}.getImageData(0, 0, 300, 150).data.some((byte) => byte)");
         assert!(eventually("the chart is read", || page.evaluate(&inked).as_bool()));
     }
+}
+
+#[test]
+fn the_metrics_and_info_show_the_same_counts() {
+    let cluster = Cluster::start(2);
+    let (primary, mut client) = (cluster.primary(), cluster.connect_primary());
+    client.pipeline(&["SET a 1", "STRLEN a", "STRLEN b", "SADD a x"]);
+    let info = client.ask("INFO");
+    for (field, name) in [
+        ("read_requests", "abreast_read_duration_seconds_count"),
+        ("write_requests", "abreast_write_duration_seconds_bucket{le=\"+Inf\"}"),
+        ("keyspace_hits", "abreast_keyspace_hits_total"),
+        ("keyspace_misses", "abreast_keyspace_misses_total"),
+    ] {
+        assert_ne!(info.field(field), "0");
+        assert_eq!(metric(&cluster, primary, name), info.field(field).parse().ok(), "{name}");
+    }
+    let metric = |name| metric(&cluster, primary, name);
+    assert_eq!(metric("abreast_commands_total{command=\"strlen\"}"), Some(2.0));
+    assert_eq!(metric("abreast_errors_total{code=\"WRONGTYPE\"}"), Some(1.0));
+    assert_eq!(metric("abreast_errors_total{code=\"UNCERTAIN\"}"), Some(0.0));
+    wait_until("the disk has been measured", || metric("abreast_disk_free_bytes") > Some(0.0));
+}
+
+#[test]
+fn redis_cli_finds_the_largest_key_and_the_hottest() {
+    let cluster = Cluster::start(2);
+    let (port, mut client) =
+        (cluster.ports.client(cluster.primary()).port(), cluster.connect_primary());
+    client.pipeline(&["MSET hot 1 cold 1", "SETRANGE large 100000 x"]);
+    client.pipeline(&vec!["GET hot"; 5000]);
+    let summary = |option: &str, start: &str| {
+        let printed = run(Command::new("redis-cli").args(["-p", &port.to_string(), option]));
+        printed.success().lines().find(|line| line.starts_with(start)).unwrap().to_owned()
+    };
+    assert!(summary("--memkeys", "Biggest string found").contains("large"));
+    assert!(summary("--hotkeys", "hot key found").replace('"', "").ends_with("keyname: hot"));
+}
+
+#[test]
+fn the_dashboard_shows_traffic_with_a_password_in_its_url() {
+    let mut cluster = Cluster::create(2);
+    cluster.environment.push(("ABREAST_PASSWORD".into(), "sesame".into()));
+    cluster.environment.push(("ABREAST_PEER_SECRET".into(), "sesame-for-the-peers".into()));
+    cluster.login = Some(vec!["sesame".to_owned()]);
+    cluster.start_all();
+    let (primary, mut client) = (cluster.primary(), cluster.connect_primary());
+    let mut page = Browser::open(&format!("http://default:sesame@{}", cluster.ports.http(primary)));
+    for (id, text) in [("commands", "strlen"), ("errors", "WRONGTYPE"), ("disk", "iB")] {
+        wait_until(&format!("#{id} shows {text}"), || {
+            client.pipeline(&["SET a 1", "STRLEN a", "LLEN a"]);
+            page.text(id).contains(text)
+        });
+    }
+    assert_ne!(page.text("reads"), "0");
 }
 
 #[test]

@@ -79,6 +79,44 @@ fn a_role_holds_however_a_command_is_wrapped() {
 }
 
 #[test]
+fn only_an_administrator_sees_others_requests_and_nobody_sees_a_password() {
+    let cluster = start_guarded(2, &[]);
+    let [mut admin, mut monitor, mut client] = [(); 3].map(|()| stranger(&cluster));
+    let log_all = "AUTH ann sesame-a; CONFIG SET slowlog-log-slower-than 0";
+    assert_eq!(codes(&mut admin, log_all), "OK; OK");
+    assert_eq!(codes(&mut monitor, "AUTH ann sesame-a; MONITOR"), "OK; OK");
+    let careless = "AUTH sesame-d; AUTH sesame-x; HELLO 2 AUTH ann sesame-a; AT 0 0 AUTH sesame-d; \
+        AUHT sesame-d; sesame-d; CONFIG SET requirepass sesame-x; ACL SETUSER eve >sesame-x; \
+        MULTI; CONFIG SET masterauth sesame-x; EXEC; SENTINEL SET abreast auth-pass sesame-x; \
+        MIGRATE h 1 k 0 1 AUTH sesame-x; SET private 1";
+    codes(&mut client, careless);
+    let mut shown = admin.ask("SLOWLOG GET -1").to_string();
+    assert!(shown.contains("[SET private 1]") && shown.contains("[HELLO (redacted)]"), "{shown}");
+    while !shown.ends_with(r#""SET" "private" "1""#) {
+        shown += &monitor.receive().to_string();
+    }
+    shown += &admin.pipeline(&["ACL LIST", "ACL GETUSER ann", "INFO all"]).to_string();
+    shown += &cluster.log(cluster.primary());
+    assert!(!shown.contains("sesame"), "{shown}");
+    assert_eq!(codes(&mut admin, "ACL USERS; ACL DRYRUN wes DEL a"), "[ann default rae wes]; OK");
+
+    assert_eq!(codes(&mut client, "AUTH wes sesame-w; ACL WHOAMI"), "OK; wes");
+    let forbidden = "MONITOR; SLOWLOG RESET; LATENCY RESET; CONFIG RESETSTAT; ACL USERS; ACL LIST; \
+        ACL GETUSER ann; ACL DRYRUN ann PING; CONFIG SET slowlog-max-len 0";
+    assert_eq!(codes(&mut client, forbidden), ["NOPERM"; 9].join("; "));
+    let log = client.ask("SLOWLOG GET -1").to_string();
+    assert!(log.contains("[set]") && !log.contains("private") && !log.contains("127.0"), "{log}");
+
+    // A monitor that becomes a lesser user is one no longer.
+    monitor.queue("AUTH rae sesame-r");
+    while monitor.receive() != "OK" {}
+    client.ask("GET private");
+    assert_eq!(monitor.ask("PING"), "PONG");
+    let mut sentinel = Connection::open(cluster.ports.sentinel(0)).unwrap();
+    assert_eq!(codes(&mut sentinel, "AUTH ann sesame-a; MONITOR"), "OK; ERR");
+}
+
+#[test]
 fn each_call_of_a_script_has_the_rights_of_its_user() {
     let cluster = start_guarded(2, &[]);
     let mut client = stranger(&cluster);

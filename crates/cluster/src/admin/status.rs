@@ -52,6 +52,9 @@ pub struct Status {
     pub throttled_by: Option<Cause>,
     /// The size of this node's log on disk.
     pub log_bytes: u64,
+    /// The room left on its disk, with its own reserve. None until that has been measured.
+    #[serde(default)]
+    pub disk_free_bytes: Option<u64>,
     /// The formats that the cluster writes.
     #[serde(default)]
     pub format_level: FormatLevel,
@@ -198,6 +201,7 @@ impl Status {
     pub(crate) fn gather(shared: &Shared) -> Self {
         let log_bytes = shared.tail.log.bytes_after(Position::ZERO);
         let own = Gossip::own(shared);
+        let disk_free_bytes = own.room.measured_free_bytes();
         shared.inspect(|driver| {
             let mut seen = driver.machine.status();
             // Those members may be serving, and no loss is accepted while they run.
@@ -230,6 +234,7 @@ impl Status {
                 throttled: throttle.map(|throttle| throttle.to_string()),
                 throttled_by: throttle.map(Throttle::cause),
                 log_bytes,
+                disk_free_bytes,
                 format_level: driver.machine.config().level,
             }
         })

@@ -222,6 +222,11 @@ impl DiskSpace {
         )
     }
 
+    /// What is available, once that has been measured.
+    pub(crate) fn measured_free_bytes(self) -> Option<u64> {
+        (self.segment > 0).then_some(self.available)
+    }
+
     /// The most log to keep, of `log_bytes` so far: half of the room that is not owed, which the nodes
     /// on one disk share. A little is always kept, or a backup that paused for a moment would need a
     /// copy that has no room.

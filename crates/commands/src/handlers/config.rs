@@ -1,4 +1,5 @@
-//! `CONFIG SET`. Its one setting is in the [catalog](abreast_view::Catalog), so it holds on every node.
+//! `CONFIG SET notify-keyspace-events`. That is in the [catalog](abreast_view::Catalog), so it holds on
+//! every node. The server has the other settings.
 
 use abreast_resp::Reply;
 use abreast_view::View;
@@ -19,7 +20,8 @@ pub(crate) fn set(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcom
     {
         let name = clipped(name, QUOTED_BYTES).escape_ascii();
         return Err(formatted(format!(
-            "ERR Unknown option or number of arguments for CONFIG SET - '{name}'"
+            "ERR CONFIG SET failed (possibly related to argument '{name}') - \
+             it cannot be set in a transaction, or together with {NOTIFY}"
         )));
     }
     let classes = match pairs {

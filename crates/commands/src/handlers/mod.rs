@@ -17,6 +17,7 @@ pub(crate) mod keys;
 pub(crate) mod lcs;
 pub(crate) mod lists;
 pub(crate) mod maps;
+pub(crate) mod object;
 pub(crate) mod publish;
 pub(crate) mod ranges;
 pub(crate) mod scans;

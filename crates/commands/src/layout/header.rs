@@ -11,6 +11,7 @@ use abreast_view::{Expiry, HEADER, Interrupted, Totals, View};
 use super::body::Body;
 use super::key::{Key, name_suffix, split_name};
 use crate::failure::{Outcome, WRONG_TYPE};
+use crate::key_usage;
 
 const KIND_MASK: u8 = 0x07;
 const SPILLED: u8 = 0x08;
@@ -235,9 +236,11 @@ impl<'k> Entry<'k> {
         if self.deadline.is_some_and(|deadline| view.has_passed(deadline)) {
             if view.is_writable() {
                 self.delete(view);
+                key_usage::note_expired();
             }
             self.forget();
         }
+        key_usage::note_lookup(self.key.hashed().hash(), self.exists());
     }
 
     #[inline]

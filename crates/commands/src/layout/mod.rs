@@ -60,6 +60,7 @@ mod rows;
 mod runs;
 mod sample;
 mod score;
+mod size;
 mod sorted;
 pub(crate) mod stream;
 mod string;

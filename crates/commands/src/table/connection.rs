@@ -1,12 +1,13 @@
 //! The connection and the cluster.
 
+use super::introspection::{CHANGES_NODE, report};
 use super::{ALONE, Group, UNQUEUED, server, write};
 use crate::command::Command;
 use crate::flags::Flags;
 use crate::handlers::config;
 use crate::key_spec::KeySpec;
 use crate::server_command::ServerCommand::*;
-use crate::server_command::{ClientCommand, ClusterCommand, TrackingCommand};
+use crate::server_command::{ClientCommand, ClusterCommand, ReportCommand, TrackingCommand};
 
 pub(super) const GROUP: Group = Group {
     title: "The connection and the cluster",
@@ -24,7 +25,7 @@ const COMMANDS: &[Command] = &[
     server("client", -2, Container, "Names, lists and closes connections.").with_subcommands(CLIENT),
     server("cluster", -2, Container, "On [the cluster port](clients.md#clients-for-redis-cluster), has INFO, KEYSLOT, MYID, NODES, REPLICAS, SHARDS and SLOTS.").with_subcommands(CLUSTER),
     server("command", -1, Describe, "Describes commands. Has COUNT, DOCS, GETKEYS, INFO and LIST.").with_subcommands(COMMAND),
-    server("config", -2, Container, "Reads settings, and sets one.").with_subcommands(CONFIG),
+    server("config", -2, Container, "Reads settings, and sets [a few](monitoring.md#config). Only notify-keyspace-events needs the primary.").with_subcommands(CONFIG),
     server("echo", 2, Echo, "Answers with its argument."),
     server("hello", -1, Hello, "Chooses RESP2 or RESP3, and may sign in.").with(ALONE).with(SIGNS_IN),
     server("info", -1, Info, "Describes the node."),
@@ -51,13 +52,15 @@ const CLIENT: &[Command] = &[
     server("client|caching", 3, Tracking(TrackingCommand::Caching), "Says whether the keys of the next command are tracked.").with(ALONE),
     client("client|getname", 2, ClientCommand::GetName, "Gives the connection's name."),
     server("client|getredir", 2, Tracking(TrackingCommand::Redirection), "Says which connection gets the invalidations.").with(ALONE),
+    server("client|help", 2, Help, "Lists the subcommands."),
     client("client|id", 2, ClientCommand::Id, "Gives the connection's id."),
     client("client|info", 2, ClientCommand::Info, "Describes the connection."),
-    server("client|kill", -3, KillClients, "Closes connections.").with(ALONE).with(Flags::ADMIN),
+    server("client|kill", -3, KillClients, "Closes connections.").with(CHANGES_NODE),
     client("client|list", -2, ClientCommand::List, "Describes every connection.").with(Flags::ADMIN),
     client("client|max-delay", 3, ClientCommand::MaxDelay, "Has requests refused while the node is this far behind with them."),
     client("client|no-evict", 3, ClientCommand::IgnoredSwitch, "Does nothing."),
     client("client|no-touch", 3, ClientCommand::IgnoredSwitch, "Does nothing."),
+    server("client|reply", 3, ReplyMode, "Turns replies OFF or ON, or has the node SKIP the next one.").with(ALONE),
     client("client|setinfo", 4, ClientCommand::SetInfo, "Names the client's library or its version."),
     client("client|setname", 3, ClientCommand::SetName, "Names the connection."),
     server("client|tracking", -3, Tracking(TrackingCommand::Switch), "Has the node say when cached keys change.").with(ALONE),
@@ -91,7 +94,9 @@ const COMMAND: &[Command] = &[
 #[rustfmt::skip]
 const CONFIG: &[Command] = &[
     server("config|get", -3, ConfigGet, "Reads the settings that match some patterns.").with(Flags::NO_SCRIPT),
-    write("config|set", -4, KeySpec::None, config::set, "Sets notify-keyspace-events, for the whole cluster.").with(Flags::NO_SCRIPT).with(Flags::ADMIN),
+    server("config|help", 2, Help, "Lists the subcommands."),
+    report("config|resetstat", 2, ReportCommand::ResetStatistics, "Has INFO count from zero again.").with(CHANGES_NODE),
+    write("config|set", -4, KeySpec::None, config::set, "Sets notify-keyspace-events for the whole cluster, or this node's thresholds.").with(Flags::NO_SCRIPT).with(Flags::ADMIN).with(Flags::LOGGED).with(Flags::CONFIGURES),
 ];
 
 const fn client(

@@ -22,7 +22,7 @@ const COMMANDS: &[Command] = &[
     server("import", -2, Container, "Is what `abreast import` sends with its writes, so that each is applied once.").with(IMPORTS).with_subcommands(IMPORT),
     server("replconf", -1, ReplConf, "Takes `rdb-only 1`, which has to come before SYNC.").with(ALONE).with(Flags::ADMIN),
     write("restore", -4, ONE, dump::restore, "Creates a key from what DUMP gave, here or in Redis or Valkey. Ignores IDLETIME and FREQ.").costs("The value must fit in one record."),
-    server("sync", 1, Sync, "Sends all the data as an RDB file, and closes the connection.").with(ALONE).with(Flags::ADMIN),
+    server("sync", 1, Sync, "Sends all the data as an RDB file, and closes the connection.").with(ALONE).with(Flags::ADMIN).with(Flags::LOGGED),
 ];
 
 #[rustfmt::skip]

@@ -10,6 +10,7 @@ mod connection;
 mod geo;
 mod hashes;
 mod hyperloglog;
+mod introspection;
 mod keyspace;
 mod lists;
 mod migration;
@@ -54,6 +55,7 @@ pub(crate) static GROUPS: &[Group] = &[
     transactions::GROUP,
     scripting::GROUP,
     connection::GROUP,
+    introspection::GROUP,
 ];
 
 const STORES: &str = "The result must fit in one record.";

@@ -33,21 +33,21 @@ const COMMANDS: &[Command] = &[
 
 #[rustfmt::skip]
 const FUNCTION: &[Command] = &[
-    script("function|delete", 3, FunctionDelete, "Deletes a library.").with(Flags::WRITERS_ONLY),
+    script("function|delete", 3, FunctionDelete, "Deletes a library.").with(Flags::WRITERS_ONLY).with(Flags::LOGGED),
     script("function|dump", 2, FunctionDump, "Gives all the libraries as one payload."),
-    script("function|flush", -2, FunctionFlush, "Deletes every library.").with(Flags::ADMIN),
+    script("function|flush", -2, FunctionFlush, "Deletes every library.").with(Flags::ADMIN).with(Flags::LOGGED),
     server("function|help", 2, ServerCommand::Help, "Lists the subcommands."),
     kill("function|kill", ScriptKind::Function, "Stops the function that has run longest on this node."),
     script("function|list", -2, FunctionList, "Describes libraries. Takes LIBRARYNAME pattern and WITHCODE."),
     script("function|load", -3, FunctionLoad, "Adds a library. Takes REPLACE.").with(Flags::WRITERS_ONLY),
-    script("function|restore", -3, FunctionRestore, "Adds the libraries of a payload. Takes APPEND, REPLACE or FLUSH.").with(Flags::WRITERS_ONLY),
+    script("function|restore", -3, FunctionRestore, "Adds the libraries of a payload. Takes APPEND, REPLACE or FLUSH.").with(Flags::WRITERS_ONLY).with(Flags::LOGGED),
     script("function|stats", 2, FunctionStats, "Counts the libraries, and names the function that has run longest."),
 ];
 
 #[rustfmt::skip]
 const SCRIPT: &[Command] = &[
     script("script|exists", -3, ScriptExists, "Says which digests are those of known scripts."),
-    script("script|flush", -2, ScriptFlush, "Forgets every script.").with(Flags::ADMIN),
+    script("script|flush", -2, ScriptFlush, "Forgets every script.").with(Flags::ADMIN).with(Flags::LOGGED),
     server("script|help", 2, ServerCommand::Help, "Lists the subcommands."),
     kill("script|kill", ScriptKind::Script, "Stops the script that has run longest on this node."),
     script("script|load", 3, ScriptLoad, "Keeps a script for EVALSHA, and gives its digest."),
@@ -60,5 +60,5 @@ const fn script(name: Text, arity: i8, id: ScriptCommand, summary: Text) -> Comm
 const fn kill(name: Text, kind: ScriptKind, summary: Text) -> Command {
     server(name, 2, ServerCommand::KillScript(kind), summary)
         .with(Flags::NO_SCRIPT)
-        .with(Flags::ADMIN)
+        .with(Flags::ADMIN.union(Flags::LOGGED))
 }

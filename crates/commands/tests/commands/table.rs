@@ -63,6 +63,8 @@ fn command_describes_the_table() {
         (
             "command info config",
             "config -2 0 0 0 @connection config|get -3 noscript 0 0 0 @connection \
+             config|help 2 0 0 0 @connection \
+             config|resetstat 2 admin noscript no_multi 0 0 0 @connection \
              config|set -4 write admin noscript 0 0 0 @write @connection",
         ),
         ("command info CLIENT|list client|x", "client|list -2 admin noscript 0 0 0 @connection"),

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crate::exec::runner::Pause;
+use crate::stats::spikes;
 
 /// The buckets' upper bounds. One more bucket holds the rest.
 const BOUNDS_US: [u64; 14] = [
@@ -165,6 +166,7 @@ impl CommitTimer {
     #[inline]
     pub(crate) fn stop(self, now: Instant, writes: u64) {
         Wait::Commit.record(now - self.0, writes);
+        spikes::note("commit", now - self.0);
     }
 }
 

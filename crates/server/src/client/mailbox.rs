@@ -34,6 +34,8 @@ pub(crate) enum PushKind {
     Invalidation { position: Position, is_redirected: bool },
     /// The connection with this id was to get an invalidation, and has closed.
     BrokenRedirect(u64),
+    /// Each of its words is a line for `MONITOR`.
+    MonitorLines,
 }
 
 /// A RESP push.
@@ -72,6 +74,9 @@ impl Push {
     /// In RESP2, only a connection that `is_subscribed` can take an invalidation, and only another's.
     pub(crate) fn encode(&self, reply: &mut Reply<'_>, is_subscribed: bool) {
         match (self.kind, reply.protocol()) {
+            (PushKind::MonitorLines, _) => {
+                return self.words.iter().for_each(|line| reply.simple(line));
+            }
             (PushKind::Message, _) => reply.push(self.words.len()),
             (PushKind::Invalidation { is_redirected, .. }, protocol) => {
                 let head: &[&str] = match protocol {

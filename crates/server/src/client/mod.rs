@@ -23,6 +23,7 @@ use crate::Server;
 use crate::client::registry::Entry;
 use crate::commands::sentinel::Port;
 use crate::pubsub::subscriptions::Subscriptions;
+use crate::stats::monitor::Monitor;
 use crate::tracking::commands::Tracker;
 
 /// The longest name that a connection can make the node remember.
@@ -82,6 +83,7 @@ pub(crate) struct Client {
     pub(crate) entry: Arc<Entry>,
     pub(crate) subscriptions: Subscriptions,
     pub(crate) tracker: Option<Box<Tracker>>,
+    pub(crate) monitor: Option<Monitor>,
     /// It has matched its own `CLIENT KILL`, whose reply is its last.
     pub(crate) killed_itself: bool,
     /// Its place, if it came in by the lobby.
@@ -112,6 +114,7 @@ impl Client {
             entry,
             subscriptions,
             tracker: None,
+            monitor: None,
             killed_itself,
             pass: None,
         }
@@ -120,7 +123,7 @@ impl Client {
     pub(crate) fn reset(&mut self) {
         self.protocol = Protocol::default();
         self.unsubscribe_all();
-        self.tracker = None;
+        (self.tracker, self.monitor) = (None, None);
         self.role = self.server.users.get().anonymous();
         self.entry.details.lock().grant = None;
         self.entry.details.lock().user = DEFAULT_USER.to_owned();

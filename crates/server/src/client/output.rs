@@ -13,6 +13,7 @@ use abreast_view::prefetch::prefetch_for_writing;
 
 use crate::client::latency::{CommitTimer, PipelineWaits};
 use crate::client::memory::{KEEP_BYTES, footprint, trim};
+use crate::stats::counters::count_error;
 
 /// Any reply of a command that changes the connection, such as `HELLO`, is shorter than this.
 const SHORT_REPLY_BYTES: usize = 512;
@@ -70,6 +71,20 @@ impl Output {
     /// The offset of the next reply.
     pub(crate) fn end(&self) -> usize {
         self.base + self.bytes.len()
+    }
+
+    /// The replies from `offset` on, of which nothing has been sent.
+    #[inline]
+    pub(crate) fn since(&self, offset: usize) -> &[u8] {
+        &self.bytes[offset - self.base..]
+    }
+
+    /// Drops the reply at `offset`, the last one. If it is held, later ones still wait for its position.
+    pub(crate) fn silence(&mut self, offset: usize) {
+        if let Some(hold) = self.holds.back_mut().filter(|hold| hold.reply.start == offset) {
+            hold.reply.end = offset;
+        }
+        self.bytes.truncate(offset - self.base);
     }
 
     /// Turns the reply at `offset`, the last one, into `[position, reply]`, unless it is an error.
@@ -198,7 +213,10 @@ impl Output {
         let (tail, mut copied) = (self.bytes.split_off(start - self.base), start);
         for hold in std::mem::take(&mut self.holds) {
             self.bytes.extend_from_slice(&tail[copied - start..hold.reply.start - start]);
-            self.reply(Protocol::Resp2).error(hold.otherwise);
+            if !hold.reply.is_empty() {
+                self.reply(Protocol::Resp2).error(hold.otherwise);
+                count_error(hold.otherwise);
+            }
             copied = hold.reply.end;
         }
         self.bytes.extend_from_slice(&tail[copied - start..]);

@@ -6,16 +6,34 @@ use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 
 use abreast_cluster::{Archive, Node, Status};
+use abreast_commands::Command;
 use abreast_log::Position;
 use abreast_resp::Reply;
 use abreast_store::Stats;
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
+use crate::client::Client;
+use crate::stats::counters::count_error;
+use crate::stats::quote::{Clip, quoted, shown};
 
 const USAGE: &str = "ERR ABREAST takes STATUS, VERIFY, SWITCHOVER [name], MEMBER-ADD name address, \
     MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS [position], RESET-CLOCK, \
     FINISH-UPGRADE, BACKUP or BACKUP-READ file offset";
+
+/// The subcommands that leave a line in the node's log.
+const LOGGED: [&str; 10] = [
+    "verify",
+    "switchover",
+    "member-add",
+    "member-remove",
+    "rebuild",
+    "trust",
+    "accept-loss",
+    "reset-clock",
+    "finish-upgrade",
+    "backup",
+];
 
 /// The arguments are copied outside the memory budget, so they must be few and short.
 const MAX_WORDS: usize = 16;
@@ -50,6 +68,15 @@ pub(crate) enum Body {
 
 /// The backup that a connection has asked for. The node keeps its files until the connection ends.
 pub(crate) type HeldBackup = Arc<OnceLock<Archive>>;
+
+/// Logs a request that changes the cluster or copies its data. That is done before it runs, which may
+/// take long, and may end the connection.
+pub(crate) fn log(client: &Client, command: &Command, args: &[&[u8]]) {
+    if LOGGED.iter().any(|name| args[1].eq_ignore_ascii_case(name.as_bytes())) {
+        let words = shown(command, false, args.iter().copied(), Clip::SHORT);
+        client.log_command(client.settings().database, &quoted(&words));
+    }
+}
 
 pub(crate) fn task(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> AdminTask {
     let (node, held) = (server.node.clone(), held.clone());
@@ -101,6 +128,9 @@ pub(crate) fn reply(result: Answer, reply: &mut Reply<'_>) {
     match result {
         Ok(Body::Bulk(bytes)) => reply.bulk(bytes),
         Ok(Body::Raw(bytes)) => reply.encoded(&bytes),
-        Err(error) => reply.error(error),
+        Err(error) => {
+            count_error(&error);
+            reply.error(error);
+        }
     }
 }

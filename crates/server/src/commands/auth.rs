@@ -1,6 +1,6 @@
 //! Signing in, and what each role may then do.
 
-use abreast_commands::{Access, Command, Permission};
+use abreast_commands::{Access, Command, Database, Permission, ServerCommand};
 use abreast_resp::Reply;
 use abreast_security::{DEFAULT_USER, Role};
 
@@ -20,16 +20,33 @@ const WRONG_PASSWORD: &str = "WRONGPASS invalid username-password pair or user i
 const NO_PASSWORDS: &str = "ERR AUTH <password> called without any password configured for the \
     default user. Are you sure your configuration is correct?";
 
+/// What a client with this role may do. It has none until it signs in.
+#[inline]
+pub(super) fn permission_of(role: Option<Role>) -> Permission {
+    match role {
+        None => Permission::SignIn,
+        Some(Role::ReadOnly) => Permission::Read,
+        Some(Role::ReadWrite) => Permission::Write,
+        Some(Role::Admin) => Permission::Admin,
+    }
+}
+
 impl Client {
     /// What its user may do.
     #[inline]
     pub(crate) fn permission(&self) -> Permission {
-        match self.role {
-            None => Permission::SignIn,
-            Some(Role::ReadOnly) => Permission::Read,
-            Some(Role::ReadWrite) => Permission::Write,
-            Some(Role::Admin) => Permission::Admin,
-        }
+        permission_of(self.role)
+    }
+
+    /// Its user's name.
+    pub(crate) fn user(&self) -> String {
+        self.entry.details.lock().user.clone()
+    }
+
+    /// Leaves a line in the node's log, which says who has sent a `quoted` command.
+    pub(crate) fn log_command(&self, database: Database, quoted: &str) {
+        let (user, client, db) = (self.user(), self.entry.address, database.number());
+        tracing::info!(user, %client, db, command = %quoted, "an operator's command");
     }
 
     /// Whether this client may run `command`. Every command passes here, also inside `AT`, and when
@@ -51,7 +68,8 @@ impl Client {
     }
 
     fn is_on_wrong_port(&self, command: &Command) -> bool {
-        self.port == Port::Sentinel && command.uses_data()
+        self.port == Port::Sentinel
+            && (command.uses_data() || command.server() == Some(ServerCommand::Monitor))
     }
 
     /// The error for a command that it [may](Self::may) not run.
@@ -90,6 +108,7 @@ impl Client {
         let earned = open.or(grant.map(|grant| grant.role));
         if earned.is_some() && !self.is_locked_out() {
             self.role = earned;
+            self.monitor.take_if(|_| earned != Some(Role::Admin));
             details.grant = grant;
             details.user = String::from_utf8_lossy(name).into_owned();
             return Ok(());

@@ -1,61 +1,147 @@
-//! `INFO` and `CONFIG GET`: the fields that Redis's clients and tools look for, and our own.
+//! `INFO`: the fields that Redis's clients and tools look for, and our own. A field of Redis's that
+//! has no meaning here is left out, rather than given a made-up value. docs/monitoring.md lists them.
 
+use std::cell::LazyCell;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use abreast_cluster::{Cause, Status, bottleneck_label};
-use abreast_commands::{Classes, Glob};
-use abreast_resp::Reply;
-use abreast_store::{IoMode, Store};
-use abreast_view::{Database, Totals, View};
+use abreast_commands::Subscription;
+use abreast_store::{IoMode, Stats, Store};
+use abreast_view::{Database, View};
 
 use crate::Server;
 use crate::commands::sentinel::{self, Port};
+use crate::gauges::Gauges;
+use crate::stats::counters::{CommandTotals, Event, Totals};
+use crate::stats::process::installed_memory;
 
 /// The version of Redis whose commands we follow. Clients choose features by it.
 const REDIS_VERSION: &str = "7.0.15";
+/// As in Redis, these are given only if they are asked for.
+const LONG_SECTIONS: [&str; 2] = ["Commandstats", "Latencystats"];
 
 /// Makes one line of a section for each `name = value`.
 macro_rules! lines {
     ($($name:ident = $value:expr),* $(,)?) => {
-        [$(format!("{}:{}\r\n", stringify!($name), $value)),*].concat()
+        format!(concat!($(stringify!($name), ":{}\r\n"),*), $($value),*)
     };
 }
 
-/// The sections that are `wanted`, or all.
+/// The sections that are `wanted`, or the usual ones. Only those are worked out.
 pub(crate) fn text(server: &Server, port: Port, wanted: &[&[u8]]) -> String {
-    let (status, service) = (server.node.status(), server.node.service());
-    let stats = service.as_ref().map(|service| service.store.stats()).unwrap_or_default();
-    let own = status.member(&status.name);
-    let about = lines!(
+    let status = LazyCell::new(|| server.node.status());
+    let stats = LazyCell::new(|| server.store_stats());
+    let gauges = LazyCell::new(|| server.gauges());
+    let totals = LazyCell::new(|| server.trends.totals());
+    let sections: [(&str, &dyn Fn() -> String); 14] = [
+        ("Server", &|| about(server, port, &status)),
+        ("Clients", &|| clients(server, &gauges)),
+        ("Memory", &|| memory(server, &stats, &gauges)),
+        ("Persistence", &|| persistence(server, &status, &stats)),
+        ("Stats", &|| traffic(server, &gauges, &totals) + &work(&stats, &totals)),
+        ("Replication", &|| replication(&status)),
+        ("CPU", &|| cpu(&gauges)),
+        ("Modules", &String::new),
+        ("Commandstats", &|| totals.commands.iter().map(command_counts).collect()),
+        ("Errorstats", &|| totals.errors.iter().map(error_count).collect()),
+        ("Latencystats", &|| totals.commands.iter().filter_map(percentiles).collect()),
+        ("Cluster", &|| lines!(cluster_enabled = u8::from(port == Port::Cluster))),
+        ("Keyspace", &|| server.node.service().map_or_else(String::new, |it| keyspace(&it.store))),
+        ("Sentinel", &|| sentinel::info(&server.sentinel_name, &status)),
+    ];
+    let asked = |name: &str| wanted.iter().any(|want| want.eq_ignore_ascii_case(name.as_bytes()));
+    let (all, usual) = (asked("all") || asked("everything"), wanted.is_empty() || asked("default"));
+    let sections = (sections.iter())
+        .filter(|(name, _)| *name != "Sentinel" || port == Port::Sentinel)
+        .filter(|(name, _)| all || usual && !LONG_SECTIONS.contains(name) || asked(name));
+    Vec::from_iter(sections.map(|(name, lines)| format!("# {name}\r\n{}", lines()))).join("\r\n")
+}
+
+/// A size as Redis writes it, such as `1.50M`.
+pub(super) fn human(bytes: u64) -> String {
+    match bytes.max(1).ilog(1024) {
+        0 => format!("{bytes}B"),
+        power => {
+            let unit = char::from(b"BKMGTPE"[power as usize]);
+            format!("{:.2}{unit}", bytes as f64 / 1024_u64.pow(power) as f64)
+        }
+    }
+}
+
+fn micros(time: Duration) -> f64 {
+    time.as_secs_f64() * 1e6
+}
+
+fn about(server: &Server, port: Port, status: &Status) -> String {
+    let (system, uptime) = (rustix::system::uname(), server.started.elapsed().as_secs());
+    let os = [system.sysname(), system.release(), system.machine()].map(|it| it.to_string_lossy());
+    let zone = status.member(&status.name).and_then(|own| own.zone.as_deref());
+    lines!(
         redis_version = REDIS_VERSION,
         abreast_version = env!("CARGO_PKG_VERSION"),
         redis_mode = port.mode(),
+        os = os.join(" "),
+        arch_bits = usize::BITS,
+        multiplexing_api = "epoll",
         name = status.name,
+        availability_zone = zone.unwrap_or_default(),
         process_id = std::process::id(),
+        run_id = server.run_id,
         tcp_port = server.port,
-        uptime_in_seconds = server.started.elapsed().as_secs(),
-    );
-    let blocked_clients = server.blocked.lock().clients();
+        server_time_usec = server.node.clock().time_of_day().as_micros(),
+        uptime_in_seconds = uptime,
+        uptime_in_days = uptime / (24 * 60 * 60),
+    )
+}
+
+fn clients(server: &Server, gauges: &Gauges) -> String {
     let blocking_keys = server.blocked.lock().keys();
-    let (tracking_clients, tracked_items) = server.tracking.table.lock().counts();
-    let clients = lines!(
-        connected_clients = server.clients.count(),
-        maxclients = server.max_clients,
-        blocked_clients = blocked_clients,
+    let (tracking_clients, _) = server.tracking.table.lock().counts();
+    lines!(
+        connected_clients = gauges.clients,
+        maxclients = gauges.max_clients,
+        blocked_clients = gauges.blocked_clients,
         total_blocking_keys = blocking_keys,
         tracking_clients = tracking_clients,
-    );
-    let memory = lines!(
-        used_memory = stats.memory_bytes,
+    )
+}
+
+fn memory(server: &Server, stats: &Stats, gauges: &Gauges) -> String {
+    let (used, resident, installed) =
+        (stats.memory_bytes, gauges.resident_bytes, installed_memory());
+    let (peak, clients) = (server.trends.peak_memory(used), server.budget.used() as u64);
+    let accounted = used + stats.index_bytes + clients;
+    lines!(
+        used_memory = used,
+        used_memory_human = human(used),
+        used_memory_rss = resident,
+        used_memory_rss_human = human(resident),
+        used_memory_peak = peak,
+        used_memory_peak_human = human(peak),
+        total_system_memory = installed,
+        total_system_memory_human = human(installed),
         index_bytes = stats.index_bytes,
         maxmemory = server.memory,
-        mem_clients_normal = server.budget.used(),
+        maxmemory_human = human(server.memory),
+        maxmemory_policy = "noeviction",
+        mem_fragmentation_ratio = format_args!("{:.2}", resident as f64 / accounted.max(1) as f64),
+        mem_clients_normal = clients,
         maxmemory_clients = server.budget.limit(),
         client_memory_shortages = server.budget.shortages(),
-    );
-    let persistence = lines!(
-        loading = u8::from(service.is_none()),
+    )
+}
+
+/// Every write is saved before it is acknowledged, so the last save is always now.
+fn persistence(server: &Server, status: &Status, stats: &Stats) -> String {
+    let own = status.member(&status.name);
+    lines!(
+        loading = u8::from(server.node.service().is_none()),
+        rdb_changes_since_last_save = 0,
+        rdb_bgsave_in_progress = 0,
+        rdb_last_save_time = server.node.clock().time_of_day().as_secs(),
         aof_enabled = 1,
+        aof_rewrite_in_progress = 0,
         log_bytes = status.log_bytes,
         disk_bytes = stats.disk_bytes,
         live_bytes = stats.live_bytes,
@@ -64,33 +150,70 @@ pub(crate) fn text(server: &Server, port: Port, wanted: &[&[u8]]) -> String {
         most_runs = stats.most_runs,
         store_pressure_percent = own.map_or(0, |own| own.store_pressure_percent),
         store_bottleneck = own.and_then(|own| own.bottleneck).map_or("none", bottleneck_label),
-    );
-    let counts = lines!(
-        total_connections_received = server.clients.total(),
-        tracking_total_items = tracked_items,
-        rejected_connections = server.rejected_connections(),
+    ) + &status.disk_free_bytes.map_or_else(String::new, |free| lines!(disk_free_bytes = free))
+}
+
+fn traffic(server: &Server, gauges: &Gauges, totals: &Totals) -> String {
+    let [commands, bytes_in, bytes_out] = server.trends.rates();
+    let (_, tracked_items) = server.tracking.table.lock().counts();
+    lines!(
+        total_connections_received = gauges.connections,
+        total_commands_processed = totals.count(Event::Command),
+        instantaneous_ops_per_sec = commands.round(),
+        total_net_input_bytes = totals.count(Event::BytesIn),
+        total_net_output_bytes = totals.count(Event::BytesOut),
+        instantaneous_input_kbps = format_args!("{:.2}", bytes_in / 1024.0),
+        instantaneous_output_kbps = format_args!("{:.2}", bytes_out / 1024.0),
+        rejected_connections = gauges.rejected_connections,
         connection_moves = server.connection_moves.load(Relaxed),
+        pubsub_channels = gauges.channels,
+        pubsub_patterns = server.broker.count(Subscription::Patterns),
+        pubsubshard_channels = server.broker.count(Subscription::Shards),
+        tracking_total_items = tracked_items,
+        total_error_replies = totals.errors.values().sum::<u64>(),
+    )
+}
+
+fn work(stats: &Stats, totals: &Totals) -> String {
+    lines!(
+        read_requests = totals.reads.count(),
+        write_requests = totals.writes.count(),
+        slow_requests = totals.count(Event::SlowRequest),
+        keyspace_hits = totals.count(Event::KeyHit),
+        keyspace_misses = totals.count(Event::KeyMiss),
+        expired_keys = totals.count(Event::KeyExpired),
+        evicted_keys = 0,
         cache_fills = stats.fills,
         cache_evictions = stats.evictions,
-    );
-    let keyspace = service.as_ref().map_or_else(String::new, |service| keyspace(&service.store));
-    let mut sections = vec![
-        ("Server", about),
-        ("Clients", clients),
-        ("Memory", memory),
-        ("Persistence", persistence),
-        ("Stats", counts),
-        ("Replication", replication(&status)),
-        ("Cluster", lines!(cluster_enabled = u8::from(port == Port::Cluster))),
-        ("Keyspace", keyspace),
-    ];
-    if port == Port::Sentinel {
-        sections.push(("Sentinel", sentinel::info(&server.sentinel_name, &status)));
-    }
-    let asked = |name: &str| wanted.iter().any(|want| want.eq_ignore_ascii_case(name.as_bytes()));
-    let all = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(asked);
-    let sections = sections.iter().filter(|(name, _)| all || asked(name));
-    sections.map(|(name, lines)| format!("# {name}\r\n{lines}")).collect::<Vec<_>>().join("\r\n")
+    )
+}
+
+fn cpu(gauges: &Gauges) -> String {
+    lines!(
+        used_cpu_sys = format_args!("{:.6}", gauges.system_time.as_secs_f64()),
+        used_cpu_user = format_args!("{:.6}", gauges.user_time.as_secs_f64()),
+    )
+}
+
+/// Calls inside a block or a script are not timed by themselves, so the mean leaves them out.
+fn command_counts((name, totals): (&&str, &CommandTotals)) -> String {
+    let CommandTotals { calls, failed, rejected, durations } = totals;
+    let usec = micros(durations.total);
+    let mean = usec / durations.count().max(1) as f64;
+    format!(
+        "cmdstat_{name}:calls={calls},usec={usec:.0},usec_per_call={mean:.2},\
+         rejected_calls={rejected},failed_calls={failed}\r\n"
+    )
+}
+
+fn error_count((code, count): (&&str, &u64)) -> String {
+    format!("errorstat_{code}:count={count}\r\n")
+}
+
+fn percentiles((name, totals): (&&str, &CommandTotals)) -> Option<String> {
+    let at = |share| totals.durations.quantile(share).map(micros);
+    let (p50, p99, p999) = (at(0.5)?, at(0.99)?, at(0.999)?);
+    Some(format!("latency_percentiles_usec_{name}:p50={p50:.3},p99={p99:.3},p99.9={p999:.3}\r\n"))
 }
 
 /// A line for each database that has keys. Counting several takes a thread, so their figures may be
@@ -100,7 +223,7 @@ fn keyspace(store: &Store) -> String {
     let totals = snapshot.space_totals().unwrap_or_else(|_| store.last_space_totals());
     let Ok(catalog) = snapshot.catalog() else { return String::new() };
     let line = |database: Database| {
-        let Totals { keys, expiring } = totals.get(&catalog.space(database))?;
+        let abreast_view::Totals { keys, expiring } = totals.get(&catalog.space(database))?;
         Some(format!("db{}:keys={keys},expires={expiring},avg_ttl=0\r\n", database.number()))
     };
     Database::all().filter_map(line).collect()
@@ -124,9 +247,18 @@ fn replication(status: &Status) -> String {
         let (host, port) = primary.unwrap_or(("?", "0"));
         let up = primary.is_some() && own.is_some_and(|own| own.lag_ms.is_some());
         let link = if up { "up" } else { "down" };
-        lines!(role = "slave", master_host = host, master_port = port, master_link_status = link)
+        lines!(
+            role = "slave",
+            master_host = host,
+            master_port = port,
+            master_link_status = link,
+            master_sync_in_progress = u8::from(own.is_some_and(|own| own.rebuilding)),
+            slave_repl_offset = own.map_or(0, |own| own.readable.0),
+            slave_read_only = 1,
+        )
     };
     role + &lines!(
+        master_repl_offset = own.map_or(0, |own| own.durable.0),
         epoch = status.epoch,
         durable_position = own.map_or(0, |own| own.durable.0),
         committed_position = own.map_or(0, |own| own.committed.0),
@@ -135,38 +267,4 @@ fn replication(status: &Status) -> String {
         replay_slowed = u8::from(own.is_some_and(|own| own.slows_replay)),
         throttled_by = status.throttled_by.map_or("none", Cause::label),
     )
-}
-
-/// `CONFIG GET pattern…`. All but `notify-keyspace-events` come from the command line, and cannot be set.
-pub(crate) fn config(server: &Server, args: &[&[u8]], reply: &mut Reply<'_>) {
-    let notifications =
-        server.node.service().map_or(0, |it| it.store.newest_catalog().notifications);
-    let settings = [
-        ("appendfsync", "always".to_owned()),
-        ("appendonly", "yes".to_owned()),
-        ("databases", Database::COUNT.to_string()),
-        ("maxclients", server.max_clients.to_string()),
-        ("maxmemory", server.memory.to_string()),
-        ("maxmemory-policy", "noeviction".to_owned()),
-        ("notify-keyspace-events", Classes::from_bits_retain(notifications).to_string()),
-        ("port", server.port.to_string()),
-        ("save", String::new()),
-        ("timeout", "0".to_owned()),
-    ];
-    let mut is_wanted = settings.each_ref().map(|_| false);
-    for pattern in &args[2..] {
-        if abreast_budget::admit(pattern.len()).and(abreast_budget::check()).is_err() {
-            return;
-        }
-        let Ok(glob) = Glob::new(&pattern.to_ascii_lowercase()) else { return };
-        for ((name, _), is_wanted) in settings.iter().zip(&mut is_wanted) {
-            *is_wanted |= glob.matches(name.as_bytes()) == Ok(true);
-        }
-    }
-    let found = || settings.iter().zip(is_wanted).filter(|(_, is_wanted)| *is_wanted);
-    reply.map(found().count());
-    for ((name, value), _) in found() {
-        reply.bulk(name);
-        reply.bulk(value);
-    }
 }

@@ -1,13 +1,16 @@
 //! Commands that are about the connection or the node, and not the data. They work whatever state
 //! the node is in, since clients send them to find out.
 
+mod acl;
 pub(crate) mod admin;
 pub(crate) mod auth;
 pub(crate) mod client;
 pub(crate) mod cluster;
+pub(crate) mod config;
 pub(crate) mod export;
 pub(crate) mod info;
 pub(crate) mod pubsub;
+mod reports;
 pub(crate) mod sentinel;
 pub(crate) mod wait;
 
@@ -98,12 +101,15 @@ impl Client {
                 pubsub::counts(self.server.broker, kind, names, reply)
             }
             (ServerCommand::CountPatterns, _) => {
-                reply.integer(self.server.broker.names(Subscription::Patterns).len() as i64)
+                reply.integer(self.server.broker.count(Subscription::Patterns) as i64)
             }
             (ServerCommand::Describe, _) => describe(args, reply),
             (ServerCommand::Help, _) => help(args, reply),
             (ServerCommand::KillScript(kind), _) => self.server.scripting.running.kill(kind, reply),
-            (ServerCommand::ConfigGet, _) => info::config(&self.server, args, reply),
+            (ServerCommand::ConfigGet, _) => {
+                config::get(&self.server, self.port, &args[2..], reply)
+            }
+            (ServerCommand::Report(id), _) => self.report(id, args, reply),
             (ServerCommand::Info, sections) => {
                 reply.verbatim(&info::text(&self.server, self.port, sections))
             }

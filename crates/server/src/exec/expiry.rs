@@ -12,6 +12,7 @@ use abreast_commands::notify_expired;
 use abreast_store::{IndexShard, IoMode, Transaction};
 use abreast_view::Interrupted;
 
+use crate::stats::counters::Event;
 use crate::{Server, key_changes};
 
 /// The pause between laps, unless keys are waiting.
@@ -96,7 +97,11 @@ fn sweep(service: &Service, shard: IndexShard, io_mode: IoMode) -> Result<bool, 
     lock_set.add(&shard.key());
     let mut transaction = store.begin(sequencer, lock_set, clock.now_ms(), io_mode)?;
     let swept = transaction.announce_and_delete_expired(shard, notify_expired)?;
-    Ok(swept.keys > 0 && commit_deletions(service, transaction) && swept.has_more)
+    if swept.keys == 0 || !commit_deletions(service, transaction) {
+        return Ok(false);
+    }
+    Event::KeyExpired.add(swept.keys);
+    Ok(swept.has_more)
 }
 
 /// Commits a background transaction, unless its keys are reserved or the disk has no room for it.

@@ -25,9 +25,9 @@ use abreast_store::{
 };
 use abreast_view::Interrupted;
 
-use crate::errors;
 use crate::exec::admission::Admission;
 use crate::exec::backoff::poll_interval;
+use crate::{errors, stats};
 
 /// A read that has outlasted a checkpoint this often reads the last checkpoint instead. That is no
 /// older than what its first attempt could read, and so is fresh enough.
@@ -240,6 +240,7 @@ fn read_from<J: Job>(
     let (start, mut snapshot) = (reply.mark(), snapshot.with_clock(&count_from_ms));
     // A slow read is judged by when it began.
     let began_ms = (io_mode == IoMode::Blocking).then(now_ms);
+    stats::attempt::begin();
     let mut effect = match job.run(&mut snapshot, reply) {
         Err(Interrupted::WouldBlock) => return Ok(Outcome::WouldBlock(snapshot.into_misses())),
         ran => ran?,
@@ -257,6 +258,7 @@ fn read_from<J: Job>(
             return transact(job, store, sequencer, now_ms, io_mode, limits, reply);
         }
         snapshot = store.snapshot(io_mode).with_clock(&count_from_ms);
+        stats::attempt::begin();
         effect = job.run(&mut snapshot, reply)?;
     }
     if let Err(doubt) = clock.admit(snapshot.required_clock(), snapshot.valid_before_ms()) {
@@ -367,6 +369,7 @@ pub(crate) fn transact<J: Job>(
     let (start, mut undeclared) = (reply.mark(), Undeclared::default());
     let mut attempt = |in_stages: bool| {
         reply.rewind(start);
+        stats::attempt::begin();
         let lock_set = undeclared.widen(job.lock_set(store));
         let lock_set = if in_stages { lock_set.in_stages() } else { lock_set };
         let mut transaction = store.begin(sequencer, lock_set, now_ms(), io_mode)?;

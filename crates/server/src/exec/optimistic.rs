@@ -88,6 +88,7 @@ pub(super) fn transact<J: Job>(
             time_ms.is_none_or(|time_ms| wait_for_clock(&now_ms, time_ms, give_up))
         };
         transaction.swap_undeclared(&mut undeclared);
+        crate::stats::attempt::begin();
         let ran = job.run(&mut transaction, reply);
         transaction.swap_undeclared(&mut undeclared);
         let keys = all_keys(job, &undeclared);

@@ -361,6 +361,7 @@ impl Runner<'_> {
         how: RequestFlags,
     ) {
         self.output.waits.add_lock_waits();
+        crate::stats::attempt::keep(writes);
         if writes {
             self.held_back.overload = None;
         }

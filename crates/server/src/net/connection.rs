@@ -33,6 +33,7 @@ use crate::net::commit_watch::CommitWatch;
 use crate::net::state::State;
 use crate::net::stream::Stream;
 use crate::session::Session;
+use crate::stats::counters::Event;
 
 /// How long an `AT` goes on waiting for a client that has stopped sending, and has probably gone.
 const ABANDONED_WAIT: Duration = Duration::from_secs(5);
@@ -294,6 +295,7 @@ impl Link {
         self.input_ended = len == 0;
         session.overruns = self.reading == Reading::Discard && len > 0;
         self.tenure.note_traffic(len);
+        Event::BytesIn.add(len);
         Ok(len > 0)
     }
 
@@ -311,6 +313,7 @@ impl Link {
             session.wait_to_read(false);
             (self.unread_since, self.deposed_since) = (None, None);
             self.tenure.note_traffic(sent);
+            Event::BytesOut.add(sent);
         }
         Ok(sent)
     }

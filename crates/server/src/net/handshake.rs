@@ -20,6 +20,7 @@ use crate::net::closing;
 use crate::net::connection::Connection;
 use crate::net::inbox::Inbox;
 use crate::net::stream::Stream;
+use crate::stats::counters::count_unsigned;
 use crate::{Options, REQUEST_LIMITS};
 
 pub(super) const NO_ROOM: &[u8] = b"-ERR max number of clients reached\r\n";
@@ -87,6 +88,7 @@ async fn sign_in(client: &mut Client, input: &mut Input, guest: &mut Guest) -> i
             }
             (None, None) => None,
         };
+        count_unsigned(input.peek().and_then(|request| request.command), &bytes);
         guest.write_all(&bytes).await?;
         guest.flush().await?;
         match goes_on {

@@ -177,6 +177,11 @@ impl Broker {
         self.topics.read().of(kind).keys().cloned().collect()
     }
 
+    /// How many of those there are.
+    pub(crate) fn count(&self, kind: Subscription) -> usize {
+        self.topics.read().of(kind).len()
+    }
+
     /// Maps every subscription.
     fn collect<T>(&self, map: impl FnMut(&Listener) -> Option<T>) -> Vec<T> {
         let topics = self.topics.read();

@@ -11,6 +11,7 @@ use abreast_view::{Abort, Interrupted};
 use super::running::Entry;
 use super::{Outcome, ScriptRequest};
 use crate::client::changed;
+use crate::stats::attempt::{Caller, note_call};
 
 /// One run of a script, on one view.
 pub(super) struct Calls<'a> {
@@ -59,6 +60,40 @@ impl<'a> Calls<'a> {
         Ok(self)
     }
 
+    /// Runs a call that is not refused.
+    fn run(
+        &mut self,
+        command: &Command,
+        args: &[&[u8]],
+        reply: &mut Reply<'_>,
+    ) -> Result<(), Interrupted> {
+        if command.access == Access::Server {
+            let mut draft = self.request.client.draft();
+            self.request.client.answer_on(&mut draft, command, args, reply);
+            if let (Some(ServerCommand::Select), Some(settings)) =
+                (command.server(), changed(draft))
+            {
+                self.context.database = settings.database;
+            }
+            return Ok(());
+        }
+        if command.access == Access::Write {
+            self.script.note_write();
+            self.request.require_write()?;
+        }
+        if command.needs_whole_keyspace() {
+            self.view.declare_everything()?;
+        }
+        self.context.space = self.view.catalog()?.space(self.context.database);
+        let (args, mut declared) = (Args::new(args, &self.context), Ok(()));
+        self.hashes.clear();
+        command.hash_keys(&args, &mut self.hashes, |key| {
+            declared = declared.and_then(|()| self.view.declare(key.hashed()));
+        });
+        declared?;
+        command.run(self.view, &args.with_hashes(&self.hashes), reply)
+    }
+
     /// Why the script may not make this call.
     fn refusal(&self, command: &Command, args: &[&[u8]]) -> Option<&'static str> {
         if !command.accepts(args.len()) {
@@ -89,31 +124,10 @@ impl Host for Calls<'_> {
             reply.error(error);
             return Ok(());
         }
-        if command.access == Access::Server {
-            let mut draft = self.request.client.draft();
-            self.request.client.answer_on(&mut draft, command, args, reply);
-            if let (Some(ServerCommand::Select), Some(settings)) =
-                (command.server(), changed(draft))
-            {
-                self.context.database = settings.database;
-            }
-            return Ok(());
-        }
-        if command.access == Access::Write {
-            self.script.note_write();
-            self.request.require_write()?;
-        }
-        if command.needs_whole_keyspace() {
-            self.view.declare_everything()?;
-        }
-        self.context.space = self.view.catalog()?.space(self.context.database);
-        let (args, mut declared) = (Args::new(args, &self.context), Ok(()));
-        self.hashes.clear();
-        command.hash_keys(&args, &mut self.hashes, |key| {
-            declared = declared.and_then(|()| self.view.declare(key.hashed()));
-        });
-        declared?;
-        command.run(self.view, &args.with_hashes(&self.hashes), reply)
+        let (caller, start) = ((Caller::Script, self.context.database), reply.mark());
+        self.run(command, args, reply)?;
+        note_call(caller, command, || args.iter().copied(), reply.since(start));
+        Ok(())
     }
 
     fn may_call(&self, args: &[&[u8]]) -> Option<bool> {

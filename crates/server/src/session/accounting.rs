@@ -113,6 +113,7 @@ impl Session {
     pub(crate) fn abandon(&mut self, error: &str) {
         self.end_block();
         let error = if self.cancel_parked() { error } else { crate::errors::UNCERTAIN };
+        crate::stats::counters::count_error(error);
         self.reply().error(error);
         self.set_input(0);
         self.account.leave_queue();

@@ -9,17 +9,18 @@ use abreast_commands::{
 use abreast_log::Position;
 use abreast_store::IoMode;
 
-use super::{Handled, Multi, QUICK_ARGS, QUICK_BYTES, Session};
+use super::{Handled, Multi, QUICK_ARGS, QUICK_BYTES, ReplyMode, Session};
 use crate::client::Client;
 use crate::client::memory;
 use crate::client::request::Request;
-use crate::commands::{admin, auth, sentinel};
+use crate::commands::{admin, auth, config, sentinel};
 use crate::exec::Job;
 use crate::exec::jobs::Single;
 use crate::exec::runner::{
     Load, Pause, QUICK_CPU, RequestFlags, Runner, limit_work, wait_or_refuse,
 };
 use crate::scripting::ScriptRequest;
+use crate::stats::monitor::Monitor;
 use crate::{errors, key_changes};
 
 impl Session {
@@ -56,6 +57,12 @@ impl Session {
         match command.server() {
             None if command.has(Flags::BLOCKING) => {
                 self.run_blocking(command, request, args, flags)
+            }
+            None if command.has(Flags::CONFIGURES) && config::is_local(&args[2..]) => {
+                match config::set(&self.client.server, self.client.port, &args[2..]) {
+                    Ok(()) => self.ok(),
+                    Err(error) => self.error(error),
+                }
             }
             None => self.run_single(command, request, args, flags),
             Some(id) => {
@@ -98,6 +105,7 @@ impl Session {
             ServerCommand::Reset => {
                 self.end_block();
                 self.client.reset();
+                self.reply_mode = ReplyMode::On;
                 self.reply().simple("RESET");
                 Ok(())
             }
@@ -107,6 +115,11 @@ impl Session {
             ServerCommand::Unsubscribe(kind) => {
                 self.unsubscribe((kind, command), &args[1..], flags.patience)
             }
+            ServerCommand::Monitor => {
+                self.client.monitor.get_or_insert_with(|| Monitor::start(&self.client.entry));
+                self.ok()
+            }
+            ServerCommand::ReplyMode => self.set_reply_mode(args[2]),
             ServerCommand::ReplConf => self.replconf(&args[1..]),
             ServerCommand::Sync => self.begin_sync(),
             ServerCommand::Quit => {
@@ -114,6 +127,7 @@ impl Session {
                 self.ok().and(Err(Pause::Close))
             }
             ServerCommand::Abreast => {
+                admin::log(&self.client, command, args);
                 Err(Pause::AdminTask(admin::task(&self.client.server, &self.backup, &args[1..])))
             }
             ServerCommand::Sentinel if sentinel::should_wait(&self.client.server, args) => {

@@ -4,16 +4,18 @@
 //! This file has the session's state and its loop over the input. `dispatch` sends each request to
 //! the code that answers it, `multi` has blocks, `blocking` has commands that wait for keys,
 //! `position` has `AT` and `WAIT`, `read_ahead` fetches
-//! for the coming requests, `subscribing` has subscriptions and pushes, and `accounting`
-//! keeps the connection within the memory budget.
+//! for the coming requests, `subscribing` has subscriptions and pushes, `observe` counts and times
+//! requests, `reply_mode` has `CLIENT REPLY`, and `accounting` keeps the connection within the memory budget.
 
 mod accounting;
 mod blocking;
 mod dispatch;
 mod multi;
+mod observe;
 mod position;
 mod read_ahead;
 mod redirect;
+mod reply_mode;
 mod subscribing;
 mod sync;
 
@@ -27,6 +29,7 @@ use abreast_resp::Reply;
 use abreast_store::IoMode;
 
 use self::multi::Multi;
+use self::reply_mode::ReplyMode;
 use crate::client::Client;
 use crate::client::input::Input;
 use crate::client::memory;
@@ -39,6 +42,7 @@ use crate::exec::jobs::{Queue, Watched};
 use crate::exec::misses::MAX_PARKS;
 use crate::exec::runner::{HeldBack, Pause, RequestFlags};
 use crate::scripting::NodeState;
+use crate::stats::counters::count_error;
 
 /// A request with more arguments or more bytes is too much work for a thread that
 /// has other clients.
@@ -96,6 +100,8 @@ pub(crate) struct Session {
     waits_to_read: bool,
     last_active: Option<Instant>,
     last_command: Option<&'static Command>,
+    stopwatch: observe::Stopwatch,
+    reply_mode: ReplyMode,
 }
 
 type Handled = Result<(), Pause>;
@@ -130,6 +136,8 @@ impl Session {
             check_began: None,
             last_active: None,
             last_command: None,
+            stopwatch: observe::Stopwatch::new(),
+            reply_mode: ReplyMode::On,
         }
     }
 
@@ -151,6 +159,7 @@ impl Session {
         let now = Instant::now();
         self.last_active = Some(now);
         self.held_back.resume(now);
+        self.stopwatch.resume(now);
         // The node was waiting for a peer, not short of CPU.
         if let Some(began) = self.check_began.take() {
             input.excuse(now - began);
@@ -211,6 +220,7 @@ impl Session {
             let Some(request) = plan.next() else {
                 let Some(error) = input.error() else { return Pause::Input };
                 self.reply().error(format!("ERR {error}"));
+                count_error("ERR");
                 return Pause::Close;
             };
             self.output.make_room();
@@ -223,12 +233,17 @@ impl Session {
                 self.end_group();
             }
             let before_last = block.as_ref().map_or(0, |block| 1 + block.commands.steps.len());
+            let offset = self.output.end();
             let handled = match block {
                 Some(block) => self.run_whole_block(block, flags),
                 None => request.with_args(|args| self.handle(&request, args, flags)),
             };
             flags.slow = false;
             let is_answered = !handled.as_ref().is_err_and(Pause::repeats_request);
+            self.observe(&request, before_last, offset, &handled);
+            if self.reply_mode != ReplyMode::On && is_answered {
+                self.drop_reply(&request, offset);
+            }
             self.arrived.0 -= input.skip(before_last + usize::from(is_answered));
             if is_answered {
                 self.held_back.end_request();
@@ -247,7 +262,8 @@ impl Session {
             }
             // Quick requests are timed by the group, which should run while its keys are warm.
             let timed = flags.patience == IoMode::Blocking || input.needs_parsing();
-            if self.output.end() > enough_output || timed && Instant::now() > turn_ends {
+            if self.output.end() > enough_output || timed && self.stopwatch.last_reading > turn_ends
+            {
                 return Pause::Turn;
             }
             if timed {

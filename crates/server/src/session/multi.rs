@@ -5,7 +5,7 @@ use abreast_commands::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use abreast_commands::{Access, Command, Flags, ServerCommand};
 
 use super::dispatch::load_of;
-use super::{Handled, QUICK_BLOCK_BYTES, Session};
+use super::{Handled, QUICK_BLOCK_BYTES, ReplyMode, Session};
 use crate::client::plan::Plan;
 use crate::client::request::Request;
 use crate::commands::sentinel::Port;
@@ -50,6 +50,7 @@ impl Session {
         // On the cluster port any request may have to be redirected.
         if !is(first, ServerCommand::Multi)
             || self.multi != Multi::No
+            || self.reply_mode != ReplyMode::On
             || self.client.port == Port::Cluster
         {
             return None;

@@ -66,7 +66,8 @@ impl Session {
             {
                 return Ok(());
             }
-            if self.client.subscriptions.wants(&push) {
+            let has_ended = push.kind == PushKind::MonitorLines && self.client.monitor.is_none();
+            if self.client.subscriptions.wants(&push) && !has_ended {
                 // Waiting in the mailbox costs less, since all subscribers share that copy.
                 if self.output.backlog() > memory::KEEP_BYTES {
                     return Err(Pause::Output);

@@ -17,6 +17,7 @@ use crate::client::{Client, Settings, changed};
 use crate::commands::sentinel;
 use crate::exec::Job;
 use crate::scripting::{NodeState, ScriptRequest};
+use crate::stats::attempt::{Caller, note_call};
 
 /// `EXEC`: all the block's commands, as one record or on one prefix.
 pub(crate) struct Block<'a> {
@@ -209,8 +210,10 @@ impl Block<'_> {
         reply.array(self.plan.steps.len() + self.queue.packed_count());
         let (mut draft, mut places) = (self.client.draft(), early_places.iter());
         self.try_each(|command, request| {
+            let (caller, start) = ((Caller::Block, draft.database), reply.mark());
             if let Some(Some(place)) = places.next() {
                 reply.encoded(&early_replies[place.clone()]);
+                note_call(caller, command, || request.words(), reply.since(start));
                 return Ok(());
             }
             // The space stays the one that the keys were declared in, whatever `SELECT` has chosen.
@@ -238,7 +241,9 @@ impl Block<'_> {
                     Ok(abreast_budget::step()?)
                 }
                 Access::Read | Access::Write => command.run(view, args, reply),
-            })
+            })?;
+            note_call(caller, command, || request.words(), reply.since(start));
+            Ok::<_, Interrupted>(())
         })?;
         Ok(changed(draft).map(Box::new))
     }

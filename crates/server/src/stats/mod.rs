@@ -1,0 +1,18 @@
+//! What this process has done for its clients. `INFO`, `SLOWLOG`, `LATENCY`, `MONITOR`, the metrics
+//! and the dashboard all read from here.
+//!
+//! A session reports each request once, when it has been answered, at the cost of one reading of the
+//! clock. The commands inside a block or a script are gathered by [`attempt`], since those may run
+//! several times. Each thread adds to [`counters`] of its own, and a reader sums them.
+//! journal/decisions/statistics.md has the costs and the alternatives.
+
+pub(crate) mod attempt;
+pub(crate) mod counters;
+pub(crate) mod error_codes;
+pub(crate) mod histogram;
+pub(crate) mod monitor;
+pub(crate) mod process;
+pub(crate) mod quote;
+pub(crate) mod slow_log;
+pub(crate) mod spikes;
+pub(crate) mod trends;
