@@ -57,6 +57,7 @@
 - [Watching a node without slowing it](monitor.md)
 - [Host names must not stop a failover](name-lookups.md)
 - [A workload with an old store](old-store-workload.md)
+- [ONCE: writes that are safe to send again](once.md)
 - [One handover, decided by the state machine](one-handover.md)
 - [One miss path](one-miss-path.md)
 - [Checking histories from outside](outside-check.md)

@@ -4,18 +4,19 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from redis.client import EMPTY_RESPONSE
 from redis.commands import CoreCommands
-from redis.exceptions import DataError, ExecAbortError, ResponseError
+from redis.exceptions import DataError, ExecAbortError, RedisError, ResponseError
 from redis.utils import str_if_bytes as text
 
-from .errors import Declined
+from .errors import Declined, UncertainWrite
 from .node import Node
+from .once import Ticket
 
 if TYPE_CHECKING:
     from .cluster import Cluster
 
 BUFFERS = (bytes, bytearray, memoryview)
 # A node does not queue these, so the reply would not say whether the block has run.
-RUN_AT_ONCE = (b"AT", b"DISCARD", b"EXEC", b"MULTI", b"QUIT", b"RESET", b"WATCH")
+RUN_AT_ONCE = (b"AT", b"DISCARD", b"EXEC", b"MULTI", b"ONCE", b"QUIT", b"RESET", b"WATCH")
 
 
 class Result(NamedTuple):
@@ -68,6 +69,7 @@ class Block(CoreCommands):
         self._commands: list[tuple[tuple, dict]] = []
         # Those of the last `execute`, until they are known to have run.
         self._pending: list[tuple[tuple, dict]] = []
+        self._ticket: Ticket | None = None
 
     def execute_command(self, *args, **options) -> "Block":
         # redis-py encodes the first argument, and splits it into words.
@@ -93,9 +95,11 @@ class Block(CoreCommands):
 
         After any other error, such as `Unavailable`, calling this again sends the same commands,
         once, whether or not they have been added again. For different ones, start a new block.
+        Within ten minutes of an uncertain write, that does not run them a second time.
         """
         commands = self._commands or self._pending
-        if commands[: len(self._pending)] != self._pending:
+        in_doubt = self._ticket is not None and self._ticket.in_doubt
+        if (commands if in_doubt else commands[: len(self._pending)]) != self._pending:
             raise RuntimeError("this block's last commands may not have run: start a new block")
         self._pending, self._commands = commands, []
         session, cluster = self._session, self._session.cluster
@@ -106,9 +110,13 @@ class Block(CoreCommands):
         proof = [("ROLE",)] if needs_proof else []
         # redis-py answers some by itself, such as an `MGET` of no keys.
         sent = [args for args, options in commands if EMPTY_RESPONSE not in options]
-        requests = [("MULTI",), *sent, *proof, (*at, "EXEC")]
+        if writes and cluster.tickets and not self._ticket:
+            self._ticket = cluster.tickets.take()
+        ticket = self._ticket
+        once = ("ONCE", ticket.client, ticket.number) if ticket else ()
+        requests = [("MULTI",), *sent, *proof, (*at, *once, "EXEC")]
 
-        def attempt(node: Node) -> Result:
+        def attempt(node: Node) -> tuple[Node, int, list]:
             try:
                 position, replies = node.ask(requests, writes)
             except ResponseError as error:
@@ -117,18 +125,27 @@ class Block(CoreCommands):
                 raise ExecAbortError(f"none of the block has run: {error}") from error
             if proof and text(replies.pop()[0]) != "master":
                 raise Declined(f"{node.address}: it is not the primary")
-            self._pending = []
-            session.position = max(session.position, position)
-            for reply in replies:
-                if isinstance(reply, Exception):
-                    raise reply
-            answers = iter(replies)
-            values = [
-                options[EMPTY_RESPONSE]
-                if EMPTY_RESPONSE in options
-                else node.parse(args[0], next(answers), options)
-                for args, options in commands
-            ]
-            return Result(values, position)
+            return node, position, replies
 
-        return cluster.run(attempt, on_primary or writes)
+        try:
+            node, position, replies = cluster.run(attempt, on_primary or writes, ticket)
+        except RedisError as error:
+            # A refusal speaks only of the last attempt.
+            if ticket and ticket.in_doubt:
+                raise UncertainWrite(f"an attempt went unanswered, and then: {error}") from error
+            raise
+        self._pending, self._ticket = [], None
+        if ticket:
+            cluster.tickets.finish(ticket)
+        session.position = max(session.position, position)
+        for reply in replies:
+            if isinstance(reply, Exception):
+                raise reply
+        answers = iter(replies)
+        values = [
+            options[EMPTY_RESPONSE]
+            if EMPTY_RESPONSE in options
+            else node.parse(args[0], next(answers), options)
+            for args, options in commands
+        ]
+        return Result(values, position)

@@ -11,11 +11,11 @@ import abreast
 
 
 def add_picture(session: abreast.Session, album: str, picture: int, caption: str) -> None:
-    """Doing this twice is the same as doing it once, so an uncertain write can be repeated."""
+    """Executing the same block again does not run it twice."""
+    block = session.block()
+    block.hset(f"picture:{picture}", mapping={"album": album, "caption": caption})
+    block.zadd(f"album:{album}:pictures", {picture: picture})
     while True:
-        block = session.block()
-        block.hset(f"picture:{picture}", mapping={"album": album, "caption": caption})
-        block.zadd(f"album:{album}:pictures", {picture: picture})
         try:
             block.execute()
             return

@@ -10,6 +10,7 @@ from unittest.mock import patch
 import redis
 
 import abreast
+from abreast.errors import Declined
 from abreast.node import Node
 
 PRIMARY, *BACKUPS = os.environ["ABREAST_NODES"].split(",")
@@ -112,7 +113,45 @@ class Resp2(unittest.TestCase):
                 self.assertEqual(self.session.get("n").value, str(count))
             self.assertEqual(impostor.blocks, 2)
 
-    def test_an_uncertain_write_is_never_repeated_and_a_read_is(self):
+    def lose_reply(self, then: Exception | None = None):
+        """Has the next write run and lose its reply. Later ones raise `then`, if it is given."""
+        ask, lost = Node.ask, []
+
+        def losing(node, requests, writes=False):
+            if writes and not lost:
+                lost.append(ask(node, requests, writes))
+                raise abreast.UncertainWrite("the reply was lost")
+            if writes and then:
+                raise then
+            return ask(node, requests, writes)
+
+        return patch.object(Node, "ask", losing)
+
+    def test_an_uncertain_write_is_sent_again_and_counts_once(self):
+        for count, reply in enumerate([b"-UNCERTAIN perhaps", None], 1):
+            with self.offer_first(Impostor(self, reply)):
+                self.assertEqual(self.session.incr("n").value, count)
+        with self.lose_reply():
+            self.assertEqual(self.session.incr("n").value, 3)
+        self.assertEqual(self.session.incr("n").value, 4)
+
+    def test_a_write_stays_uncertain_if_its_repeats_are_refused(self):
+        for count, error in enumerate([Declined("no"), redis.ResponseError("no")], 1):
+            block = self.session.block().incr("n")
+            with self.lose_reply(then=error), patch.object(self.cluster, "timeout", 0.3):
+                self.assertRaises(abreast.UncertainWrite, block.execute)
+            self.session.set("other", 1)
+            self.assertEqual(block.execute().value, [count])
+
+    def test_a_forked_process_does_not_reuse_its_parents_numbers(self):
+        tickets = self.cluster.tickets
+        parents = tickets.take()
+        tickets.finish(parents)
+        with patch("os.getpid", return_value=os.getpid() + 1):
+            self.assertNotEqual(tickets.take().client, parents.client)
+
+    def test_without_once_an_uncertain_write_is_never_repeated_and_a_read_is(self):
+        self.cluster.tickets = None
         for reply in [b"-UNCERTAIN perhaps", None]:
             impostor = Impostor(self, reply)
             with self.offer_first(impostor):

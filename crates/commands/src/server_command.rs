@@ -27,6 +27,7 @@ pub enum ServerCommand {
     KillScript(ScriptKind),
     Monitor,
     Multi,
+    Once,
     Ping,
     Position,
     Quit,

@@ -15,8 +15,9 @@ pub fn put(out: &mut Vec<u8>, value: u64) {
     encode(value, |byte| out.push(byte));
 }
 
+/// The same, one byte at a time.
 #[inline]
-pub(crate) fn encode(mut value: u64, mut push: impl FnMut(u8)) {
+pub fn encode(mut value: u64, mut push: impl FnMut(u8)) {
     while value >= 0x80 {
         push(value as u8 | 0x80);
         value >>= 7;

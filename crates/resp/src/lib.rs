@@ -5,6 +5,7 @@ mod inline;
 mod number;
 mod parser;
 mod reply;
+mod translate;
 
 pub use number::{Double, parse_integer};
 pub use parser::{Limits, MOST_LISTED_ARGS, Parser, ProtocolError, take_unlisted};

@@ -15,6 +15,7 @@ mod exec;
 mod gauges;
 mod key_changes;
 mod net;
+mod once;
 mod pubsub;
 mod scripting;
 mod session;
@@ -214,6 +215,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
     spawn("expire", &server, exec::expiry::run)?;
     spawn("key-feed", &server, key_changes::feed::run)?;
     spawn("databases", &server, databases::run)?;
+    spawn("once-sweep", &server, once::sweep::run)?;
     spawn("tidy", &server, |server| tidy(server))?;
     spawn("trends", &server, |server| {
         loop {

@@ -139,6 +139,17 @@ impl Catalog {
         self.spaces == other.spaces && self.swaps == other.swaps
     }
 
+    /// A space for `database` to move to, which has no keys and no database. Its home comes first.
+    pub fn spare_space(&self, database: Database, has_keys: impl Fn(Space) -> bool) -> Space {
+        // The spaces that were flushed last lie just below the highest in use, and may be thousands.
+        let first = Database::COUNT as u32;
+        let highest = self.spaces.iter().fold(first, |highest, space| highest.max(space.0));
+        let others = (highest..=u32::MAX).chain(first..highest).map(Space);
+        let is_spare = |space: &Space| self.database_of(*space).is_none() && !has_keys(*space);
+        let spare = [database.home()].into_iter().chain(others).find(is_spare);
+        spare.expect("there are more spaces than have keys")
+    }
+
     /// Gives `database` a space that no other has.
     pub fn assign(&mut self, database: Database, space: Space) {
         assert_eq!(self.database_of(space), None, "two databases never share a space");

@@ -13,6 +13,7 @@ mod catalog;
 mod clock;
 mod hash;
 mod map;
+mod once;
 pub mod prefetch;
 
 use std::ops::{Bound, ControlFlow};
@@ -25,6 +26,7 @@ pub use catalog::{Catalog, Database, SPACE_MARKER, Space, SpaceTotals};
 pub use clock::ClockUse;
 pub use hash::{HashSecret, HashedKey};
 pub use map::MapView;
+pub use once::{ONCE_IN_USE, OnceTable};
 
 /// The field that says what a key is. It is empty.
 // `&[]` has no real address, and glibc's AVX-512 `memcmp` takes over 100 ns to compare with that.
@@ -47,7 +49,7 @@ pub const SCRIPTS: &[u8] = &[RESERVED_PREFIX, 0x10, 1];
 pub const IMPORT_HOLDS: &[u8] = &[RESERVED_PREFIX, 0x10, 0x10];
 /// Reserved keys, numbered from 4,096, whose members are replicated like any others. They have no
 /// header, so they are neither listed nor counted. `FLUSHALL` writes them again, so they must be small.
-pub const SYSTEM_TABLES: [&[u8]; 3] = [FUNCTIONS, SCRIPTS, IMPORT_HOLDS];
+pub const SYSTEM_TABLES: [&[u8]; 4] = [FUNCTIONS, SCRIPTS, IMPORT_HOLDS, ONCE_IN_USE];
 
 /// All that the store has to know in order to delete a key when it expires, without reading it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,13 +6,13 @@ use std::net::Shutdown;
 use crate::common::{Cluster, Connection, Value, wait_until};
 use crate::{after, noise, write};
 
-fn wait_for_blocked(observer: &mut Connection, count: usize) {
+pub(crate) fn wait_for_blocked(observer: &mut Connection, count: usize) {
     let blocked = |node: &mut Connection| node.ask("INFO clients").field("blocked_clients");
     wait_until("they are blocked", || blocked(observer) == count.to_string());
 }
 
 /// Connections to the primary that have sent these requests, and blocked in this order.
-fn blocked<const N: usize>(cluster: &Cluster, requests: [&str; N]) -> [Connection; N] {
+pub(crate) fn blocked<const N: usize>(cluster: &Cluster, requests: [&str; N]) -> [Connection; N] {
     let (mut observer, mut count) = (cluster.connect_primary(), 0);
     requests.map(|request| {
         let mut connection = cluster.connect_primary();

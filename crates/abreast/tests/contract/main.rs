@@ -21,6 +21,7 @@ mod memory;
 mod moves;
 mod notifications;
 mod old_formats;
+mod once;
 mod operating;
 mod positions;
 mod pubsub;

@@ -52,6 +52,21 @@ fn only_an_administrator_redirects_invalidations_to_another_user() {
 }
 
 #[test]
+fn once_shows_no_user_anothers_reply_and_gives_no_rights() {
+    let cluster = start_guarded(2, &[]);
+    let mut client = stranger(&cluster);
+    for (requests, expected) in [
+        ("AUTH ann sesame-a; SET a secret; ONCE c 1 GETDEL a", "OK; OK; secret"),
+        ("AUTH wes sesame-w; ONCE c 1 INCR n; ONCE c 9000 INCR n", "OK; 1; 2"),
+        ("ONCE c 9001 FLUSHALL; AT 0 0 ONCE c 9001 FLUSHALL", "NOPERM; NOPERM"),
+        ("AUTH rae sesame-r; ONCE c 1 INCR n; ONCE c 1 GET a", "OK; NOPERM; nil"),
+        ("ONCE c 1 GET n; AUTH ann sesame-a; ONCE c 1 GETDEL a", "2; OK; secret"),
+    ] {
+        assert_eq!(codes(&mut client, requests), expected);
+    }
+}
+
+#[test]
 fn a_role_holds_however_a_command_is_wrapped() {
     let cluster = start_guarded(2, &[]);
     let mut client = stranger(&cluster);

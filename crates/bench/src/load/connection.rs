@@ -12,6 +12,7 @@ use mio::net::TcpStream;
 
 use super::clock::{Clock, Nanos};
 use super::ledger::Owed;
+use super::once::Ticket;
 use super::wire::{self, Replies, Scanner, Stop};
 use crate::workload::{Dataset, Read, Receipt, Write};
 
@@ -26,7 +27,7 @@ const ASK_ROLE: &[&[u8]] = &[b"INFO", b"replication"];
 #[derive(Debug)]
 pub(super) enum Request {
     /// If it is `probed`, its way to the backups is followed.
-    Write { write: Write, probed: bool },
+    Write { write: Write, probed: bool, ticket: Option<Ticket> },
     /// What is `owed` is the write that it looks for.
     Read { read: Read, owed: Owed },
     /// Looks on the primary for the comment with this id, which has just been acknowledged.
@@ -145,10 +146,13 @@ impl Connection {
             out(ASK_ROLE);
         }
         match &pending.request {
-            Request::Write { write, .. } => {
+            Request::Write { write, ticket, .. } => {
                 out(&[b"MULTI"]);
                 write.commands(data, now_ms, &mut out);
-                out(&[b"EXEC"]);
+                match ticket {
+                    None => out(&[b"EXEC"]),
+                    Some(ticket) => ticket.exec(&mut out),
+                }
             }
             Request::Read { read, .. } if read.is_block() => {
                 out(&[b"MULTI"]);

@@ -88,6 +88,23 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// Takes a request that may have run. It is a miss, unless it is a write under `ONCE`.
+    fn resend_or_miss(
+        &mut self,
+        pool: PoolId,
+        mut pending: Pending,
+        why: &'static str,
+        now: Nanos,
+    ) {
+        let Request::Write { probed, ticket: Some(_), .. } = &mut pending.request else {
+            return self.miss(pool, &pending.request, why, now);
+        };
+        // A probe needs the write's own position, and a repeat reports a later one.
+        *probed = false;
+        self.stats.resent += 1;
+        self.retry_or_miss(pool, pending, why, now);
+    }
+
     /// Counts a write that fell due and was not made, since too many are unanswered.
     pub(super) fn shed_write(&mut self) {
         self.stats.acks.missed += 1;
@@ -142,7 +159,7 @@ impl<'a> Judge<'a> {
         let from_primary = term.is_some() && check::term(replies)? == term;
 
         match (&pending.request, found) {
-            (&Request::Write { write, probed }, _) => {
+            (&Request::Write { write, probed, .. }, _) => {
                 self.stats.acks.record(now - pending.due);
                 self.writes_ended += 1;
                 self.stats.objects += write.objects();
@@ -227,7 +244,7 @@ impl Listener for Judge<'_> {
                     return if RETRIABLE.contains(&kind) {
                         self.retry_or_miss(pool, pending, kind, now)
                     } else {
-                        self.miss(pool, &pending.request, kind, now)
+                        self.resend_or_miss(pool, pending, kind, now)
                     };
                 }
                 None => Err("an error that is not a refusal"),
@@ -255,7 +272,7 @@ impl Listener for Judge<'_> {
         let why = if why == Broken::Silent { "unanswered" } else { "disconnected" };
         for pending in lost {
             self.in_flight -= 1;
-            self.miss(pool, &pending.request, why, now);
+            self.resend_or_miss(pool, pending, why, now);
         }
     }
 }

@@ -174,6 +174,8 @@ pub(super) struct Report {
     pub(super) read_ms: Summary,
     longest_ack_gap_ms: f64,
     misses: BTreeMap<&'static str, u64>,
+    /// With `--once`, how often a write had an unknown outcome.
+    uncertain_writes: u64,
     pub(super) refused_reads: BTreeMap<SocketAddr, u64>,
     worst_lag_ms: BTreeMap<SocketAddr, f64>,
     /// Since the program started.
@@ -225,6 +227,7 @@ impl Report {
             longest_ack_gap_ms: ms(stats.longest_gap),
             worst_lag_ms: worst_lags_ms(&stats),
             misses: stats.misses,
+            uncertain_writes: stats.resent,
             refused_reads: stats.refused_reads,
             wrong_answers: wrong.count,
             wrong_examples: wrong.examples.clone(),
@@ -258,6 +261,9 @@ impl fmt::Display for Report {
         }
         for (kind, count) in &self.misses {
             writeln!(f, "missed, {kind}: {count}")?;
+        }
+        if self.uncertain_writes > 0 {
+            writeln!(f, "uncertain writes, to be sent again: {}", self.uncertain_writes)?;
         }
         for (backup, lag) in &self.worst_lag_ms {
             let refused = self.refused_reads.get(backup).unwrap_or(&0);

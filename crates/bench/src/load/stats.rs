@@ -89,6 +89,8 @@ pub(super) struct Stats {
     /// From when a request was due until the generator got round to it.
     pub(super) send_delay: Times,
     pub(super) objects: u64,
+    /// How often a write under `ONCE` had an unknown outcome, and so was to be sent again.
+    pub(super) resent: u64,
     /// Why writes and reads were missed: the server's word for it, or one of ours in lower case.
     pub(super) misses: BTreeMap<&'static str, u64>,
     /// By node, counting the reads that measure lag.
@@ -112,6 +114,7 @@ impl Stats {
         self.lag.add(&other.lag);
         self.send_delay.add(&other.send_delay);
         self.objects += other.objects;
+        self.resent += other.resent;
         for (kind, count) in &other.misses {
             *self.misses.entry(kind).or_default() += count;
         }

@@ -1,12 +1,9 @@
 //! Commands on whole databases. The [catalog](abreast_view::Catalog) says where their keys are.
 
-use std::ops::Bound::Unbounded;
-use std::ops::ControlFlow;
-
-use abreast_budget::Charge;
 use abreast_resp::{Reply, parse_integer};
-use abreast_view::{ByName, Database, Direction, SYSTEM_TABLES, Space, View};
+use abreast_view::{Database, Space, View};
 
+use super::wipe::delete_all_keys;
 use crate::args::keyword;
 use crate::context::NO_SUCH_DATABASE;
 use crate::failure::{Outcome, SYNTAX, error};
@@ -55,10 +52,7 @@ pub(crate) fn flushdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Ou
         return delete_all_keys(view);
     }
     if totals.contains_key(&space) {
-        let spare = (Database::COUNT as u32..).map(Space);
-        let is_free = |it: &Space| !totals.contains_key(it) && catalog.database_of(*it).is_none();
-        let free = [database.home()].into_iter().chain(spare).find(is_free);
-        catalog.assign(database, free.expect("there are more spaces than have keys"));
+        catalog.assign(database, catalog.spare_space(database, |it| totals.contains_key(&it)));
         view.set_catalog(catalog)?;
     }
     Ok(())
@@ -70,22 +64,4 @@ fn check_flush_mode(args: &Args) -> Outcome {
         [_, mode] if matches!(&keyword(mode)[..], b"sync" | b"async") => Ok(()),
         _ => Err(SYNTAX),
     }
-}
-
-/// Deletes everything but the system tables.
-fn delete_all_keys(view: &mut dyn View) -> Outcome {
-    let (mut kept, mut charge) = (Vec::new(), Charge::default());
-    for table in SYSTEM_TABLES {
-        view.declare_name(table)?;
-        view.scan(table, (Unbounded, Unbounded), Direction::Forward, &mut |field, value| {
-            if charge.add(field.len() + value.len()).is_err() {
-                return ControlFlow::Break(());
-            }
-            kept.push((table, field.to_vec(), value.to_vec()));
-            ControlFlow::Continue(())
-        })?;
-    }
-    view.clear_all();
-    kept.iter().for_each(|(table, field, value)| view.put(table, field, value));
-    Ok(())
 }

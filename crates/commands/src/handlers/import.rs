@@ -50,7 +50,7 @@ impl Lane {
     fn load(view: &mut dyn View, args: &Args) -> Outcome<([u8; 3], Self)> {
         check_sizes(args)?;
         let number = u8::try_from(integer(args[3])?).ok().filter(|number| *number < IMPORT_LANES);
-        let table = [RESERVED_PREFIX, 0x11, number.ok_or(error("ERR there is no such lane"))?];
+        let table = table_of(number.ok_or(error("ERR there is no such lane"))?);
         let mut stored = Vec::new();
         view.declare_name(&table)?;
         view.get(&table, args[2], &mut stored)?;
@@ -58,6 +58,19 @@ impl Lane {
         let faulty_blocks = varint::take(&mut rest).unwrap_or(0);
         Ok((table, Self { faulty_blocks, mark: rest.to_vec() }))
     }
+}
+
+fn table_of(lane: u8) -> [u8; 3] {
+    [RESERVED_PREFIX, 0x11, lane]
+}
+
+/// Deletes the marks of every import.
+pub(super) fn delete_marks(view: &mut dyn View) -> Result<(), Interrupted> {
+    for table in (0..IMPORT_LANES).map(table_of) {
+        view.declare_name(&table)?;
+        view.clear_members(&table);
+    }
+    Ok(())
 }
 
 fn check_sizes(args: &Args) -> Outcome {

@@ -26,6 +26,7 @@ pub(crate) mod sort;
 pub(crate) mod sorted_sets;
 pub(crate) mod streams;
 pub(crate) mod strings;
+mod wipe;
 
 use abreast_resp::{Protocol, Reply};
 

@@ -19,6 +19,7 @@ const COMMANDS: &[Command] = &[
     server("discard", 1, Discard, "Drops the queued commands.").with(UNQUEUED),
     server("exec", 1, Exec, "Runs the queued commands as one.").with(UNQUEUED),
     server("multi", 1, Multi, "Starts to queue commands.").with(UNQUEUED),
+    server("once", -4, Once, "Runs a write at most once, and gives a repeat the first reply.").with(UNQUEUED),
     server("position", 1, Position, "Gives the position of this connection's last data command.").with(ALONE),
     server("unwatch", 1, Unwatch, "Stops watching keys.").with(Flags::NO_SCRIPT),
     server("wait", 3, Wait, "Counts the backups that have this connection's writes.").with(Flags::NO_SCRIPT),

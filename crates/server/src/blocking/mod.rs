@@ -28,6 +28,7 @@ use crate::client::registry::Entry;
 use crate::exec::jobs::Single;
 use crate::exec::runner::QUICK_CPU;
 use crate::exec::{Job, Outcome, execute};
+use crate::once::{Once, Ticket};
 use crate::{Server, errors};
 
 /// How long a node may be cut off before its blocked clients are told, so that they can look for another.
@@ -50,6 +51,10 @@ impl Job for BlockingJob<'_> {
         self.0.only_deletes()
     }
 
+    fn has_answered(&self, wait: &Self::Effect) -> bool {
+        wait.is_none()
+    }
+
     fn lock_set(&self, store: &Store) -> LockSet {
         self.0.lock_set(store)
     }
@@ -68,6 +73,32 @@ impl Job for BlockingJob<'_> {
     }
 }
 
+/// The reply of a command that has timed out, as a job, so that `ONCE` can save it.
+pub(crate) struct TimedOut;
+
+impl Job for TimedOut {
+    type Effect = ();
+
+    fn writes(&self) -> bool {
+        false
+    }
+
+    fn only_deletes(&self) -> bool {
+        true
+    }
+
+    fn lock_set(&self, store: &Store) -> LockSet {
+        store.lock_set()
+    }
+
+    fn keys(&self, _: &mut dyn FnMut(&[u8])) {}
+
+    fn run(&self, _: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+        reply.null_array();
+        Ok(())
+    }
+}
+
 /// All that any thread needs in order to run a blocked command.
 pub(crate) struct BlockedRequest {
     pub(crate) command: &'static Command,
@@ -76,6 +107,7 @@ pub(crate) struct BlockedRequest {
     pub(crate) context: Context,
     pub(crate) protocol: Protocol,
     pub(crate) arrival: Moment,
+    pub(crate) ticket: Option<Ticket>,
     /// It is too much work for another client's thread.
     pub(crate) is_large: bool,
     pub(crate) service: Arc<Service>,
@@ -125,15 +157,13 @@ impl BlockedRequest {
             abreast_budget::limit_cpu(Some(QUICK_CPU));
             let reply = &mut Reply::new(&mut bytes, self.protocol);
             // Even a read must see the write, which on the primary is not committed yet.
-            let run = |job: &BlockingJob<'_>| {
-                execute(
-                    job,
-                    &self.service,
-                    (&mut Default::default(), self.arrival),
-                    true,
-                    IoMode::NonBlocking,
-                    reply,
-                )
+            let (service, io_mode) = (&self.service, IoMode::NonBlocking);
+            let admission = (&mut Default::default(), self.arrival);
+            let run = |job: &BlockingJob<'_>| match &self.ticket {
+                None => execute(job, service, admission, true, io_mode, reply),
+                Some(ticket) => {
+                    execute(&Once { job, ticket }, service, admission, true, io_mode, reply)
+                }
             };
             self.with_job(context, run)
         });

@@ -16,6 +16,9 @@ const FEWEST_ARGS: usize = 6;
 /// The memory that an argument takes besides its bytes: its place, and its entry in such a list.
 pub(crate) const ARG_BYTES: usize = size_of::<Range<usize>>() + size_of::<&[u8]>();
 
+/// The words of `AT` or `ONCE` that come before the command.
+pub(crate) const PREFIX_WORDS: usize = 3;
+
 /// A whole request.
 #[derive(Clone, Copy)]
 pub(crate) struct Request<'a> {
@@ -27,7 +30,7 @@ pub(crate) struct Request<'a> {
     /// How many more arguments come after those. With no places, each is in `bytes` after its length.
     /// Otherwise they are as on the wire.
     pub(crate) unlisted: usize,
-    /// What [`Command::hash_keys`] made of it, or of the request that it [wraps](Self::inside_at).
+    /// What [`Command::hash_keys`] made of it, or of the request that it [wraps](Self::innermost).
     pub(crate) hashes: &'a [u64],
 }
 
@@ -70,7 +73,7 @@ pub(super) fn command_of(bytes: &[u8], places: &[Range<usize>]) -> Option<&'stat
 pub(super) fn needs_no_list(bytes: &[u8], places: &[Range<usize>]) -> bool {
     let command = command_of(bytes, places);
     let request = Request { command, bytes, places, unlisted: 0, hashes: &[] };
-    request.inside_at().unwrap_or(request).command.is_some_and(|it| it.has(Flags::STREAMED))
+    request.innermost().command.is_some_and(|it| it.has(Flags::STREAMED))
 }
 
 impl<'a> Request<'a> {
@@ -100,7 +103,7 @@ impl<'a> Request<'a> {
     }
 
     /// Shows `take` a list of its arguments. That may lack the later ones, if it is streamed or
-    /// [wraps](Self::inside_at) a request that is.
+    /// [wraps](Self::innermost) a request that is.
     #[inline(always)]
     pub(crate) fn with_args<T>(&self, take: impl FnOnce(&[&'a [u8]]) -> T) -> T {
         let (mut fewest, mut few, mut many): ([&[u8]; FEWEST_ARGS], _, _);
@@ -189,11 +192,18 @@ impl<'a> Request<'a> {
         self.in_context(context, |args| command.run(view, args, reply))
     }
 
-    /// The request that this one wraps, if it is an `AT` with enough arguments.
+    /// The request that this one wraps, if it is that `prefix` with enough arguments.
     #[inline]
-    pub(crate) fn inside_at(&self) -> Option<Self> {
-        self.command.filter(|command| command.server() == Some(ServerCommand::At))?;
-        let places = self.places.get(3..).filter(|places| !places.is_empty())?;
+    pub(crate) fn inside(&self, prefix: ServerCommand) -> Option<Self> {
+        self.command.filter(|command| command.server() == Some(prefix))?;
+        let places = self.places.get(PREFIX_WORDS..).filter(|places| !places.is_empty())?;
         Some(Self { command: command_of(self.bytes, places), places, ..*self })
+    }
+
+    /// What is left of it without `AT` and `ONCE`.
+    #[inline]
+    pub(crate) fn innermost(&self) -> Self {
+        let request = self.inside(ServerCommand::At).unwrap_or(*self);
+        request.inside(ServerCommand::Once).unwrap_or(request)
     }
 }

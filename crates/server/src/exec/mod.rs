@@ -72,6 +72,10 @@ pub(crate) trait Job {
     fn only_wipes(&self) -> bool {
         false
     }
+    /// Whether a run with this effect has given the request its reply. A blocking command may wait instead.
+    fn has_answered(&self, _effect: &Self::Effect) -> bool {
+        true
+    }
     /// The keys that it names. It may [declare](abreast_view::View::declare) more as it runs.
     fn lock_set(&self, store: &Store) -> LockSet;
     /// Shows `visit` each key of its lock set. A slow write is validated by these, and those that it declares.

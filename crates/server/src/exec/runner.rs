@@ -15,6 +15,7 @@ use crate::errors;
 use crate::exec::admission::Admission;
 use crate::exec::backoff::{self, Backoff};
 use crate::exec::{Job, Outcome, execute};
+use crate::once::{Once, Ticket};
 
 /// How long a primary holds a client's writes back before it refuses them, for overload and for its
 /// clock together. A bulk load retries nothing, so it has to be slowed down instead.
@@ -234,9 +235,25 @@ pub(crate) struct Runner<'a> {
     pub(crate) admission: &'a mut Admission,
     /// The CPU time that a job may use on a thread of its own.
     pub(crate) max_cpu: Option<Duration>,
+    /// That of the `ONCE` in front of the request.
+    pub(crate) ticket: Option<&'a Ticket>,
 }
 
 impl Runner<'_> {
+    /// As [`Self::run`], but if the request's ticket has been used it gives the saved reply instead.
+    #[inline]
+    pub(crate) fn run_unless_repeat<J: Job<Effect: Default>>(
+        self,
+        job: &J,
+        load: Load,
+        how: RequestFlags,
+    ) -> Result<Option<(Position, J::Effect)>, Pause> {
+        match self.ticket {
+            None => self.run(job, load, how),
+            Some(ticket) => self.run(&Once { job, ticket }, load, how),
+        }
+    }
+
     /// Runs `job` and replies. Returns the position that it ran at and its effect, unless it was refused.
     pub(crate) fn run<J: Job>(
         self,

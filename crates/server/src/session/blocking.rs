@@ -1,7 +1,7 @@
 //! A connection's side of a [blocking command](crate::blocking).
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use abreast_budget::FREE_BYTES;
 use abreast_cluster::Unavailable;
@@ -11,12 +11,12 @@ use abreast_store::{KeyId, Written};
 
 use super::dispatch::load_of;
 use super::{Handled, MAX_WAIT, Session};
-use crate::blocking::{BlockedRequest, BlockingJob, Ending, Next, Turn};
+use crate::blocking::{BlockedRequest, BlockingJob, Ending, Next, TimedOut, Turn};
 use crate::client::request::Request;
 use crate::exec::jobs::Single;
 use crate::exec::runner::{Load, Pause, RequestFlags, wait_or_refuse};
 use crate::key_changes::feed::Interest;
-use crate::{Server, errors, key_changes};
+use crate::{Server, errors, key_changes, once};
 
 /// Each attempt locks them all, and joining their queues holds a lock that others wait for.
 const MAX_AWAITED_KEYS: usize = 4096;
@@ -24,6 +24,8 @@ const TOO_MANY_KEYS: &str = "ERR a blocking command can wait for at most 4096 ke
 /// The memory of a key's queue, and that of a word's copy besides its bytes.
 const KEY_BYTES: usize = 1024;
 const WORD_BYTES: usize = 64;
+/// How often a command under `ONCE` looks whether a copy of it on another connection has been answered.
+const TICKET_POLL: Duration = Duration::from_secs(1);
 const DEMOTED: &str =
     "UNBLOCKED force unblock from blocking operation, instance state changed (master -> replica?)";
 
@@ -36,6 +38,8 @@ pub(super) struct Parked {
     position: Position,
     /// A turn that the connection is taking itself. It lasts through any pauses of the attempt.
     turn: Option<Turn>,
+    /// It has left its queues, and has yet to save that reply under its ticket.
+    has_timed_out: bool,
     /// The memory that it takes.
     pub(super) bytes: usize,
     /// A backup hears of writes only through the feed.
@@ -91,7 +95,7 @@ impl Session {
         flags: RequestFlags,
     ) -> Result<Option<(Position, Box<Wait>)>, Pause> {
         let offset = self.output.end();
-        match self.runner().run(job, load, flags)? {
+        match self.runner().run_unless_repeat(job, load, flags)? {
             Some((position, Some(wait))) => {
                 self.output.retract(offset);
                 self.note_data_command(None, false);
@@ -99,7 +103,7 @@ impl Session {
             }
             ran => {
                 self.parked = None;
-                let writes = job.0.command.access == Access::Write;
+                let writes = job.0.command.access == Access::Write || self.ticket.is_some();
                 self.note_data_command(ran.map(|(position, _)| position), writes);
                 Ok(None)
             }
@@ -130,6 +134,7 @@ impl Session {
             context: *args.context(),
             protocol: self.client.protocol,
             arrival: flags.arrival,
+            ticket: self.ticket,
             is_large: load.large,
             service: self.service.clone().expect("the request has just run on it"),
             entry: Arc::clone(&self.client.entry),
@@ -137,8 +142,19 @@ impl Session {
         let server = Arc::clone(&self.client.server);
         let _feed = request.service.sequencer.is_none().then(|| Interest::new(&server));
         join_queues(&server, &request, position, deferrals);
-        self.parked =
-            Some(Parked { server, request, deadline, position, turn: None, bytes, _feed }.into());
+        self.parked = Some(
+            Parked {
+                server,
+                request,
+                deadline,
+                position,
+                turn: None,
+                has_timed_out: false,
+                bytes,
+                _feed,
+            }
+            .into(),
+        );
         Ok(())
     }
 
@@ -147,9 +163,12 @@ impl Session {
         let (request, id) = (Arc::clone(&parked.request), self.client.entry.id);
         let has_ended = request.service.has_ended();
         let has_gone = self.max_wait < MAX_WAIT && !has_ended || request.entry.mailbox.is_closed();
-        let next = parked.turn.map(Next::Run).unwrap_or_else(|| {
+        let timed_out = parked.has_timed_out.then_some(Next::End(Ending::TimedOut));
+        let next = timed_out.or(parked.turn.map(Next::Run)).unwrap_or_else(|| {
+            let is_over = parked.deadline.is_some_and(|it| it <= Instant::now())
+                || request.ticket.is_some_and(|it| once::is_used(&it, &request.service.store));
             let mut queues = parked.server.blocked.lock();
-            if has_ended || has_gone || parked.deadline.is_some_and(|it| it <= Instant::now()) {
+            if has_ended || has_gone || is_over {
                 queues.release(
                     id,
                     if has_ended { Ending::Failed(DEMOTED) } else { Ending::TimedOut },
@@ -158,7 +177,10 @@ impl Session {
             queues.next_for(id)
         });
         match next {
-            Next::Wait => return Err(Pause::Blocked(parked.deadline)),
+            Next::Wait => {
+                let poll = request.ticket.map(|_| Instant::now() + TICKET_POLL);
+                return Err(Pause::Blocked(parked.deadline.into_iter().chain(poll).min()));
+            }
             Next::WaitForOutcome => return Err(Pause::Blocked(None)),
             Next::Run(_) | Next::End(Ending::TimedOut) if has_gone => {
                 self.parked = None;
@@ -172,6 +194,13 @@ impl Session {
             Next::End(Ending::Failed(DEMOTED)) if request.service.sequencer.is_none() => {
                 let context = Context { attempt: Attempt::First, ..self.client.context() };
                 request.with_job(context, |job| self.run_or_park(job, load, flags))?;
+            }
+            // A copy of the request may have been served, and none may be served later.
+            Next::End(Ending::TimedOut) if request.ticket.is_some() => {
+                parked.has_timed_out = true;
+                let ran = self.runner().run_unless_repeat(&TimedOut, load, flags)?;
+                self.parked = None;
+                self.note_data_command(ran.map(|(position, ())| position), true);
             }
             Next::End(ending) => self.answer_parked(ending, flags),
         }
@@ -205,11 +234,11 @@ impl Session {
     fn answer_parked(&mut self, ending: Ending, flags: RequestFlags) {
         let (parked, offset) =
             (self.parked.take().expect("a command is parked"), self.output.end());
-        let BlockedRequest { service, command, .. } = &*parked.request;
+        let BlockedRequest { service, command, ticket, .. } = &*parked.request;
         let (position, writes) = match ending {
             Ending::Served(served) => {
                 self.reply().encoded(&served.reply);
-                (served.position, command.access == Access::Write)
+                (served.position, command.access == Access::Write || ticket.is_some())
             }
             Ending::TimedOut if service.may_read() != Err(Unavailable::Stale) => {
                 self.reply().null_array();

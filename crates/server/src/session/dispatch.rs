@@ -68,7 +68,9 @@ impl Session {
             Some(id) => {
                 // These may show the time, or take some, and what follows must not run at an earlier one.
                 let handled = self.run_server_command((id, command), request, args, flags);
-                self.end_group();
+                if id != ServerCommand::Once {
+                    self.end_group();
+                }
                 handled
             }
         }
@@ -101,6 +103,7 @@ impl Session {
             }
             ServerCommand::Script(_) => self.run_script(command, request, args, flags),
             ServerCommand::At => self.at(request, args, flags),
+            ServerCommand::Once => self.once(request, args, flags),
             ServerCommand::Wait => self.wait(&args[1..]),
             ServerCommand::Reset => {
                 self.end_block();
@@ -224,7 +227,7 @@ impl Session {
     ) -> Handled {
         let context = self.client.context();
         let job = Single { command, args: request.args(args, &context) };
-        let ran = self.runner().run(&job, load_of(request), flags)?;
+        let ran = self.runner().run_unless_repeat(&job, load_of(request), flags)?;
         self.note_data_command(ran.map(|(position, ())| position), command.access == Access::Write);
         Ok(())
     }
@@ -239,7 +242,7 @@ impl Session {
         let (node_state, context) = (self.node_state(), self.client.context());
         let (runner, client) = self.runner_and_client();
         let job = ScriptRequest::new(command, request.args(args, &context), client, node_state);
-        let ran = runner.run(&job, load_of(request), flags)?;
+        let ran = runner.run_unless_repeat(&job, load_of(request), flags)?;
         let writes = job.writes();
         self.note_data_command(ran.map(|(position, ())| position), writes);
         Ok(())
@@ -263,10 +266,13 @@ impl Session {
 
     fn runner_and_client(&mut self) -> (Runner<'_>, &Client) {
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
-        let max_cpu = self.client.server.max_cpu;
+        let (max_cpu, ticket) = (self.client.server.max_cpu, self.ticket.as_ref());
         let (account, held_back) = (&mut self.account, &mut self.held_back);
         let (output, admission) = (&mut self.output, &mut self.admission);
-        (Runner { service, output, protocol, account, held_back, admission, max_cpu }, &self.client)
+        (
+            Runner { service, output, protocol, account, held_back, admission, max_cpu, ticket },
+            &self.client,
+        )
     }
 }
 

@@ -3,7 +3,7 @@
 //!
 //! This file has the session's state and its loop over the input. `dispatch` sends each request to
 //! the code that answers it, `multi` has blocks, `blocking` has commands that wait for keys,
-//! `position` has `AT` and `WAIT`, `read_ahead` fetches
+//! `prefixes` has `AT` and `ONCE`, `position` has `WAIT`, `read_ahead` fetches
 //! for the coming requests, `subscribing` has subscriptions and pushes, `observe` counts and times
 //! requests, `reply_mode` has `CLIENT REPLY`, and `accounting` keeps the connection within the memory budget.
 
@@ -13,6 +13,7 @@ mod dispatch;
 mod multi;
 mod observe;
 mod position;
+mod prefixes;
 mod read_ahead;
 mod redirect;
 mod reply_mode;
@@ -41,6 +42,7 @@ use crate::exec::admission::Admission;
 use crate::exec::jobs::{Queue, Watched};
 use crate::exec::misses::MAX_PARKS;
 use crate::exec::runner::{HeldBack, Pause, RequestFlags};
+use crate::once::Ticket;
 use crate::scripting::NodeState;
 use crate::stats::counters::count_error;
 
@@ -73,6 +75,8 @@ pub(crate) struct Session {
     multi: Multi,
     queue: Queue,
     watched: Watched,
+    /// That of the `ONCE` whose command is being run.
+    ticket: Option<Ticket>,
     parked: Option<Box<blocking::Parked>>,
     /// While a push waits for its position, since the feed is what wakes the connection then.
     feed: Option<crate::key_changes::feed::Interest>,
@@ -122,6 +126,7 @@ impl Session {
             multi,
             queue,
             watched,
+            ticket: None,
             parked: None,
             feed: None,
             backup: HeldBackup::default(),
@@ -281,7 +286,7 @@ impl Session {
 
     /// Whether the request that has paused may write.
     pub(crate) fn may_write(&self, input: &Input) -> bool {
-        let request = input.peek().map(|request| request.inside_at().unwrap_or(request));
+        let request = input.peek().map(|request| request.innermost());
         let command = request.and_then(|request| request.command);
         self.queue.may_write() || command.is_some_and(Command::may_write)
     }

@@ -12,6 +12,7 @@ use crate::commands::sentinel::Port;
 use crate::errors;
 use crate::exec::jobs::{Block, Seen, Watch, Watched};
 use crate::exec::runner::{Load, Pause, RequestFlags, Runner, wait_or_refuse};
+use crate::once::Ticket;
 
 /// Whether the connection is inside `MULTI`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +32,8 @@ pub(super) struct WholeBlock<'a> {
     pub(super) len: usize,
     exec: &'static Command,
     writes: bool,
+    /// If it ends with `ONCE client number EXEC`.
+    ticket: Option<Ticket>,
 }
 
 impl Session {
@@ -62,8 +65,13 @@ impl Session {
             if !self.client.may_touch_data(&request)
                 || command.has(Flags::UNQUEUED.union(Flags::NO_MULTI))
             {
-                let block = WholeBlock { commands: rest.first(count), len, exec: command, writes };
-                return (is(&request, ServerCommand::Exec) && size <= FREE_BYTES).then_some(block);
+                let (last, ticket) = match request.inside(ServerCommand::Once) {
+                    Some(inner) => (inner, self.ticket_of(&request).ok()?),
+                    None => (request, None),
+                };
+                let (commands, exec) = (rest.first(count), last.command?);
+                let block = WholeBlock { commands, len, exec, writes, ticket };
+                return (is(&last, ServerCommand::Exec) && size <= FREE_BYTES).then_some(block);
             }
             size += request.size();
             writes |= command.access == Access::Write;
@@ -86,7 +94,9 @@ impl Session {
         if block.writes {
             self.queue.start_writing();
         }
+        self.ticket = block.ticket;
         let handled = self.exec(Some(block.commands.clone()), flags);
+        self.ticket = None;
         if self.multi == Multi::Open {
             for request in block.commands {
                 self.queue.push(request.command.expect("it is a data command"), &request);
@@ -144,7 +154,7 @@ impl Session {
         let bytes = self.block_size();
         let load = Load { bytes, large: bytes > QUICK_BLOCK_BYTES };
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
-        let max_cpu = self.client.server.max_cpu;
+        let (max_cpu, ticket) = (self.client.server.max_cpu, self.ticket.as_ref());
         let (client, node_state) = (&self.client, self.node_state());
         let context = &client.context();
         let (queue, watched) = (&self.queue, &self.watched);
@@ -152,8 +162,9 @@ impl Session {
         let job = Block { plan, queue, watched, client, context, node_state };
         let (account, held_back) = (&mut self.account, &mut self.held_back);
         let (output, admission) = (&mut self.output, &mut self.admission);
-        let runner = Runner { service, output, protocol, account, held_back, admission, max_cpu };
-        let (position, settings) = runner.run(&job, load, flags)?.unzip();
+        let runner =
+            Runner { service, output, protocol, account, held_back, admission, max_cpu, ticket };
+        let (position, settings) = runner.run_unless_repeat(&job, load, flags)?.unzip();
         if let Some(settings) = settings.flatten() {
             self.client.adopt(*settings);
         }

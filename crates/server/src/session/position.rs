@@ -1,75 +1,14 @@
-//! The commands that wait for the log: `AT`, `WAIT` and `WAITAOF`.
+//! What speaks of earlier commands: the reply to `POSITION`, `WAIT` and `WAITAOF`.
 
 use std::time::{Duration, Instant};
 
-use abreast_commands::{Access, Command, ServerCommand};
-use abreast_log::Position;
-use abreast_resp::parse_integer;
-
-use super::{Handled, Multi, Session};
-use crate::client::request::Request;
+use super::{Handled, Session};
 use crate::commands::wait::Question;
 use crate::errors;
 use crate::exec::backoff::{SHORTEST_PAUSE, poll_interval};
-use crate::exec::runner::{Pause, RequestFlags};
+use crate::exec::runner::Pause;
 
 impl Session {
-    /// `AT min timeout-ms command [arg…]`.
-    pub(super) fn at(
-        &mut self,
-        outer: &Request<'_>,
-        args: &[&[u8]],
-        flags: RequestFlags,
-    ) -> Handled {
-        let (inner, request) = (&args[3..], outer.inside_at().expect("its arity was checked"));
-        let is_exec = request.command.and_then(Command::server) == Some(ServerCommand::Exec);
-        let ends_block = self.multi != Multi::No && is_exec;
-        let writes = match request.command {
-            _ if ends_block => self.queue.writes(),
-            _ if self.multi != Multi::No => {
-                self.multi = Multi::Spoiled;
-                return self.error("ERR inside MULTI, AT is only for EXEC");
-            }
-            _ if is_exec => return self.handle(&request, inner, flags),
-            None => return self.handle(&request, inner, flags),
-            Some(command) if !command.uses_data() => {
-                return self.error("ERR AT is only for data commands");
-            }
-            // It is refused at once, rather than after the wait.
-            Some(command) if !command.accepts(request.count()) || !self.client.may(command) => {
-                return self.handle(&request, inner, flags);
-            }
-            Some(command) => command.access == Access::Write,
-        };
-        let number = |arg| parse_integer(arg).and_then(|number| u64::try_from(number).ok());
-        let error = match (number(args[1]).map(Position), number(args[2])) {
-            (Some(min), Some(timeout_ms)) if self.is_short_of(min, writes) => {
-                let timeout = Duration::from_millis(timeout_ms).min(self.max_wait);
-                let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + timeout);
-                if Instant::now() < deadline {
-                    return Err(Pause::Position(min, Some(deadline)));
-                }
-                errors::NOT_REACHED
-            }
-            (Some(_), Some(_)) => {
-                return self.handle(&request, inner, RequestFlags { wrapped: true, ..flags });
-            }
-            _ => errors::NOT_AN_INTEGER,
-        };
-        if ends_block {
-            self.end_block();
-        }
-        self.error(error)
-    }
-
-    /// Whether a command has to wait for `min`. One that will be refused anyway does not.
-    fn is_short_of(&self, min: Position, writes: bool) -> bool {
-        self.service.as_ref().is_some_and(|service| {
-            let refused = service.has_ended() || writes && service.sequencer.is_none();
-            !refused && service.store.readable().position < min
-        })
-    }
-
     /// Holds the reply at `offset` with that of the last data command, of which it speaks.
     pub(super) fn share_last_fate(&mut self, offset: usize) {
         if let Some(position) = self.output.last_held() {

@@ -39,7 +39,7 @@ impl Session {
             misses,
         };
         let requests = (self.queue.plan().chain(input.plan()))
-            .map(|request| request.inside_at().unwrap_or(request))
+            .map(|request| request.innermost())
             .filter(|request| request.count() <= QUICK_ARGS && request.size() <= QUICK_BYTES);
         for request in requests {
             match request.command {

@@ -21,7 +21,7 @@ impl Session {
         args: &[&[u8]],
         flags: RequestFlags,
     ) -> Handled {
-        let inner = request.inside_at().unwrap_or(*request);
+        let inner = request.innermost();
         if !self.is_on_primary() && self.is_for_primary(&inner) {
             self.spoil_block();
         } else {

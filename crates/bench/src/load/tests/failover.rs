@@ -67,7 +67,7 @@ impl Story<'_> {
 
     /// `node` acknowledges a like that was sent when the next receipt was `sent_at`.
     fn ack(&mut self, node: usize, sent_at: Receipt, position: Option<u64>) -> Receipt {
-        let request = Request::Write { write: Write::Like(LIKE), probed: false };
+        let request = Request::Write { write: Write::Like(LIKE), probed: false, ticket: None };
         let with_position = position.is_some();
         let pending = Pending { request, due: self.now, next_receipt: sent_at, with_position };
         let block = format!("+OK\r\n{}*3\r\n{}", "+QUEUED\r\n".repeat(3), ":1\r\n".repeat(3));

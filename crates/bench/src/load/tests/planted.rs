@@ -55,7 +55,14 @@ impl Court<'_> {
     fn acknowledge_comment(&mut self, position: u64) {
         let write = Write::Comment { album: ALBUM, id: COMMENT };
         let replies = block(&["+OK|", ":1|", ":1|"]);
-        assert_eq!(self.hear(Request::Write { write, probed: true }, &replies, Some(position)), "");
+        assert_eq!(
+            self.hear(
+                Request::Write { write, probed: true, ticket: None },
+                &replies,
+                Some(position)
+            ),
+            ""
+        );
     }
 
     fn probe(&mut self, pool: usize, seen: bool, position: u64) -> String {
@@ -74,7 +81,11 @@ impl Court<'_> {
 fn a_write_that_finds_its_like_already_there() {
     court(|court, _| {
         let mut like = |replies: &str| {
-            court.hear(Request::Write { write: Write::Like(LIKE), probed: false }, replies, None)
+            court.hear(
+                Request::Write { write: Write::Like(LIKE), probed: false, ticket: None },
+                replies,
+                None,
+            )
         };
         assert_eq!(like(&block(&[":1|", ":5|", ":1|"])), "");
         assert!(like(&block(&[":0|", ":5|", ":1|"])).contains("other than earlier writes"));
@@ -108,7 +119,7 @@ fn a_like_that_is_lost_or_invented() {
 fn a_deletion_that_finds_too_little_or_too_much_or_is_undone() {
     court(|court, _| {
         let mut write = |write, replies: &[&str]| {
-            court.hear(Request::Write { write, probed: false }, &block(replies), None)
+            court.hear(Request::Write { write, probed: false, ticket: None }, &block(replies), None)
         };
         let album = |sizes| Write::DeleteAlbum { album: ALBUM, sizes };
         assert_eq!(write(album(Some([5, 0, 1])), &[":5|", ":0|", ":1|", ":3|"]), "");

@@ -30,9 +30,13 @@ impl Versioned for Transaction<'_> {
     }
 
     fn defer_count(&mut self, tag: usize) -> bool {
-        let defers = self.reader.locks.is_none() && !self.writes.wiped;
+        let defers = self.may_defer_counts && self.reader.locks.is_none() && !self.writes.wiped;
         self.counts.extend(defers.then_some((tag, self.change.keys)));
         defers
+    }
+
+    fn defer_no_counts(&mut self) {
+        self.may_defer_counts = false;
     }
 
     fn declare_everything(&mut self) -> Result<(), Interrupted> {

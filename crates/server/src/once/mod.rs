@@ -1,0 +1,121 @@
+//! `ONCE client number command`: a write that can be sent again safely.
+//!
+//! The write's number and reply are [stored](history) as objects in its own record. So they commit
+//! or vanish together with it, and the store replicates, checkpoints and evicts them like any data.
+//!
+//! The client's table is one of the transaction's keys. Of two requests with the same ticket, the
+//! second therefore sees the first one's record, committed or not. It writes nothing, and its reply is
+//! held until what it has read is committed, as that of any write which changes nothing.
+//!
+//! Every reply that comes from running the command is saved, errors and nils too. Otherwise a delayed
+//! copy of the request could take effect after the client was told that it had none. A refusal, such as
+//! `TRYAGAIN`, saves nothing and leaves the number unused.
+//!
+//! No write sets a deadline. The primary [sweeps](sweep) the tables for idle clients.
+
+mod history;
+pub(crate) mod sweep;
+#[cfg(test)]
+mod tests;
+mod ticket;
+
+use abreast_resp::Reply;
+use abreast_store::{IoMode, LockSet, Store, Transaction, Versioned};
+use abreast_view::Interrupted;
+
+use self::history::{History, Seen};
+pub(crate) use self::ticket::Ticket;
+use crate::exec::Job;
+
+const TOO_OLD: &str = "TOOOLD only a client's latest 1024 numbers are remembered";
+
+/// Runs `job` unless its ticket has been used. A repeat has the default effect.
+pub(crate) struct Once<'a, E> {
+    pub(crate) job: &'a dyn Job<Effect = E>,
+    pub(crate) ticket: &'a Ticket,
+}
+
+impl<E: Default> Once<'_, E> {
+    fn run_if_new<V: Versioned + ?Sized>(
+        &self,
+        view: &mut V,
+        reply: &mut Reply<'_>,
+        run: impl FnOnce(&mut V, &mut Reply<'_>) -> Result<E, Interrupted>,
+    ) -> Result<E, Interrupted> {
+        let mut history = History::new(self.ticket);
+        match history.look_up(view, reply)? {
+            Seen::Never => {
+                let start = reply.mark();
+                view.defer_no_counts();
+                let effect = run(view, reply)?;
+                if self.job.has_answered(&effect) {
+                    history.save(view, reply.since(start), reply.protocol())?;
+                }
+                return Ok(effect);
+            }
+            Seen::Before => history.renew(view),
+            Seen::TooOld => reply.error(TOO_OLD),
+        }
+        Ok(E::default())
+    }
+}
+
+impl<E: Default> Job for Once<'_, E> {
+    type Effect = E;
+
+    fn writes(&self) -> bool {
+        true
+    }
+
+    fn start_writing(&self) {
+        self.job.start_writing();
+    }
+
+    fn only_deletes(&self) -> bool {
+        self.job.only_deletes()
+    }
+
+    fn economize(&self) -> bool {
+        self.job.economize()
+    }
+
+    fn only_wipes(&self) -> bool {
+        self.job.only_wipes()
+    }
+
+    fn lock_set(&self, store: &Store) -> LockSet {
+        let mut lock_set = self.job.lock_set(store);
+        lock_set.add_hash(self.ticket.table().hash());
+        lock_set
+    }
+
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        visit(self.ticket.table().bytes());
+        self.job.keys(visit);
+    }
+
+    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<E, Interrupted> {
+        self.run_if_new(view, reply, |view, reply| self.job.run(view, reply))
+    }
+
+    fn run_in_stages(
+        &self,
+        transaction: &mut Transaction<'_>,
+        reply: &mut Reply<'_>,
+    ) -> Result<E, Interrupted> {
+        // The table says whether anything is to run, so it comes first even if it is hot.
+        while !transaction.has_locked(self.ticket.table().hash()) {
+            transaction.lock_more()?;
+        }
+        let run = |transaction: &mut Transaction<'_>, reply: &mut Reply<'_>| {
+            self.job.run_in_stages(transaction, reply)
+        };
+        let effect = self.run_if_new(transaction, reply, run)?;
+        transaction.lock_the_rest().map(|()| effect)
+    }
+}
+
+/// Whether a quick look at the readable prefix shows that `ticket` can no longer run a command.
+pub(crate) fn is_used(ticket: &Ticket, store: &Store) -> bool {
+    History::new(ticket).is_used(&mut store.snapshot(IoMode::NonBlocking)) == Ok(true)
+}

@@ -1,0 +1,118 @@
+//! Forgets idle clients. Once a minute the primary reads every client's head, and deletes the objects
+//! of those that are idle. Backups replay the deletions, and compaction frees the disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_cluster::{Moment, Service};
+use abreast_resp::{Protocol, Reply};
+use abreast_store::{IoMode, LockSet, Store, Versioned};
+use abreast_view::{HashedKey, Interrupted, OnceTable};
+
+use super::history::{self, ClientId};
+use crate::Server;
+use crate::exec::admission::Admission;
+use crate::exec::expiry::wait_for_admission;
+use crate::exec::{Job, Outcome, execute};
+
+/// The pause between laps.
+const PAUSE: Duration = Duration::from_secs(60);
+/// How many heads are read from one snapshot.
+const CLIENTS_A_STEP: usize = 4096;
+/// A record ends with the client that brings it to this many deletions.
+const DELETIONS_A_RECORD: usize = 256;
+
+/// Runs on every node, for as long as the process.
+pub(crate) fn run(server: &Arc<Server>) {
+    loop {
+        let earlier = server.node.service().as_ref().map(Arc::downgrade);
+        std::thread::sleep(PAUSE);
+        // Only a primary that has served for the whole pause sweeps. So clients that have been
+        // retrying through a long outage get their answers first.
+        if let Some(service) = earlier.and_then(|service| service.upgrade())
+            && wait_for_admission(&service)
+            && history::is_in_use(&mut service.store.snapshot(IoMode::Blocking)) == Ok(true)
+        {
+            // A table that cannot be finished now is left to the next lap.
+            OnceTable::all().for_each(|table| _ = sweep_table(&service, table));
+        }
+    }
+}
+
+fn sweep_table(service: &Service, table: OnceTable) -> Option<()> {
+    sweep(&service.store, table, service.clock.now_ms(), |job| {
+        let mut unused = Vec::new();
+        let reply = &mut Reply::new(&mut unused, Protocol::Resp2);
+        [IoMode::NonBlocking, IoMode::Blocking].into_iter().find_map(|io_mode| {
+            wait_for_admission(service).then_some(())?;
+            let admission = (&mut Admission::default(), Moment::now());
+            match execute(job, service, admission, false, io_mode, reply) {
+                Outcome::Tentative(_, count) => Some(count),
+                _ => None,
+            }
+        })
+    })
+}
+
+/// Finds the idle clients of `table`, and has `execute` run jobs until they are all forgotten.
+pub(super) fn sweep(
+    store: &Store,
+    table: OnceTable,
+    now_ms: u64,
+    mut execute: impl FnMut(&Forget<'_>) -> Option<usize>,
+) -> Option<()> {
+    let mut after = None;
+    loop {
+        let mut snapshot = store.snapshot(IoMode::Blocking);
+        let (idle, last) =
+            history::idle_clients(&mut snapshot, (table, after), CLIENTS_A_STEP, now_ms).ok()?;
+        drop(snapshot);
+        let mut clients = &idle[..];
+        while !clients.is_empty() {
+            clients = &clients[execute(&Forget { table, clients })?..];
+        }
+        if last.is_none() {
+            return Some(());
+        }
+        after = last;
+    }
+}
+
+/// Forgets the first few of `clients`, but for those that have come back since they were found idle.
+pub(super) struct Forget<'a> {
+    table: OnceTable,
+    clients: &'a [ClientId],
+}
+
+impl Job for Forget<'_> {
+    /// How many of them it has dealt with.
+    type Effect = usize;
+
+    fn writes(&self) -> bool {
+        true
+    }
+
+    fn only_deletes(&self) -> bool {
+        true
+    }
+
+    fn lock_set(&self, store: &Store) -> LockSet {
+        let mut lock_set = store.lock_set();
+        lock_set.add(self.table.key());
+        lock_set
+    }
+
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        visit(self.table.key());
+    }
+
+    fn run(&self, view: &mut dyn Versioned, _: &mut Reply<'_>) -> Result<usize, Interrupted> {
+        let table = HashedKey::new(view.hash_secret(), self.table.key());
+        let (mut count, mut deletions) = (0, 0);
+        while count < self.clients.len() && deletions < DELETIONS_A_RECORD {
+            deletions += history::forget_if_idle(view, table, self.clients[count])?;
+            count += 1;
+        }
+        Ok(count)
+    }
+}
