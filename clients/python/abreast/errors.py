@@ -14,6 +14,10 @@ class UncertainWrite(redis.RedisError):
     """
 
 
+class Trimmed(redis.RedisError):
+    """The log no longer reaches back to a consumer's position. It has to scan the keys again."""
+
+
 class Declined(Exception):
     """One node did not run the request, so it is safe to ask again. Callers never see this."""
 

@@ -117,6 +117,9 @@ pub(crate) struct Args {
     /// How much a second, as primary, to send to a node that is being rebuilt.
     #[arg(long, value_name = "SIZE", default_value = "64MiB", env = "ABREAST_REBUILD_RATE")]
     rebuild_rate: ByteSize,
+    /// How much log to keep for CHANGES and `backup --follow`, while the disk has room [default: 1GiB, from their first use on]
+    #[arg(long, value_name = "SIZE", env = "ABREAST_KEEP_LOG")]
+    keep_log: Option<ByteSize>,
     #[command(flatten)]
     logging: Logging,
     #[command(flatten)]
@@ -187,6 +190,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
         free_bytes: None,
         tuning: Tuning {
             rebuild_rate: args.rebuild_rate.as_u64(),
+            keep_log_bytes: args.keep_log.map(|size| size.as_u64()),
             scrub_bytes: args.scrub_slice.as_u64(),
             ..Tuning::default()
         },

@@ -70,6 +70,9 @@ pub struct Tuning {
     pub segment_bytes: u64,
     /// How much log is kept for a member that is away. Past that, it gets a checkpoint.
     pub max_log_bytes: u64,
+    /// How much log is kept for `CHANGES` and `abreast backup --follow`, while the disk has room. None
+    /// is 1 GiB from their first use on.
+    pub keep_log_bytes: Option<u64>,
     /// Bytes a second at which a serving primary sends a checkpoint. It goes faster if the log
     /// could not be kept for that long.
     pub rebuild_rate: u64,
@@ -89,6 +92,7 @@ impl Default for Tuning {
             timing: Timing::default(),
             segment_bytes: 64 << 20,
             max_log_bytes: 4 << 30,
+            keep_log_bytes: None,
             rebuild_rate: 64 << 20,
             hubs: NonZeroUsize::new(3).expect("it is not 0"),
             checkpoint_interval: Duration::from_secs(60),

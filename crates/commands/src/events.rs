@@ -15,7 +15,7 @@ pub const NEW_REPLICA: &str = "+slave";
 const PUBLISHED: u8 = 1;
 const PUBLISHED_TO_SHARD: u8 = 2;
 pub(crate) const NOTIFIED: u8 = 3;
-// `abreast_view::sign` has 4.
+// `abreast_view` has 4 to 6.
 
 /// Whether only the node itself publishes on `channel`. Clients go where these messages tell them to.
 pub fn is_sentinel_channel(channel: &[u8]) -> bool {

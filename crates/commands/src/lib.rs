@@ -8,6 +8,7 @@
 mod absent;
 mod args;
 mod blocking;
+mod changed_keys;
 mod command;
 mod context;
 mod describe;
@@ -32,6 +33,7 @@ mod table;
 pub use abreast_view::Database;
 pub use args::{Words, keyword};
 pub use blocking::{Attempt, Wait};
+pub use changed_keys::{Changed, ChangedKeys};
 pub use command::{Access, Command, unknown_command, unknown_subcommand, wrong_arity};
 pub use context::{Context, Tracked, parse_database};
 pub use describe::{describe, help, list_categories};

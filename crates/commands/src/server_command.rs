@@ -8,6 +8,7 @@ pub enum ServerCommand {
     Abreast,
     At,
     Auth,
+    Changes,
     Client(ClientCommand),
     Cluster(ClusterCommand),
     ConfigGet,

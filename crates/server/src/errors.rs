@@ -26,6 +26,7 @@ pub(crate) const MALFORMED_EXEC: &str =
     "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";
 pub(crate) const WATCH_REFUSED: &str =
     "EXECABORT Transaction discarded because of: a WATCH before it was refused";
+pub(crate) const SENTINEL_ONLY: &str = "ERR this port is for Sentinel's commands only";
 pub(crate) const SYNTAX: &str = "ERR syntax error";
 pub(crate) const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
 

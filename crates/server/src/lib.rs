@@ -7,6 +7,7 @@
 
 mod audience;
 mod blocking;
+mod change_feed;
 mod client;
 mod commands;
 mod databases;

@@ -218,9 +218,17 @@ pub(crate) fn sweep(
         due.push((Field::from_slice(field), value == HAS_MEMBERS));
         ControlFlow::Continue(())
     })?;
+    let (mut keys, mut announced_bytes) = (0, 0);
     for (field, has_members) in &due {
+        // An announcement has the key's name, which may be far longer than its entry.
+        if announced_bytes > BYTES_A_SWEEP {
+            has_more = true;
+            break;
+        }
         let key = HashedKey::new(view.hash_secret(), &field[size_of::<Place>()..]);
+        let before = view.written_bytes();
         announce(view, key)?;
+        (keys, announced_bytes) = (keys + 1, announced_bytes + view.written_bytes() - before);
         if *has_members {
             view.erase_members(key);
         }
@@ -228,5 +236,5 @@ pub(crate) fn sweep(
         view.erase(index, field);
         view.count_key(key, Totals { keys: -1, expiring: -1 });
     }
-    Ok(Swept { keys: due.len(), has_more, first: first.unwrap_or(Place::END) })
+    Ok(Swept { keys, has_more, first: first.unwrap_or(Place::END) })
 }

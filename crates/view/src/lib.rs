@@ -7,6 +7,7 @@
 //! The interface leaves the store free to avoid work: keys arrive [hashed](HashedKey), values are
 //! lent where they lie, and a new value is given in parts that the store joins in its own buffer.
 
+mod annotations;
 mod author;
 mod by_name;
 mod catalog;
@@ -20,6 +21,7 @@ use std::ops::{Bound, ControlFlow};
 
 use abreast_budget::OverBudget;
 pub use abreast_log::Totals;
+pub use annotations::{Annotation, DATABASE_MAP_EVENT, DatabaseMap, LONG_NAME_EVENT};
 pub use author::{Author, author_of, sign};
 pub use by_name::ByName;
 pub use catalog::{Catalog, Database, SPACE_MARKER, Space, SpaceTotals};
@@ -261,6 +263,9 @@ pub trait View {
     /// Adds an [event](abreast_log::Event) to the record, whose payload is `parts` laid end to end.
     /// A view with no log drops it.
     fn log_event(&mut self, _kind: u8, _parts: &[&[u8]]) {}
+
+    /// Notes something that readers of the log will need, if the view goes on to write.
+    fn annotate(&mut self, _annotation: Annotation<'_>) {}
 
     /// Deletes everything, and sets the totals to zero. Events stay, and the catalog is [emptied](Catalog::emptied).
     fn clear_all(&mut self) {

@@ -5,6 +5,7 @@ mod common;
 
 mod answers;
 mod blocking;
+mod changes;
 mod client_list;
 mod clocks;
 mod cluster_port;

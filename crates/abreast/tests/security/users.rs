@@ -67,6 +67,14 @@ fn once_shows_no_user_anothers_reply_and_gives_no_rights() {
 }
 
 #[test]
+fn a_reader_may_follow_the_changed_keys() {
+    let cluster = start_guarded(2, &[]);
+    let mut client = stranger(&cluster);
+    assert_eq!(codes(&mut client, "AUTH wes sesame-w; SET a 1; AUTH rae sesame-r"), "OK; OK; OK");
+    assert!(client.ask("CHANGES 0").to_string().ends_with(" [a]]]]"));
+}
+
+#[test]
 fn a_role_holds_however_a_command_is_wrapped() {
     let cluster = start_guarded(2, &[]);
     let mut client = stranger(&cluster);

@@ -168,6 +168,7 @@ impl Gossip {
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
             room,
             leaves_log: log_receiver::should_leave_log_to_others(shared),
+            has_log_consumers: shared.retention.has_consumers(),
             snag,
             store_bytes: Some(store.disk_bytes()),
             sentinel_address: shared.options.sentinel_address.clone(),

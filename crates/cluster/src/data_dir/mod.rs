@@ -22,6 +22,7 @@ use self::seen::SeenFile;
 use crate::digests::{Case, Coverage, Lineage, Verdict};
 use crate::recovery::loss::{Loss, WayBack};
 use crate::space::ballast;
+use crate::wal::retention;
 use crate::{Error, balancer, clock};
 
 /// A folder's format is the cluster's format level at its node's last start. It keeps out an earlier
@@ -537,7 +538,7 @@ fn strange_entry(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option<PathBuf>> 
             KEPT => |name| [STORE, DAMAGED_LOG, "node."].iter().any(|it| name.starts_with(it)),
             LOCK if vfs.size(&dir.join(LOCK))? == 0 => continue,
             OWNER | SEEN | "seen.new" | LOSS | "loss.new" | ballast::FILE if has_lock => continue,
-            RESTORED | "restored.new" | balancer::FILE if has_lock => continue,
+            RESTORED | "restored.new" | balancer::FILE | retention::FILE if has_lock => continue,
             CONFIG_COPY | "coordinator.new" if has_lock => continue,
             "node.new" | "lost+found" => continue,
             hidden if hidden.starts_with('.') => continue,

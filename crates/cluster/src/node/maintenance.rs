@@ -150,8 +150,19 @@ fn trim(shared: &Arc<Shared>, status: &Status, held: &mut Held) -> io::Result<()
     let needed_after = needed_after.min(shared.events.digests.lock().audits_after());
     let needed_after = needed_after.min(shared.tail.cursors.needed_after());
     let (log, max_bytes) = (&shared.tail.log, shared.options.tuning.max_log_bytes);
-    log.trim(needed_after, followed.min(checkpointed), max_bytes)?;
+    let kept_after = log.start_of_last(bytes_for_consumers(shared));
+    log.trim(needed_after, followed.min(checkpointed).min(kept_after), max_bytes)?;
     log.trim(Position::ZERO, checkpointed, shared.room_for_log())?;
     shared.handle(Input::Trimmed(log.history().start.position));
     Ok(())
+}
+
+fn bytes_for_consumers(shared: &Shared) -> u64 {
+    if shared.with_peers(|peers| peers.have_log_consumers()) {
+        shared.retention.note_consumer();
+    }
+    if let Err(error) = shared.retention.save() {
+        tracing::debug!("the log's retention could not be saved, and will be tried again: {error}");
+    }
+    shared.retention.bytes()
 }

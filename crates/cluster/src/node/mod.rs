@@ -39,6 +39,7 @@ use crate::space::ballast::Ballast;
 use crate::wal::cursor::LogCursor;
 use crate::wal::flush;
 use crate::wal::queue::Disk;
+use crate::wal::retention::Retention;
 use crate::wal::tail::Tail;
 use crate::{
     ClusterClock, CommandError, Error, Holding, Options, RequestError, Secret, Service, Status,
@@ -138,6 +139,11 @@ impl Node {
             replayer: Replayer::new(Arc::clone(&tail), Arc::clone(&events), options.replay.clone()),
             events,
             tail,
+            retention: Retention::load(
+                &options.storage.vfs,
+                &options.dir,
+                options.tuning.keep_log_bytes,
+            )?,
             driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator, SENDERS)
                 .into(),
             sealing: Default::default(),
@@ -192,6 +198,11 @@ impl Node {
     /// Reads the committed log after a position that has been readable in `service`'s store.
     pub fn log_cursor(&self, service: &Service, after: Position) -> LogCursor {
         LogCursor::new(&self.shared, service, after)
+    }
+
+    /// Notes that the cluster has a consumer of its log, for which every node keeps some from now on.
+    pub fn note_log_consumer(&self) {
+        self.shared.retention.note_consumer();
     }
 
     /// The time that keys expire by.

@@ -57,6 +57,8 @@ pub(crate) struct Gossip {
     pub(crate) room: DiskSpace,
     /// See [`crate::backup::log_receiver::should_leave_log_to_others`].
     pub(crate) leaves_log: bool,
+    /// See [`crate::wal::retention`].
+    pub(crate) has_log_consumers: bool,
     pub(crate) snag: Option<RebuildBlocker>,
     /// See [`abreast_store::Store::disk_bytes`].
     pub(crate) store_bytes: Option<u64>,

@@ -147,6 +147,10 @@ impl Peers {
         }
     }
 
+    pub(crate) fn have_log_consumers(&self) -> bool {
+        self.0.values().any(|peer| peer.gossip.has_log_consumers)
+    }
+
     /// Keeps a member's gossip, and says whether it is from a member.
     pub(crate) fn hear(&mut self, from: Name, gossip: Gossip) -> bool {
         let peer = self.0.get_mut(&from);

@@ -20,6 +20,7 @@ use crate::space::accounting::DiskSpace;
 use crate::space::ballast::Ballast;
 use crate::transfer::RebuildBlocker;
 use crate::wal::queue::Disk;
+use crate::wal::retention::Retention;
 use crate::wal::tail::Tail;
 use crate::{ClusterClock, Error, Options};
 use tokio::sync::Notify;
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     pub(crate) launcher: Launcher,
     pub(crate) disk: Disk,
     pub(crate) tail: Arc<Tail>,
+    pub(crate) retention: Retention,
     pub(crate) replayer: Arc<Replayer>,
     pub(crate) driver: DriverLock,
     pub(crate) sealing: Sealing,

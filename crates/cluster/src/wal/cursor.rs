@@ -12,7 +12,13 @@ use crate::runtime::shared::Shared;
 /// Why a cursor cannot go on. It never skips a record.
 #[derive(Debug, thiserror::Error)]
 pub enum LogGap {
-    /// The records were trimmed or are damaged.
+    /// The records were trimmed.
+    #[error("the log has been trimmed, and begins at position {first}")]
+    Trimmed {
+        /// The first record that the log has.
+        first: Position,
+    },
+    /// They are damaged, or the disk has failed.
     #[error(transparent)]
     Unreadable(#[from] DiskError),
     /// The node's store was replaced by a copy, perhaps of another history.
@@ -39,22 +45,58 @@ impl LogCursor {
         Self { shared: Arc::clone(shared), store: Arc::downgrade(&service.store), after }
     }
 
+    /// The cursor has given all up to here.
+    pub fn position(&self) -> Position {
+        Position(self.after.load(Relaxed))
+    }
+
     /// The next batches, at least one. It may block on the disk, so give it a thread of its own.
     /// A cancelled call loses nothing.
     pub async fn next(&mut self) -> Result<Vec<Batch>, LogGap> {
-        let after = Position(self.after.load(Relaxed));
-        let readable = self.readable_beyond(after).await?;
-        let mut batches = self.shared.tail.read(after)?;
-        batches.retain(|batch| batch.end().position <= readable);
+        let readable = self.readable_beyond(self.position()).await?;
+        let batches = self.read_through(readable);
         // A rebuild ends the service before it touches the log.
-        self.readable_beyond(after).await?;
-        match (batches.first(), batches.last()) {
-            (Some(first), Some(last)) if first.header().first() == after.next() => {
-                self.after.store(last.end().position.0, Relaxed);
-                Ok(batches)
-            }
+        self.readable_beyond(self.position()).await?;
+        batches.inspect(|batches| self.pass(batches))
+    }
+
+    /// Some of the batches that are readable now, or none if the cursor has given them all. If it was
+    /// opened in the middle of a batch, that batch comes first. It may block on the disk.
+    pub fn read_readable(&mut self) -> Result<Vec<Batch>, LogGap> {
+        let readable = self.readable_now()?;
+        if readable <= self.position() {
+            return Ok(Vec::new());
+        }
+        let batches = self.read_through(readable);
+        self.readable_now()?;
+        batches.inspect(|batches| self.pass(batches))
+    }
+
+    /// At least one batch. `readable` must be beyond the cursor.
+    fn read_through(&self, readable: Position) -> Result<Vec<Batch>, LogGap> {
+        let (tail, after) = (&self.shared.tail, self.position());
+        let read = tail.read_memory(after).map_or_else(|| tail.log.read_past(after), Ok);
+        if let Err(DiskError::NotHeld(_)) = read {
+            return Err(LogGap::Trimmed { first: tail.log.history().start.position.next() });
+        }
+        let mut batches = read?;
+        batches.retain(|batch| batch.end().position <= readable);
+        match batches.first() {
+            Some(first) if first.header().first() <= after.next() => Ok(batches),
             _ => Err(DiskError::NotHeld(after).into()),
         }
+    }
+
+    fn pass(&self, batches: &[Batch]) {
+        let last = batches.last().expect("a read gives at least one");
+        self.after.store(last.end().position.0, Relaxed);
+    }
+
+    /// Fails unless the node is serving the store that the cursor began with.
+    fn readable_now(&self) -> Result<Position, LogGap> {
+        let service = self.shared.events.services.current.load_full();
+        let same = service.filter(|service| Arc::as_ptr(&service.store) == self.store.as_ptr());
+        same.map(|service| service.store.readable().position).ok_or(LogGap::Rebuilt)
     }
 
     async fn readable_beyond(&self, after: Position) -> Result<Position, LogGap> {

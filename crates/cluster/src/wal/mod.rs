@@ -4,6 +4,7 @@ pub(crate) mod cursor;
 pub(crate) mod flush;
 pub(crate) mod probe;
 pub(crate) mod queue;
+pub(crate) mod retention;
 pub(crate) mod sync_times;
 pub(crate) mod tail;
 

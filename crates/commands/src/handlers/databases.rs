@@ -1,7 +1,7 @@
 //! Commands on whole databases. The [catalog](abreast_view::Catalog) says where their keys are.
 
 use abreast_resp::{Reply, parse_integer};
-use abreast_view::{Database, Space, View};
+use abreast_view::{Annotation, Database, Space, View};
 
 use super::wipe::delete_all_keys;
 use crate::args::keyword;
@@ -44,18 +44,23 @@ pub(crate) fn flushdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Ou
     let (mut catalog, database) = (view.catalog()?.clone(), args.context().database);
     let space = catalog.space(database);
     if space == Space::ZERO && !catalog.has_prefixed_keys {
-        return delete_all_keys(view);
+        return flush_sole_database(view, database);
     }
     let totals = view.space_totals()?;
     let mut owners = totals.keys().filter_map(|space| catalog.database_of(*space));
     if owners.all(|owner| owner == database) {
-        return delete_all_keys(view);
+        return flush_sole_database(view, database);
     }
     if totals.contains_key(&space) {
         catalog.assign(database, catalog.spare_space(database, |it| totals.contains_key(&it)));
         view.set_catalog(catalog)?;
     }
     Ok(())
+}
+
+fn flush_sole_database(view: &mut dyn View, database: Database) -> Outcome {
+    view.annotate(Annotation::SoleDatabase(database));
+    delete_all_keys(view)
 }
 
 fn check_flush_mode(args: &Args) -> Outcome {

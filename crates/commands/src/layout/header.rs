@@ -6,7 +6,7 @@
 
 use abreast_budget::OverBudget;
 use abreast_log::varint;
-use abreast_view::{Expiry, HEADER, Interrupted, Totals, View};
+use abreast_view::{Annotation, Expiry, HEADER, Interrupted, Totals, View};
 
 use super::body::Body;
 use super::key::{Key, name_suffix, split_name};
@@ -218,6 +218,9 @@ impl<'k> Entry<'k> {
         view: &mut dyn View,
         mut keep: impl FnMut(Header<'_>, &mut Body) -> Result<(), OverBudget>,
     ) -> Result<(), Interrupted> {
+        if self.key.has_alias() {
+            view.annotate(Annotation::LongName(self.key.hashed(), self.key.name()));
+        }
         let mut kept = Ok(());
         let exists = view.read(self.key.hashed(), HEADER, &mut |bytes| {
             let header = Header::parse(bytes, &self.key);

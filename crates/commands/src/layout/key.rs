@@ -129,15 +129,22 @@ fn renamed_if_need_be(name: &[u8], context: &Context) -> Option<Box<Renamed>> {
     let mut stored = Vec::with_capacity(16 + name.len().min(LONGEST_PLAIN_KEY));
     context.space.put_prefix(&context.secret, &mut stored);
     if has_alias {
-        stored.push(ALIAS_MARKER);
-        stored.extend_from_slice(blake3::hash(name).as_bytes());
+        stored.extend(alias_of(name));
     } else {
         stored.extend_from_slice(name);
     }
     Some(Box::new(Renamed { stored, has_alias }))
 }
 
-fn is_alias(key: &[u8]) -> bool {
+/// What stands for a long name in a stored key.
+pub(crate) fn alias_of(name: &[u8]) -> [u8; 1 + blake3::OUT_LEN] {
+    let mut alias = [ALIAS_MARKER; 1 + blake3::OUT_LEN];
+    alias[1..].copy_from_slice(blake3::hash(name).as_bytes());
+    alias
+}
+
+/// Whether a stored key, without its space's prefix, is an alias.
+pub(crate) fn is_alias(key: &[u8]) -> bool {
     key.len() == 1 + blake3::OUT_LEN && key[0] == ALIAS_MARKER
 }
 

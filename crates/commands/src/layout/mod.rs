@@ -69,6 +69,7 @@ pub(crate) use header::{Entry, Head, Kind};
 pub use header::{deadline, delete_stored, likely_deadline};
 pub(crate) use hints::Hint;
 pub use key::{Key, key_name, name_in_write, stored_key};
+pub(crate) use key::{alias_of, is_alias};
 pub(crate) use list::List;
 pub(crate) use map::Map;
 pub use rdb::export_key;

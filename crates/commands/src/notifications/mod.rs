@@ -10,14 +10,14 @@ mod rules;
 
 use abreast_log::Event;
 use abreast_resp::Reply;
-use abreast_view::{Database, HashedKey, Interrupted, Space, View};
+use abreast_view::{Annotation, Database, HashedKey, Interrupted, Space, View};
 
 pub use self::classes::Classes;
 use self::observer::Observer;
 use crate::command::{Command, Handler};
 use crate::events::{MAX_CHANNEL_BYTES, Message, NOTIFIED};
 use crate::failure::{Failure, Outcome};
-use crate::layout::{Key, key_name};
+use crate::layout::{Key, is_alias, key_name};
 use crate::request::Args;
 
 /// What has happened to one key. In the log it is a byte for its channels, one for the database, one
@@ -119,13 +119,16 @@ pub(crate) fn notify(view: &mut dyn View, class: Classes, event: &str, key: &Key
 
 /// Logs that a stored key has expired. It must not have been deleted yet, since its header may have its name.
 pub fn notify_expired(view: &mut dyn View, key: HashedKey<'_>) -> Result<(), Interrupted> {
-    let (space, _) = Space::of(view.hash_secret(), key.bytes());
+    let (space, local) = Space::of(view.hash_secret(), key.bytes());
     let Some(database) = view.catalog()?.database_of(space) else { return Ok(()) };
     let mut notifier = Notifier::new(view, database)?;
-    if notifier.wants(Classes::EXPIRED)
+    if (notifier.wants(Classes::EXPIRED) || is_alias(local))
         && let Some(name) = key_name(notifier.view, space, key.bytes().to_vec())?
     {
         notifier.notify(Classes::EXPIRED, "expired", &name);
+        if is_alias(local) {
+            view.annotate(Annotation::LongName(key, &name));
+        }
     }
     Ok(())
 }

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use abreast_budget::Charge;
 use abreast_view::{
-    Borrower, Catalog, ClockUse, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey,
-    Interrupted, Space, SpaceTotals, Totals, View, Visitor,
+    Annotation, Borrower, Catalog, ClockUse, Direction, Expiry, FieldRange, HEADER, HashSecret,
+    HashedKey, Interrupted, Space, SpaceTotals, Totals, View, Visitor,
 };
 
 use crate::events::NOTIFIED;
@@ -89,6 +89,7 @@ impl View for Observer<'_> {
         fn declare(self: &mut Self, key: HashedKey<'_>) -> Result<(), Interrupted>;
         fn is_writable(self: &Self) -> bool;
         fn written_bytes(self: &Self) -> usize;
+        fn annotate(self: &mut Self, annotation: Annotation<'_>);
         fn clear_all(self: &mut Self);
         fn add_to_totals(self: &mut Self, change: Totals);
         fn save_counts(self: &mut Self) -> Result<(), Interrupted>;

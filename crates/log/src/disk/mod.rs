@@ -217,14 +217,30 @@ impl Log {
         segments.iter().filter(|s| s.end.position > position).map(Segment::size).sum()
     }
 
+    /// The last start of a segment that has `bytes` of log after it, or else zero.
+    pub fn start_of_last(&self, bytes: u64) -> Position {
+        let (segments, mut size) = (self.segments.lock(), 0);
+        let oldest = segments.iter().rev().find(|segment| {
+            size += segment.size();
+            size >= bytes
+        });
+        oldest.map_or(Position::ZERO, |segment| segment.start.position)
+    }
+
     /// About a mebibyte of the batches that follow `after`, or none if that is the end.
     pub fn read(&self, after: Position) -> Result<Vec<Batch>, DiskError> {
-        let mut batches = self.read_around(after)?;
-        batches.retain(|batch| batch.end().position > after);
+        let batches = self.read_past(after)?;
         match batches.first() {
             Some(batch) if batch.header().first() != after.next() => Err(DiskError::NotHeld(after)),
             _ => Ok(batches),
         }
+    }
+
+    /// The same, but `after` may lie inside the first batch.
+    pub fn read_past(&self, after: Position) -> Result<Vec<Batch>, DiskError> {
+        let mut batches = self.read_around(after)?;
+        batches.retain(|batch| batch.end().position > after);
+        Ok(batches)
     }
 
     /// The mark at `position`, which must be the end of a batch or the log's start.

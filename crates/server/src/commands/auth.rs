@@ -77,9 +77,7 @@ impl Client {
     pub(crate) fn refusal(&self, command: &Command) -> String {
         match (self.role, command.name) {
             (None, _) => NO_AUTH.to_owned(),
-            _ if self.is_on_wrong_port(command) => {
-                "ERR this port is for Sentinel's commands only".to_owned()
-            }
+            _ if self.is_on_wrong_port(command) => crate::errors::SENTINEL_ONLY.to_owned(),
             (_, name) => format!("NOPERM this user has no permissions to run the '{name}' command"),
         }
     }

@@ -104,6 +104,7 @@ impl Session {
             ServerCommand::Script(_) => self.run_script(command, request, args, flags),
             ServerCommand::At => self.at(request, args, flags),
             ServerCommand::Once => self.once(request, args, flags),
+            ServerCommand::Changes => self.changes(&args[1..], flags),
             ServerCommand::Wait => self.wait(&args[1..]),
             ServerCommand::Reset => {
                 self.end_block();

@@ -9,6 +9,7 @@
 
 mod accounting;
 mod blocking;
+mod changes;
 mod dispatch;
 mod multi;
 mod observe;
@@ -86,6 +87,8 @@ pub(crate) struct Session {
     deadline: Option<Instant>,
     /// When it began, if it is a `WAIT`.
     waiting_since: Option<Instant>,
+    /// How far it has read the log, if it is a `CHANGES`.
+    changes_read_to: Option<abreast_log::Position>,
     /// How often the current request has been parked for the disk.
     parks: u8,
     max_wait: Duration,
@@ -133,6 +136,7 @@ impl Session {
             sync: sync::SyncState::Unused,
             deadline: None,
             waiting_since: None,
+            changes_read_to: None,
             parks: 0,
             max_wait: MAX_WAIT,
             held_back: HeldBack::default(),

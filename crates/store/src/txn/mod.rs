@@ -1,5 +1,6 @@
 //! The two views that commands run on: transactions, which lock and write, and snapshots.
 
+mod annotations;
 mod compact;
 mod events;
 pub(crate) mod hot_keys;

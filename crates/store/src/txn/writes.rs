@@ -140,10 +140,16 @@ impl Writes {
     /// Makes the [record](Self::record), unless it is ready, as it mostly is.
     #[inline]
     pub(crate) fn encode(&mut self) -> Result<(), Refusal> {
-        if self.is_plain() && self.loose.record().is_some() || self.encoded.record().size() > 0 {
+        if self.is_plain() && self.loose.record().is_some() || self.is_encoded() {
             return Ok(());
         }
         self.encode_afresh()
+    }
+
+    /// Whether the record has been made by copying the writes.
+    #[inline]
+    pub(crate) fn is_encoded(&self) -> bool {
+        self.encoded.record().size() > 0
     }
 
     fn encode_afresh(&mut self) -> Result<(), Refusal> {

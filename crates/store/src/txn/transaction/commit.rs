@@ -66,7 +66,7 @@ impl Transaction<'_> {
         if self.writes.is_empty() {
             return if is_due() { self.sequencer.observe(draft) } else { Err(Refusal::Outdated) };
         }
-        self.writes.encode()?;
+        self.annotations.encode(&mut self.writes, &self.catalog)?;
         if !is_due() {
             return Err(Refusal::Outdated);
         }

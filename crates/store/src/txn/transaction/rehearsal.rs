@@ -57,7 +57,7 @@ impl<'a> Transaction<'a> {
 
     /// Makes its record now. It must write nothing more. If that fails, so does the commit.
     pub fn encode_early(&mut self) {
-        _ = self.writes.encode();
+        _ = self.annotations.encode(&mut self.writes, &self.catalog);
     }
 
     /// Locks `lock_set` for a rehearsal that is over, and says whether it may commit: whether the keys are

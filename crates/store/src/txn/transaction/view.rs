@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use abreast_log::{MAX_RECORD_BYTES, Position, Totals};
 use abreast_view::{
-    Borrower, ByName, Catalog, ClockUse, Direction, Expiry, FieldRange, HEADER, HashSecret,
-    HashedKey, Interrupted, Space, SpaceTotals, View, Visitor,
+    Annotation, Borrower, ByName, Catalog, ClockUse, Direction, Expiry, FieldRange, HEADER,
+    HashSecret, HashedKey, Interrupted, Space, SpaceTotals, View, Visitor,
 };
 
 use super::Transaction;
@@ -265,7 +265,7 @@ impl View for Transaction<'_> {
     }
 
     fn written_bytes(&self) -> usize {
-        if self.is_frugal { MAX_RECORD_BYTES } else { self.writes.memory_bytes() }
+        if self.is_frugal { MAX_RECORD_BYTES } else { self.memory_bytes() }
     }
 
     fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]) {
@@ -282,6 +282,10 @@ impl View for Transaction<'_> {
 
     fn log_event(&mut self, kind: u8, parts: &[&[u8]]) {
         _ = self.writes.events.push(kind, parts);
+    }
+
+    fn annotate(&mut self, annotation: Annotation<'_>) {
+        self.annotations.add(annotation, &self.writes);
     }
 
     fn clear_all(&mut self) {

@@ -1,0 +1,97 @@
+"""The change feed: every committed record once, in order, from whichever node can serve it."""
+
+from collections import deque
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import redis
+
+from .errors import Declined, Trimmed
+from .node import Node
+
+if TYPE_CHECKING:
+    from .cluster import Cluster
+
+# How long a node holds a request while it has nothing new. It must be less than `socket_timeout`.
+BLOCK_MS = 500
+
+
+class Change(NamedTuple):
+    """One record, and the keys that it wrote, deleted or expired.
+
+    `keys` is None if the database was flushed or swapped. Any key may then have changed.
+    """
+
+    position: int
+    keys: list[Any] | None
+
+
+class Changes:
+    """An endless iterator over the records after the position `after`, or else after the present.
+
+    It stays with one node until that fails. `match` is a pattern for the keys, as in `SCAN`, and
+    `count` is the most records to fetch at a time. After `Unavailable`, it can be used again.
+    """
+
+    def __init__(
+        self,
+        cluster: "Cluster",
+        after: int | None = None,
+        *,
+        match: str | bytes | None = None,
+        count: int = 10_000,
+    ) -> None:
+        self._cluster = cluster
+        self._options = ("COUNT", count, *(() if match is None else ("MATCH", match)))
+        self._node: Node | None = None
+        self._fetched: deque[Change] = deque()
+        if after is None:
+            after = cluster.run(lambda node: node.ask([("CHANGES", "$")])[0], on_primary=False)
+        self._fetched_to = int(after)
+
+    @property
+    def position(self) -> int:
+        """Every change up to here has been given out. Save it, and resume with it as `after`."""
+        return self._fetched[0].position - 1 if self._fetched else self._fetched_to
+
+    def __iter__(self) -> "Changes":
+        return self
+
+    def __next__(self) -> Change:
+        while not self._fetched:
+            self._fetch()
+        return self._fetched.popleft()
+
+    def poll(self) -> list[Change]:
+        """The next changes, or none if there are none within half a second."""
+        if not self._fetched:
+            self._fetch()
+        changes = list(self._fetched)
+        self._fetched.clear()
+        return changes
+
+    def _fetch(self) -> None:
+        trimmed: set[Node] = set()
+
+        def attempt(node: Node) -> None:
+            request = ("CHANGES", self._fetched_to, "BLOCK", BLOCK_MS, *self._options)
+            try:
+                last, records = node.parse("CHANGES", node.ask([request]), {})
+            except redis.ResponseError as error:
+                if not str(error).startswith("TRIMMED"):
+                    raise
+                # Another node may have more log. By this one's second turn, all have been asked.
+                if node in trimmed:
+                    raise Trimmed(f"{node.address}: {error}") from error
+                trimmed.add(node)
+                raise Declined(f"{node.address}: {error}") from error
+            self._fetched.extend(Change(*record) for record in records)
+            self._fetched_to, self._node = last, node
+
+        if self._node is not None:
+            try:
+                attempt(self._node)
+            except Declined:
+                trimmed.clear()
+                self._node = None
+        if self._node is None:
+            self._cluster.run(attempt, on_primary=False)

@@ -1,0 +1,92 @@
+//! Runs `CHANGES`, and has it wait. [`crate::change_feed`] makes the reply.
+
+use std::time::{Duration, Instant};
+
+use abreast_cluster::{Service, Unavailable};
+use abreast_log::Position;
+use abreast_store::IoMode;
+
+use super::{Handled, Session};
+use crate::change_feed::{Failure, Page, Query, gap_error};
+use crate::client::memory;
+use crate::commands::sentinel::Port;
+use crate::errors;
+use crate::exec::runner::{Pause, RequestFlags, limit_work, wait_or_refuse};
+
+/// How often a request that waits checks that the node is still fresh. On a node that is cut off it
+/// must fail, so that its consumer goes to another.
+const FRESHNESS_POLL: Duration = Duration::from_millis(500);
+
+impl Session {
+    pub(super) fn changes(&mut self, words: &[&[u8]], flags: RequestFlags) -> Handled {
+        let handled = match Query::parse(words) {
+            _ if self.client.port == Port::Sentinel => self.error(errors::SENTINEL_ONLY),
+            Ok(query) => self.run_changes(&query, flags),
+            Err(error) => self.error(error),
+        };
+        self.changes_read_to.take_if(|_| handled.is_ok());
+        handled
+    }
+
+    fn run_changes(&mut self, query: &Query<'_>, flags: RequestFlags) -> Handled {
+        self.client.server.node.note_log_consumer();
+        if let Some(own_write) = self.output.last_held() {
+            return Err(Pause::Position(own_write, None));
+        }
+        let Some(service) = self.service.clone() else { return self.error(errors::LOADING) };
+        match service.may_read() {
+            Ok(()) => {}
+            Err(Unavailable::Waking) => return Err(Pause::Overload),
+            Err(Unavailable::Ended) if flags.outlasts_service => return Err(Pause::NextService),
+            Err(why) => return self.error(errors::unavailable(why, false)),
+        }
+        let (now, readable) = (Instant::now(), service.store.readable().position);
+        let deadline = *self.deadline.get_or_insert(now + query.block.min(self.max_wait));
+        let after = *self.changes_read_to.get_or_insert(query.after.unwrap_or(readable));
+        let start = self.reply().mark();
+        let page = match after < readable {
+            true => self.read_changes(query, (&service, after), flags.patience)?,
+            false => Some(Page::write_empty(after, &mut self.reply())),
+        };
+        match page {
+            Some(Page { last, records: 0 }) if now < deadline => {
+                self.reply().rewind(start);
+                self.changes_read_to = Some(last);
+                Err(Pause::Position(last.next(), Some(deadline.min(now + FRESHNESS_POLL))))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Replies with the records after a position, or else with an error and returns none.
+    fn read_changes(
+        &mut self,
+        query: &Query<'_>,
+        (service, after): (&Service, Position),
+        patience: IoMode,
+    ) -> Result<Option<Page>, Pause> {
+        if self.account.must_wait() {
+            return Err(Pause::Memory);
+        }
+        if memory::must_drain_first(&self.account, &self.output) {
+            return Err(Pause::Output);
+        }
+        if patience == IoMode::NonBlocking {
+            return Err(Pause::Thread);
+        }
+        let (server, context) = (&self.client.server, self.client.context());
+        let mut reply = self.output.reply(self.client.protocol);
+        let (start, limit) = (reply.mark(), self.account.budget().request_limit());
+        let page = self.account.track(limit, || {
+            limit_work(server.max_cpu, patience, false);
+            query.answer(server.node.log_cursor(service, after), &context, &mut reply)
+        });
+        let Err(failure) = page else { return Ok(page.ok()) };
+        reply.rewind(start);
+        match failure {
+            Failure::Gap(gap) => reply.error(gap_error(&gap)),
+            Failure::OverBudget(why) => reply.error(wait_or_refuse(&self.account, why)?),
+        }
+        Ok(None)
+    }
+}
