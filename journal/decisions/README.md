@@ -11,6 +11,7 @@
 - [Which codec for blocks](block-codec.md)
 - [Blocked commands are run by the thread that writes their key](blocking-commands.md)
 - [One profile, for the program and its tests](build.md)
+- [A change feed that keeps no state](change-feed.md)
 - [Invalidations are queued at the write, and sent at its commit](client-tracking.md)
 - [Large values and long histories](cliffs.md)
 - [The time that keys expire by](cluster-clock.md)
@@ -46,6 +47,7 @@
 - [Notifications come from an observing view and a table of rules](keyspace-notifications.md)
 - [The load generator](load-generator.md)
 - [Headers without locks, and prefetches in bursts](lock-free-headers.md)
+- [Restoring to any position](log-archive.md)
 - [Checks that locate damage in the log](log-checks.md)
 - [Headers end to end, and a tree that can be prefetched](log-structured-headers.md)
 - [Long keys](long-keys.md)

@@ -6,7 +6,9 @@ use std::time::Duration;
 use abreast_security::Credentials;
 use abreast_server::Report;
 use anyhow::{Context, anyhow};
-use redis::{Client, ClientTlsConfig, Connection, ErrorKind, RedisError, TlsCertificates};
+use redis::{
+    Client, ClientTlsConfig, Connection, ErrorKind, RedisError, RedisResult, TlsCertificates,
+};
 use serde::de::DeserializeOwned;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
@@ -31,25 +33,30 @@ impl Access {
         address: &str,
         limit: Option<Duration>,
     ) -> anyhow::Result<Connection> {
-        let open = || {
-            let client = if self.encrypted {
-                let trust = TlsCertificates {
-                    client_tls: self.identity.clone(),
-                    root_cert: self.authority.clone(),
-                };
-                Client::build_with_tls(format!("rediss://{address}"), trust)?
-            } else {
-                Client::open(format!("redis://{address}"))?
-            };
-            let connection = client.get_connection_with_timeout(ANSWER_WITHIN)?;
-            connection.set_read_timeout(limit).map(|()| connection)
-        };
-        let mut connection =
-            open().map_err(explain).with_context(|| format!("cannot reach {address}"))?;
-        if let Some(credentials) = &self.credentials {
-            redis::Cmd::new().arg(credentials.command()).exec(&mut connection).map_err(explain)?;
-        }
+        let opened = self.open(address, limit).map_err(explain);
+        let mut connection = opened.with_context(|| format!("cannot reach {address}"))?;
+        self.sign_in(&mut connection).map_err(explain)?;
         Ok(connection)
+    }
+
+    /// A connection that has yet to [sign in](Self::sign_in).
+    pub(crate) fn open(&self, address: &str, limit: Option<Duration>) -> RedisResult<Connection> {
+        let client = if self.encrypted {
+            let trust = TlsCertificates {
+                client_tls: self.identity.clone(),
+                root_cert: self.authority.clone(),
+            };
+            Client::build_with_tls(format!("rediss://{address}"), trust)?
+        } else {
+            Client::open(format!("redis://{address}"))?
+        };
+        let connection = client.get_connection_with_timeout(ANSWER_WITHIN)?;
+        connection.set_read_timeout(limit).map(|()| connection)
+    }
+
+    pub(crate) fn sign_in(&self, connection: &mut Connection) -> RedisResult<()> {
+        let sign_in = |it: &Credentials| redis::Cmd::new().arg(it.command()).exec(connection);
+        self.credentials.as_ref().map_or(Ok(()), sign_in)
     }
 
     pub(crate) fn ask<T: DeserializeOwned>(

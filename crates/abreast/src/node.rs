@@ -18,7 +18,7 @@ use crate::security::{Coordinator, Ports, Security};
 use crate::{allocator, machine, repair, resident};
 
 /// Less would not hold the log's buffers and one checkpoint.
-const MIN_MEMORY: ByteSize = ByteSize::mib(16);
+pub(crate) const MIN_MEMORY: ByteSize = ByteSize::mib(16);
 /// With this many, the threads that serve clients wait for a hot key a quarter of the time. So beyond
 /// this their number grows more slowly with the cores.
 const MANY_THREADS: usize = 16;

@@ -10,7 +10,7 @@ pub(crate) mod export;
 mod follow;
 pub(crate) mod import;
 mod load;
-mod report;
+pub(crate) mod report;
 mod source;
 mod survey;
 mod translate;

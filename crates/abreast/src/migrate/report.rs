@@ -16,12 +16,12 @@ const QUOTED_BYTES: usize = 256;
 static BARS: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
 
 /// Prints a line on stderr, above any progress bar.
-pub(super) fn note(text: impl Display) {
+pub(crate) fn note(text: impl Display) {
     BARS.suspend(|| anstream::eprintln!("{text}"));
 }
 
 /// A line that is shown only on a terminal, until it is dropped.
-pub(super) fn progress(template: &str, len: u64) -> ProgressBar {
+pub(crate) fn progress(template: &str, len: u64) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the template is valid");
     let bar = BARS.add(ProgressBar::new(len).with_style(style));
     bar.enable_steady_tick(Duration::from_millis(200));

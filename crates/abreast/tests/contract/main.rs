@@ -17,6 +17,7 @@ mod databases;
 mod failed_node;
 mod full_disk;
 mod hashing;
+mod log_archive;
 mod losses;
 mod memory;
 mod moves;

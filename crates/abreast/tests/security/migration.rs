@@ -1,4 +1,4 @@
-//! Passwords and TLS on both sides of `abreast import`, and for `abreast export`.
+//! Passwords and TLS on both sides of `abreast import`, and for `abreast export` and `abreast backup`.
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
@@ -76,4 +76,39 @@ fn data_goes_in_and_out_with_passwords_and_tls_on_both_sides() {
     assert!(follower.wait().unwrap().success() && has_begun && replies == "[2 1]");
     export("ann").success();
     assert_eq!(Redis::start(&cluster, 6, Some(&file), &[]).connect().ask("GET a"), "2");
+}
+
+#[test]
+fn only_an_administrator_follows_the_log_and_it_goes_over_tls() {
+    let mut cluster = guarded(2);
+    let ours = Certificates::new(cluster.dir(), "ours", "127.0.0.1");
+    cluster.options.extend(ours.options().into_iter().chain(["--tls".into()]));
+    (0..2).for_each(|node| cluster.start_node(node));
+    let command = |name: &str, user: &str, password: &str| {
+        let mut command = abreast();
+        command.args([
+            name,
+            &cluster.address(1),
+            "--tls",
+            "--tls-ca",
+            &ours.authority,
+            "--user",
+            user,
+        ]);
+        if name == "backup" {
+            command.arg(cluster.dir().join("backup")).arg("--follow");
+        }
+        command.env("ABREAST_PASSWORD", password);
+        command
+    };
+    wait_until("the cluster serves", || {
+        run(&mut command("verify", "ann", "sesame-a")).status.success()
+    });
+    assert!(run(&mut command("backup", "wes", "sesame-w")).failure().contains("no permissions"));
+    assert!(run(&mut command("backup", "ann", "wrong")).failure().contains("invalid username"));
+    let mut follower = command("backup", "ann", "sesame-a").stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let has_begun = lines.any(|line| line.unwrap().starts_with("Following"));
+    kill_process(Pid::from_child(&follower), Signal::INT).unwrap();
+    assert!(follower.wait().unwrap().success() && has_begun);
 }

@@ -5,6 +5,17 @@
 //! runs, so nothing pauses and nothing is copied until the operator fetches them. The digest
 //! goes with the files. It is one that the primary also found, and it is worked out again from the
 //! files after they are fetched and after they are restored.
+//!
+//! An archive may also have the committed log after its copy. A node's [`log_source`] gives it out in
+//! pieces, a follower's [`log_writer`] adds those, and a restore can [`roll_forward`] to any position.
+
+pub(crate) mod coverage;
+mod log_files;
+pub(crate) mod log_reader;
+pub(crate) mod log_source;
+pub(crate) mod log_writer;
+pub(crate) mod restore;
+pub(crate) mod roll_forward;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -14,20 +25,21 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{Mark, Position, Writer};
-use abreast_replication::{Command, Config, FormatLevel, Name, SupportedLevels};
+use abreast_log::{Mark, Position};
+use abreast_replication::{Command, FormatLevel, Name, SupportedLevels};
 use abreast_store::{Digest, Export, ExportedFile, Store};
-use abreast_vfs::{File, Open, TempDir};
+use abreast_vfs::Open;
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 
+use self::coverage::{Coverage, Until};
+use self::log_source::CannotFollow;
 use crate::admin::requests;
-use crate::coordinator;
 use crate::data_dir::format;
-use crate::data_dir::{DataDir, write_json};
+use crate::data_dir::write_json;
 use crate::runtime::shared::Shared;
 use crate::transfer::send::wait_until_mended;
-use crate::{Error, RequestError, Storage, Tuning, Url, Verification, clock};
+use crate::{Error, RequestError, Storage, Verification, clock};
 
 /// An archive's format is the format level of the cluster that it was taken from.
 const FORMATS: RangeInclusive<u32> = format::since(6);
@@ -67,6 +79,18 @@ pub enum BackupError {
     /// A restore never replaces anything.
     #[error("the data folder is not empty: it has `{0}`")]
     NotEmpty(String),
+    /// A restore was asked for a point that the archive does not have.
+    #[error("the backup does not cover {0}. It covers {1}")]
+    NotCovered(Until, Coverage),
+    /// A follower takes only a folder that is empty, or is a backup.
+    #[error("it is not empty, and is no finished backup: it has `{0}` but no {MANIFEST}")]
+    Occupied(String),
+    /// An archive has one follower at a time.
+    #[error("another `abreast backup --follow` is using it")]
+    Followed,
+    /// A piece of log does not continue the archive.
+    #[error(transparent)]
+    CannotFollow(#[from] CannotFollow),
     /// A disk or the coordinator failed.
     #[error(transparent)]
     Other(#[from] Error),
@@ -206,12 +230,6 @@ impl Archive {
     }
 }
 
-/// Empty at the end of the file.
-fn read_chunk(file: &dyn File, offset: u64) -> io::Result<Vec<u8>> {
-    let mut chunk = vec![0; file.size()?.saturating_sub(offset).min(CHUNK_SIZE) as usize];
-    file.read_exact_at(&mut chunk, offset).map(|()| chunk)
-}
-
 /// Holds a checkpoint that has every write acknowledged before the call.
 pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
     for _ in 0..ATTEMPTS {
@@ -299,72 +317,6 @@ fn confirm(found: Verification, own: Name, primary: Name) -> Option<(Digest, Vec
     let agreeing = found.members.into_iter().filter(|member| member.digest == Ok(digest));
     let names: Vec<_> = agreeing.map(|member| member.name).collect();
     (names.len() >= 2 && names.contains(&primary.to_string())).then_some((digest, names))
-}
-
-/// Creates a cluster, as [`init`](crate::init) does, that goes on from `backup`. `dir` becomes the
-/// first member's data folder, and the others copy from that member when they start.
-/// Blocks, and must not be called from a runtime's thread.
-pub fn restore(
-    storage: &Storage,
-    backup: &Path,
-    dir: &Path,
-    url: Url,
-    members: Vec<(String, String)>,
-) -> Result<Manifest, BackupError> {
-    let manifest = Manifest::read(storage, backup)?;
-    let mut config = coordinator::first_config(members)?;
-    // Epochs must go on rising. And with this floor, no member that lacks the data can be elected.
-    (config.epoch, config.floor) = (manifest.mark.epoch, manifest.mark.into());
-    config.epoch_ids.insert(manifest.mark.epoch, manifest.mark.epoch_id);
-    coordinator::ensure_vacant(&url)?;
-    let _folder = restore_folder(storage, (backup, &manifest), dir, &config)?;
-    // The cluster comes last, so that it never exists without its data.
-    coordinator::create(url, config, manifest.hash_secret)?;
-    Ok(manifest)
-}
-
-/// Makes the empty `dir` the data folder of the first member, durably, and returns it locked.
-pub(crate) fn restore_folder(
-    storage: &Storage,
-    (backup, manifest): (&Path, &Manifest),
-    dir: &Path,
-    config: &Config,
-) -> Result<DataDir, BackupError> {
-    let vfs = &storage.vfs;
-    let names = if vfs.exists(dir)? { vfs.list(dir)? } else { Vec::new() };
-    if let Some(name) = names.iter().find(|name| !is_debris(name)) {
-        return Err(BackupError::NotEmpty(name.clone()));
-    }
-    let folder = DataDir::lock(vfs, dir)?;
-    for name in names.iter().filter(|name| TempDir::is_name(name)) {
-        vfs.remove_dir_all(&dir.join(name))?;
-    }
-    let copy = TempDir::new_in(vfs, dir)?;
-    manifest.copy_files(storage, copy.path(), |name, offset| {
-        let file = vfs.open(&backup.join(name), Open::Read);
-        let chunk = file.and_then(|file| read_chunk(&*file, offset));
-        chunk.map_err(|error| BackupError::Damaged(format!("{name}: {error}")))
-    })?;
-    match manifest.check(storage, copy.path()) {
-        // It may be the only backup, and has lost nothing.
-        Err(BackupError::Blemished(_)) => {
-            let (engine, secret) = (&*storage.engine, &manifest.hash_secret);
-            abreast_store::mend(engine, copy.path(), secret).map_err(Error::from)?;
-        }
-        outcome => outcome?,
-    }
-
-    folder.claim(config, config.members[0].name, manifest.hash_secret)?;
-    folder.swap_store(copy.path())?;
-    let log =
-        Writer::open_after(vfs, &folder.log(), Tuning::default().segment_bytes, Position::ZERO);
-    log.and_then(|mut log| log.reset(manifest.mark)).map_err(Error::from)?;
-    Ok(folder)
-}
-
-/// What a new filesystem has in it, or a restore that was refused or interrupted has left.
-fn is_debris(name: &str) -> bool {
-    name == "lost+found" || name == "lock" || TempDir::is_name(name)
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use abreast_vfs::Vfs;
 use abreast_vfs::sim::{Outcome, SimDisk, crash_at_every_operation, for_each_seed};
 
 use super::{DIR, Member, checkpoint_files, mark, storage};
-use crate::admin::archive::restore_folder;
+use crate::admin::archive::restore::restore_folder;
 use crate::{BackupError, Manifest};
 
 const ARCHIVE: &str = "/archives/monday";
@@ -20,7 +20,7 @@ enum Done {
     Restored,
 }
 
-fn manifest_of(files: &[(String, Vec<u8>)]) -> Manifest {
+pub(super) fn manifest_of(files: &[(String, Vec<u8>)]) -> Manifest {
     let (storage, dir) = (storage(&SimDisk::new(0).vfs()), Path::new("/"));
     for (name, bytes) in files {
         storage.vfs.write_atomically(&dir.join(name), bytes).unwrap();
@@ -50,7 +50,7 @@ fn an_archive_with_a_manifest_is_whole_and_a_restored_folder_has_its_data() {
         vfs.create_dir(archive)?;
         manifest.save(&storage(vfs), archive, fetch)?;
         *done = Done::Saved;
-        restore_folder(&storage(vfs), (archive, &manifest), Path::new(DIR), &member.config)?;
+        restore_folder(&storage(vfs), (archive, &manifest, None), Path::new(DIR), &member.config)?;
         *done = Done::Restored;
         Ok(())
     };

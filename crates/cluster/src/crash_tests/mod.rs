@@ -1,6 +1,7 @@
 //! A node's files on a simulated disk, crashed at every operation and again during recovery.
 
 mod archive;
+mod archived_log;
 mod folder;
 mod migration;
 mod nodes;

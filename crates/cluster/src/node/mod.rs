@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use abreast_log::{EpochId, Position};
+use abreast_log::{EpochId, Mark, Position};
 use abreast_replication::{
     Command, FormatLevel, Halt, History, Input, LogId, Name, Stamp, Start, SupportedLevels,
 };
@@ -42,8 +42,8 @@ use crate::wal::queue::Disk;
 use crate::wal::retention::Retention;
 use crate::wal::tail::Tail;
 use crate::{
-    ClusterClock, CommandError, Error, Holding, Options, RequestError, Secret, Service, Status,
-    Verification,
+    ClusterClock, CommandError, Error, Holding, LogGap, LogPiece, Options, RequestError, Secret,
+    Service, Status, Verification,
 };
 
 /// How long a stopping primary tries to hand over.
@@ -249,6 +249,11 @@ impl Node {
     /// Holds a checkpoint with every write acknowledged so far, whose digest the primary shares.
     pub async fn backup(&self) -> Result<Archive, BackupError> {
         archive::take(&self.shared).await
+    }
+
+    /// The committed log after `after`, for `abreast backup --follow`. It may wait for the disk.
+    pub fn log_piece(&self, service: &Service, after: Option<Mark>) -> Result<LogPiece, LogGap> {
+        archive::log_source::read(&self.shared, service, after)
     }
 
     /// Returns the store once its last checkpoint has every write acknowledged so far.

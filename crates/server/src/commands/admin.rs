@@ -19,7 +19,7 @@ use crate::stats::quote::{Clip, quoted, shown};
 
 const USAGE: &str = "ERR ABREAST takes STATUS, VERIFY, SWITCHOVER [name], MEMBER-ADD name address, \
     MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS [position], RESET-CLOCK, \
-    FINISH-UPGRADE, BACKUP or BACKUP-READ file offset";
+    FINISH-UPGRADE, BACKUP, BACKUP-READ file offset or BACKUP-LOG [mark]";
 
 /// The subcommands that leave a line in the node's log.
 const LOGGED: [&str; 10] = [
@@ -106,6 +106,7 @@ pub(crate) fn task(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> AdminT
             ("backup-read", [file, offset]) => {
                 read_backup(held, file.clone(), offset.parse().map_err(|_| USAGE)?).await
             }
+            ("backup-log", after @ ([] | [_])) => read_log(node, after.first()).await,
             _ => Err(USAGE.to_owned()),
         }
     })
@@ -115,6 +116,15 @@ async fn read_backup(held: HeldBackup, file: String, offset: u64) -> Answer {
     let read = move || {
         let backup = held.get().ok_or("ERR send ABREAST BACKUP first")?;
         backup.read(&file, offset).map_err(|error| format!("ERR cannot read that file: {error}"))
+    };
+    tokio::task::spawn_blocking(read).await.expect("a read does not panic").map(Body::Bulk)
+}
+
+async fn read_log(node: Arc<Node>, after: Option<&String>) -> Answer {
+    let after = after.map(|json| serde_json::from_str(json)).transpose().map_err(|_| USAGE)?;
+    let read = move || {
+        let piece = node.log_piece(&*node.service().ok_or(crate::errors::LOADING)?, after);
+        piece.map(|piece| piece.encode()).map_err(|gap| format!("TRYAGAIN {gap}"))
     };
     tokio::task::spawn_blocking(read).await.expect("a read does not panic").map(Body::Bulk)
 }

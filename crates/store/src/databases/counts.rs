@@ -38,6 +38,11 @@ fn field(secret: &HashSecret, space: Space) -> [u8; 22] {
     field
 }
 
+/// Whether a member of the expiry index is a count, and not a key's entry.
+pub(crate) fn is_count(secret: &HashSecret, member: &[u8]) -> bool {
+    member.starts_with(&field(secret, Space::ZERO)[..18])
+}
+
 fn decode(mut value: &[u8]) -> Totals {
     let mut next = || varint::take(&mut value).expect("a count is two varints") as i64;
     Totals { keys: next(), expiring: next() }

@@ -1,5 +1,9 @@
 //! `abreast backup`, `abreast check-backup` and `abreast restore`.
 
+mod follow;
+mod restore;
+mod sources;
+
 use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -11,7 +15,6 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 
 use crate::access::{Access, explain};
-use crate::security::Coordinator;
 use crate::target::Target;
 
 const CHUNK_WITHIN: Duration = Duration::from_secs(60);
@@ -24,35 +27,32 @@ pub(crate) enum Command {
         node: Target,
         /// The folder to create.
         folder: PathBuf,
-        /// The most to fetch in a second, so that the node's disk and network have room to spare.
+        /// The most of the copy to fetch in a second, so that the node's disk and network have room to spare.
         #[arg(long, value_name = "SIZE", default_value = "100MiB")]
         rate: ByteSize,
+        // Off by default, since the command then never ends and its folder grows by all that is
+        // written. With it a restore loses about a second of writes, and not all since the copy.
+        // Run it wherever that matters. See journal/decisions/log-archive.md.
+        /// After the copy, go on adding the committed log until stopped. Run again, it resumes.
+        #[arg(long)]
+        follow: bool,
     },
-    /// Reads all of a backup, and compares it with its digest.
+    /// Reads all of a backup and its log, checks them, and says what they cover.
     CheckBackup {
         /// The backup.
         folder: PathBuf,
     },
     /// Creates a new cluster from a backup. Run it on the first member's machine, in place of `init`.
-    Restore {
-        /// The backup.
-        folder: PathBuf,
-        /// The first member's data folder, which must be empty.
-        #[arg(long, env = "ABREAST_DIR")]
-        dir: PathBuf,
-        /// Each member's name and peer address.
-        #[arg(long, value_name = "NAME=HOST:PORT,…", env = "ABREAST_MEMBERS", required = true)]
-        #[arg(value_delimiter = ',', value_parser = crate::parse_member)]
-        members: Vec<(String, String)>,
-        #[command(flatten)]
-        coordinator: Coordinator,
-    },
+    Restore(restore::Args),
 }
 
 pub(crate) fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Backup { node, folder, rate } => {
+        Command::Backup { node, folder, rate, follow } => {
             ensure!(rate.as_u64() > 0, "--rate must be more than 0");
+            if follow {
+                return follow::run(&node, &folder, rate);
+            }
             let access = node.access()?;
             fs::DirBuilder::new()
                 .mode(0o700)
@@ -65,20 +65,8 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
             describe(&manifest);
             println!("Saved in {}, and checked.", folder.display());
         }
-        Command::CheckBackup { folder } => {
-            let manifest = Manifest::read(&Storage::default(), &folder)?;
-            manifest.check(&Storage::default(), &folder)?;
-            describe(&manifest);
-            println!("The backup is whole.");
-        }
-        Command::Restore { folder, dir, members, coordinator } => {
-            let first = members[0].0.clone();
-            let (storage, url) = (Storage::default(), coordinator.url()?);
-            describe(&abreast_cluster::restore(&storage, &folder, &dir, url, members)?);
-            println!(
-                "Restored and checked. Start {first} on that folder, and the rest on empty ones."
-            );
-        }
+        Command::CheckBackup { folder } => restore::check(&folder)?,
+        Command::Restore(args) => restore::restore(args)?,
     }
     Ok(())
 }

@@ -1,0 +1,242 @@
+//! `abreast backup --follow`, and `abreast restore --until`.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::common::{Cluster, Connection, Finished, abreast, cli, eventually, run, wait_until};
+use crate::losses::wait_for_status;
+use crate::{noise, write};
+
+/// A backup's folder, and its follower while that runs.
+struct Archive {
+    shelf: TempDir,
+    folder: String,
+    follower: Option<Child>,
+}
+
+/// The word that follows the last `label` in `text`.
+#[track_caller]
+fn word_after(text: &str, label: &str) -> String {
+    let (_, rest) = text.rsplit_once(label).unwrap_or_else(|| panic!("no `{label}` in {text}"));
+    rest.split_whitespace().next().unwrap().trim_end_matches([',', '.', ':']).to_owned()
+}
+
+impl Archive {
+    fn following(cluster: &Cluster, node: usize) -> Self {
+        let shelf = TempDir::new().unwrap();
+        let folder = shelf.path().join("backup").to_str().unwrap().to_owned();
+        let mut archive = Self { shelf, folder, follower: None };
+        archive.start(cluster, node);
+        wait_until("it follows", || archive.output().contains("Following the log"));
+        archive
+    }
+
+    fn start(&mut self, cluster: &Cluster, node: usize) {
+        let (mut command, log) = (abreast(), File::create(self.output_path()).unwrap());
+        command.args(["backup", &cluster.address(node), &self.folder, "--follow"]);
+        self.follower = Some(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
+    }
+
+    fn output_path(&self) -> PathBuf {
+        self.shelf.path().join("follower.log")
+    }
+
+    fn output(&self) -> String {
+        fs::read_to_string(self.output_path()).unwrap()
+    }
+
+    /// Waits for the follower to end, after `signal` or by itself.
+    fn end(&mut self, signal: Option<Signal>) -> Finished {
+        let follower = self.follower.as_mut().unwrap();
+        signal.inspect(|signal| kill_process(Pid::from_child(follower), *signal).unwrap());
+        let status = eventually("the follower ends", || follower.try_wait().unwrap());
+        Finished { status, stdout: self.output(), stderr: String::new() }
+    }
+
+    fn check(&self) -> Finished {
+        cli(&["check-backup", &self.folder])
+    }
+
+    fn wait_for(&self, position: i64) {
+        wait_until("the archive has the position", || {
+            let report = self.check().success();
+            word_after(report.split(", and the times").next().unwrap(), " to ")
+                .parse::<i64>()
+                .unwrap()
+                >= position
+        });
+    }
+
+    /// Two nodes that have not been started, and what the restore said.
+    fn restore(&self, options: &[&str]) -> (Cluster, Finished) {
+        let cluster = Cluster::create(2);
+        fs::remove_dir_all(cluster.dir().join("coordinator")).unwrap();
+        let (mut command, members) = (abreast(), [0, 1].map(|node| cluster.member(node)).join(","));
+        command.args(["restore", &self.folder, "--members", &members, "--memory", "256MiB"]);
+        command.args(["--coordinator", &cluster.coordinator(), "--dir"]).arg(cluster.node_dir(0));
+        let finished = run(command.args(options));
+        (cluster, finished)
+    }
+}
+
+impl Drop for Archive {
+    fn drop(&mut self) {
+        self.follower.iter_mut().for_each(|it| drop(it.kill().and_then(|()| it.wait())));
+        if std::thread::panicking() {
+            crate::common::print_logs(self.shelf.path());
+        }
+    }
+}
+
+/// Writes, and gives the record's position.
+fn position_of(primary: &mut Connection, request: &str) -> i64 {
+    write(primary, &Vec::from_iter(format!("AT 0 0 {request}").split(' '))).list()[0].int()
+}
+
+/// A time by the cluster's clock, in RFC 3339, that is after all earlier writes and before all later ones.
+fn moment(primary: &mut Connection) -> String {
+    let mut now_ms = || {
+        let time = primary.ask("TIME");
+        let [seconds, micros] =
+            [0, 1].map(|at| time.list()[at].to_string().parse::<u64>().unwrap());
+        seconds * 1000 + micros / 1000
+    };
+    let ms = now_ms();
+    // The log's time can be held back by a heartbeat or three.
+    wait_until("the clock moves on", || now_ms() > ms + 1000);
+    let date = format!("--date=@{}.{:03}", ms / 1000, ms % 1000);
+    run(Command::new("date").args([&date, "--rfc-3339=ns"])).success().trim().to_owned()
+}
+
+#[test]
+fn a_flushall_is_undone_though_the_primary_and_the_follower_were_killed_before_it() {
+    let mut cluster = Cluster::start(3);
+    position_of(&mut cluster.connect_primary(), "RPUSH list copied");
+    let mut archive = Archive::following(&cluster, 0);
+    let second = cli(&["backup", &cluster.address(1), &archive.folder, "--follow"]).failure();
+    assert!(second.contains("another `abreast backup --follow`"), "{second}");
+    cluster.kill(0);
+    let primary = &mut cluster.connect_primary();
+    archive.wait_for(position_of(primary, "RPUSH list failed-over"));
+    archive.end(Some(Signal::KILL));
+    position_of(primary, "RPUSH list resumed");
+    // The node that it is given is still down.
+    archive.start(&cluster, 0);
+    archive.wait_for(position_of(primary, "SET expiring 1 EX 10000"));
+    cluster.start_all();
+    let verified = eventually("all agree", || {
+        Some(cluster.admin("verify", &[])).filter(|it| it.status.success())
+    });
+    let primary = &mut cluster.connect_primary();
+    let before = moment(primary);
+    let flush = position_of(primary, "FLUSHALL");
+    position_of(primary, "SET later 1");
+    archive.end(Some(Signal::TERM)).success();
+    assert_eq!(word_after(&archive.check().success(), "Record "), flush.to_string());
+
+    for until in [before, (flush - 1).to_string()] {
+        let (mut restored, said) = archive.restore(&["--until", &until]);
+        let digest = word_after(&said.success(), "digest ");
+        assert!(verified.stdout.contains(&digest), "{digest} is not in {}", verified.stdout);
+        restored.start_all();
+        assert!(restored.admin("verify", &[]).success().contains(&digest));
+        assert_eq!(
+            restored.connect_primary().ask("LRANGE list 0 -1"),
+            "[copied failed-over resumed]"
+        );
+        archive.start(&restored, 0);
+        assert!(archive.end(None).failure().contains("another cluster"));
+    }
+    assert!(archive.restore(&[]).1.success().contains(": 1 keys at "));
+    for until in ["0", "99999999", "2001-01-01T00:00:00Z", "2999-01-01T00:00:00Z"] {
+        let (restored, said) = archive.restore(&["--until", until]);
+        assert!(said.failure().contains("It covers positions ") && !restored.node_dir(0).exists());
+    }
+}
+
+#[test]
+fn a_position_inside_a_batch_has_its_own_keys_and_counts() {
+    let cluster = Cluster::start(2);
+    let primary = &mut cluster.connect_primary();
+    primary.pipeline(&["SET a 1 EX 10000", "SET b 1"]);
+    let archive = Archive::following(&cluster, 1);
+    // After each, the keys of database 0 and those of them that have a deadline.
+    let steps = [
+        ("SET c 1 EX 10000", (3, 2)),
+        ("PERSIST a", (3, 1)),
+        ("MOVE c 1", (2, 0)),
+        ("EXPIRE b 20000", (2, 1)),
+        ("FLUSHALL", (0, 0)),
+        ("SET a 2 EX 10000", (1, 1)),
+        ("MSET d 1 e 1", (3, 1)),
+    ];
+    let replies = primary.pipeline(&steps.map(|(request, _)| format!("AT 0 0 {request}")));
+    for (reply, (request, (keys, expiring))) in replies.list().iter().zip(steps) {
+        let position = reply.list()[0].int();
+        archive.wait_for(position);
+        let (mut restored, said) = archive.restore(&["--until", &position.to_string()]);
+        said.success();
+        restored.start_all();
+        let info = restored.connect_primary().pipeline(&["SET new 1", "DBSIZE"]);
+        assert_eq!(info.list()[1].int(), keys + 1, "{request}");
+        let line = format!("db0:keys={},expires={expiring},", keys + 1);
+        wait_until(&line, || {
+            restored.connect_primary().ask("INFO keyspace").to_string().contains(&line)
+        });
+    }
+}
+
+#[test]
+fn a_plain_backup_can_be_followed_until_the_log_is_trimmed() {
+    let cluster = Cluster::start_with(2, &["--keep-log", "0"]);
+    let mut archive = Archive::following(&cluster, 0);
+    archive.end(Some(Signal::INT)).success();
+    fs::remove_dir_all(&archive.folder).unwrap();
+    cli(&["backup", &cluster.address(0), &archive.folder]).success();
+    let other = Cluster::start(2);
+    archive.start(&other, 0);
+    assert!(archive.end(None).failure().contains("another cluster"));
+    drop(other);
+    let (primary, value) = (&mut cluster.connect_primary(), noise(1, 1 << 20));
+    let kept = position_of(primary, "SET kept 1");
+    archive.start(&cluster, 0);
+    archive.wait_for(kept);
+    archive.end(Some(Signal::KILL));
+    wait_until("the logs are trimmed", || {
+        (0..8).for_each(|_| drop(write(primary, &[&b"SET"[..], b"large", &value])));
+        (0..2).all(|node| {
+            cluster.connect(node).ask(&format!("CHANGES {} COUNT 1", kept + 9)).code() == "TRIMMED"
+        })
+    });
+    archive.start(&cluster, 0);
+    assert!(archive.end(None).failure().contains("has been trimmed"));
+    assert!(archive.restore(&[]).1.success().contains(": 1 keys at "));
+}
+
+#[test]
+fn a_follower_stops_where_an_accepted_loss_has_changed_the_history_and_keeps_the_lost_writes() {
+    let mut cluster = Cluster::start(3);
+    let mut archive = Archive::following(&cluster, 0);
+    cluster.kill(2);
+    archive.wait_for(position_of(&mut cluster.connect_primary(), "SET lost 1"));
+    for node in 0..2 {
+        cluster.kill(node);
+        fs::remove_dir_all(cluster.node_dir(node)).unwrap();
+    }
+    (0..3).for_each(|node| cluster.start_node(node));
+    wait_for_status(&cluster, 2, "accept the loss");
+    wait_until("it is accepted", || {
+        cli(&["accept-loss", &cluster.address(2), "--yes"]).status.success()
+    });
+    cluster.wait_ready();
+    cluster.connect_primary().pipeline(&["INCR new"; 10]);
+    assert!(archive.end(None).failure().contains("no longer has the backup's last record"));
+    let (mut restored, said) = archive.restore(&[]);
+    said.success();
+    restored.start_all();
+    assert_eq!(restored.connect_primary().ask("MGET lost new"), "[1 nil]");
+}

@@ -1,0 +1,227 @@
+//! Reads an archive's [log](super::log_files), even while a follower adds to it. It changes nothing.
+
+use std::collections::VecDeque;
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use abreast_log::{Batch, Mark, Position, Write};
+use abreast_vfs::{File, Open, Vfs};
+use abreast_view::{Database, DatabaseMap};
+use bytes::Bytes;
+
+use super::coverage::{Coverage, TimeOfDay, Until};
+use super::log_files::{GROUP_HEADER_SIZE, LogState, group_size, segment_path, segments};
+use super::{BackupError, Manifest};
+use crate::Storage;
+
+/// How many of the last flushes a check lists.
+const LISTED_FLUSHES: usize = 20;
+
+/// The log of an archive, from its copy on. It is empty if the archive has never been followed.
+#[derive(Debug)]
+pub struct ArchivedLog {
+    vfs: Arc<dyn Vfs>,
+    dir: PathBuf,
+    /// The end of the copy.
+    start: Mark,
+    /// What it covered when it was opened.
+    pub coverage: Coverage,
+}
+
+/// A record that flushed or swapped databases.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Flush {
+    /// Its position.
+    pub position: Position,
+    /// The time of its batch.
+    pub time: TimeOfDay,
+    /// Those databases.
+    pub databases: Vec<Database>,
+}
+
+impl ArchivedLog {
+    /// Opens the log of the archive in `dir`, whose copy is `copy`.
+    pub fn open(storage: &Storage, dir: &Path, copy: &Manifest) -> Result<Self, BackupError> {
+        let mut log = Self::assume_end(storage, dir, copy, copy.mark.position);
+        // A follower begins the log before it takes the copy, and may have stopped short of that.
+        if let Some(state) = LogState::read(&storage.vfs, dir)?
+            && state.end.position >= copy.mark.position
+        {
+            (log.coverage.positions[1], log.coverage.times[1]) =
+                (state.end.position, state.complete_at);
+        }
+        Ok(log)
+    }
+
+    /// For a log whose state is damaged: takes it to reach `end`. Reading it fails if it does not.
+    pub fn assume_end(storage: &Storage, dir: &Path, copy: &Manifest, end: Position) -> Self {
+        let (start, from) = (copy.mark, TimeOfDay::of(copy.mark));
+        let coverage =
+            Coverage { positions: [start.position, end.max(start.position)], times: [from; 2] };
+        Self { vfs: Arc::clone(&storage.vfs), dir: dir.to_owned(), start, coverage }
+    }
+
+    /// The position that `until` stands for. To find that of a time, it reads the whole log.
+    pub fn find(&self, until: Until) -> Result<Position, BackupError> {
+        let Coverage { positions: [first, last], times: [from, to] } = self.coverage;
+        let found = match until {
+            Until::Position(position) => Some(position).filter(|it| (first..=last).contains(it)),
+            Until::Time(time) if time > to => None,
+            Until::Time(time) => {
+                let (mut found, mut has_passed) = ((from <= time).then_some(first), false);
+                // `reset-clock` takes the time back, so the first later batch does not end the search.
+                for batch in self.batches()? {
+                    match batch {
+                        Ok(batch) if TimeOfDay::of(batch.end()) > time => has_passed = true,
+                        Ok(batch) => (found, has_passed) = (Some(batch.end().position), false),
+                        Err(_) if has_passed => break,
+                        Err(damage) => return Err(damage),
+                    }
+                }
+                found
+            }
+        };
+        found.ok_or(BackupError::NotCovered(until, self.coverage))
+    }
+
+    /// Reads every record, and returns the last few flushes. `progress` is told how far it has come.
+    pub fn check(&self, progress: &dyn Fn(Position)) -> Result<Vec<Flush>, BackupError> {
+        let (mut flushes, mut batches) = (VecDeque::new(), self.batches()?);
+        for batch in &mut batches {
+            let batch = batch?;
+            for (position, record) in batch.records() {
+                let is_wipe = || record.writes().any(|write| write == Write::ClearAll);
+                let map = DatabaseMap::of(record)
+                    .or_else(|| is_wipe().then(|| DatabaseMap::implied(true)));
+                let Some(map) = map else { continue };
+                let databases = Vec::from_iter(Database::all().filter(|it| map.is_replaced(*it)));
+                if !databases.is_empty() {
+                    flushes.push_back(Flush {
+                        position,
+                        time: TimeOfDay::of(batch.end()),
+                        databases,
+                    });
+                    flushes.drain(..flushes.len().saturating_sub(LISTED_FLUSHES));
+                }
+            }
+            progress(batch.end().position);
+        }
+        batches.blemished.map_or(Ok(flushes.into()), |name| Err(BackupError::Blemished(name)))
+    }
+
+    /// Each batch after the copy, in order. The caller must stop at the first error.
+    pub(crate) fn batches(&self) -> Result<Batches<'_>, BackupError> {
+        let mut unread = VecDeque::from(segments(&self.vfs, &self.dir)?);
+        let not_after_start = unread.partition_point(|first| *first <= self.start.position.next());
+        unread.drain(..not_after_start.saturating_sub(1));
+        let (segment, group, blemished) = Default::default();
+        Ok(Batches { log: self, unread, segment, group, end: self.start, blemished })
+    }
+}
+
+pub(crate) struct Batches<'a> {
+    log: &'a ArchivedLog,
+    /// The segments that have yet to be opened.
+    unread: VecDeque<Position>,
+    segment: Option<Segment>,
+    /// What is left of the last group.
+    group: std::vec::IntoIter<Batch>,
+    /// The end of the last batch given.
+    end: Mark,
+    /// A segment that has damage in the padding of a group.
+    blemished: Option<String>,
+}
+
+struct Segment {
+    name: String,
+    file: Box<dyn File>,
+    size: u64,
+    /// That of the next group.
+    offset: u64,
+}
+
+impl Iterator for Batches<'_> {
+    type Item = Result<Batch, BackupError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        (self.end.position < self.log.coverage.positions[1]).then(|| self.next_batch())
+    }
+}
+
+impl Batches<'_> {
+    fn next_batch(&mut self) -> Result<Batch, BackupError> {
+        loop {
+            match self.group.next() {
+                Some(batch) if batch.end().position <= self.log.start.position => {}
+                Some(batch) if batch.follows(self.end) => {
+                    self.end = batch.end();
+                    return Ok(batch);
+                }
+                Some(batch) => {
+                    let name = &self.segment.as_ref().expect("a group is in a segment").name;
+                    let first = batch.header().first();
+                    return Err(self
+                        .damage(format!("{name} has a record out of place, at position {first}")));
+                }
+                None => self.read_group()?,
+            }
+        }
+    }
+
+    fn read_group(&mut self) -> Result<(), BackupError> {
+        let next = self.end.position.next();
+        if let Some(&first) = self.unread.front().filter(|first| **first <= next) {
+            self.unread.pop_front();
+            let file = self.log.vfs.open(&self.log.dir.join(segment_path(first)), Open::Read)?;
+            let name = segment_path(first).display().to_string();
+            self.segment = Some(Segment { name, size: file.size()?, file, offset: 0 });
+        }
+        let Some(segment) = self.segment.as_mut().filter(|it| it.offset < it.size) else {
+            let last = self.log.coverage.positions[1];
+            let last = self.unread.front().map_or(last, |first| last.min(Position(first.0 - 1)));
+            let place = self.segment.as_ref().map_or("its copy", |segment| &segment.name);
+            return Err(self.damage(format!(
+                "there is a gap after {place}: positions {next} to {last} are missing"
+            )));
+        };
+        match segment.read_group() {
+            Ok((batches, is_blemished)) => {
+                self.blemished =
+                    is_blemished.then(|| segment.name.clone()).or(self.blemished.take());
+                self.group = batches.into_iter();
+                Ok(())
+            }
+            Err(why) => {
+                let what = format!("{}, from byte {}: {why}", segment.name, segment.offset);
+                Err(self.damage(what))
+            }
+        }
+    }
+
+    fn damage(&self, what: impl Display) -> BackupError {
+        let (position, time) = (self.end.position, TimeOfDay::of(self.end));
+        BackupError::Damaged(format!(
+            "{what}. It can be restored up to position {position}, of {time}"
+        ))
+    }
+}
+
+impl Segment {
+    /// The batches of the next group, and whether its padding is damaged.
+    fn read_group(&mut self) -> Result<(Vec<Batch>, bool), Box<dyn std::error::Error>> {
+        let mut header = [0; GROUP_HEADER_SIZE];
+        self.file.read_exact_at(&mut header, self.offset)?;
+        let size = u32::from_le_bytes(header) as usize;
+        if size == 0 || self.offset + group_size(size) as u64 > self.size {
+            return Err("a group is cut short, or its size is damaged".into());
+        }
+        let mut bytes = vec![0; group_size(size)];
+        self.file.read_exact_at(&mut bytes, self.offset)?;
+        let mut body = Bytes::from(bytes).split_off(GROUP_HEADER_SIZE);
+        let is_blemished = body.split_off(size).iter().any(|byte| *byte != 0);
+        let batches = Batch::decode_all(body)?;
+        self.offset += group_size(size) as u64;
+        Ok((batches, is_blemished))
+    }
+}

@@ -1,0 +1,188 @@
+//! Adds the pieces that a follower fetches to an archive's [log](super::log_files).
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use abreast_log::{Batch, Mark};
+use abreast_vfs::{File, Open, Vfs};
+
+use super::coverage::TimeOfDay;
+use super::log_files::{LOG_DIR, LogState, group_size, segment_path, segments};
+use super::log_source::{CannotFollow, LogPiece, encoded_size};
+use super::{BackupError, MANIFEST, Manifest};
+use crate::Storage;
+
+/// The follower keeps this locked.
+const LOCK: &str = "follow.lock";
+/// This exists while a follower's copy is being made. If that is cut short, the next begins anew.
+const UNFINISHED: &str = "unfinished";
+const SEGMENT_BYTES: u64 = 64 << 20;
+
+/// The one writer of an archive's log. After an error of the disk it must be dropped.
+#[derive(Debug)]
+pub struct LogWriter {
+    vfs: Arc<dyn Vfs>,
+    dir: PathBuf,
+    _lock: Box<dyn File>,
+    /// None until the copy is whole.
+    copy: Option<Manifest>,
+    /// With all that has been appended. None before the first piece.
+    state: Option<LogState>,
+    /// The segment that this writer has begun, and its size.
+    segment: Option<(Box<dyn File>, u64)>,
+    pub(crate) segment_bytes: u64,
+}
+
+impl LogWriter {
+    /// Locks `dir`, which must be empty or a backup. It drops what an earlier follower left half done.
+    pub fn open(storage: &Storage, dir: &Path) -> Result<Self, BackupError> {
+        let vfs = Arc::clone(&storage.vfs);
+        let names = vfs.list(dir)?;
+        if !names.iter().any(|name| name == MANIFEST || name == UNFINISHED) {
+            if let Some(name) = names.iter().find(|name| *name != "lost+found" && *name != LOCK) {
+                return Err(BackupError::Occupied(name.clone()));
+            }
+            vfs.open(&dir.join(UNFINISHED), Open::Write)?;
+        }
+        let _lock = vfs.open(&dir.join(LOCK), Open::Write)?;
+        if !_lock.try_lock()? {
+            return Err(BackupError::Followed);
+        }
+        vfs.ensure_dir(dir)?;
+        vfs.sync_dir(dir)?;
+        let (dir, segment_bytes) = (dir.to_owned(), SEGMENT_BYTES);
+        let mut writer =
+            Self { vfs, dir, _lock, copy: None, state: None, segment: None, segment_bytes };
+        match Manifest::read(storage, &writer.dir) {
+            Err(BackupError::Unfinished) => writer.remove_unfinished()?,
+            copy => writer.resume(copy?)?,
+        }
+        Ok(writer)
+    }
+
+    fn remove_unfinished(&self) -> io::Result<()> {
+        for name in self.vfs.list(&self.dir)? {
+            match name.as_str() {
+                LOG_DIR => self.vfs.remove_dir_all(&self.dir.join(name))?,
+                _ if ["manifest", "backup.new"].contains(&&*name) || name.ends_with(".run") => {
+                    self.vfs.remove_file(&self.dir.join(name))?;
+                }
+                _ => {}
+            }
+        }
+        self.vfs.sync_dir(&self.dir)
+    }
+
+    fn resume(&mut self, copy: Manifest) -> Result<(), BackupError> {
+        self.state = LogState::read(&self.vfs, &self.dir)?;
+        if let Some(state) = &self.state {
+            // The last follower may have died before this was durable.
+            self.vfs.sync_dir(&self.dir.join(LOG_DIR))?;
+            for first in segments(&self.vfs, &self.dir)? {
+                if first > state.end.position {
+                    self.vfs.remove_file(&self.dir.join(segment_path(first)))?;
+                }
+            }
+        }
+        self.finish_copy(copy)
+    }
+
+    /// The archive's copy, once that is whole.
+    pub fn copy(&self) -> Option<&Manifest> {
+        self.copy.as_ref()
+    }
+
+    /// Notes that `copy` has been [saved](Manifest::save) in the folder.
+    pub fn finish_copy(&mut self, copy: Manifest) -> Result<(), BackupError> {
+        self.copy = Some(copy);
+        if self.vfs.exists(&self.dir.join(UNFINISHED))? {
+            self.vfs.remove_file(&self.dir.join(UNFINISHED))?;
+            self.vfs.sync_dir(&self.dir)?;
+        }
+        Ok(())
+    }
+
+    /// What the next piece has to follow. None if the log may begin anywhere, since the copy is yet to be taken.
+    pub fn end(&self) -> Option<Mark> {
+        self.state.as_ref().map(|state| state.end).or(self.copy.as_ref().map(|copy| copy.mark))
+    }
+
+    /// The members' client addresses, as they were last heard of.
+    pub fn addresses(&self) -> &[String] {
+        self.state.as_ref().map_or(&[], |state| &state.addresses)
+    }
+
+    /// Returns where `piece` begins, if it continues the log.
+    pub fn check(&self, piece: &LogPiece) -> Result<Mark, CannotFollow> {
+        if self.state.as_ref().is_some_and(|state| state.cluster != piece.cluster)
+            || self
+                .copy
+                .as_ref()
+                .is_some_and(|it| it.hash_secret.fingerprint() != piece.hash_fingerprint)
+        {
+            return Err(CannotFollow::OtherCluster);
+        }
+        let start = piece.after.map(|after| self.end().unwrap_or(after))?;
+        let follow = |end, batch: &Batch| batch.follows(end).then(|| batch.end());
+        let end = piece.batches.iter().try_fold(start, follow);
+        end.and(Some(start)).ok_or(CannotFollow::Diverged(start.position))
+    }
+
+    /// Adds a piece, which counts from the next [`Self::commit`] on.
+    pub fn append(&mut self, piece: &LogPiece) -> Result<(), BackupError> {
+        let start = self.check(piece)?;
+        let mut state = match self.state.clone() {
+            Some(state) => state,
+            None => self.begin_log(piece, start)?,
+        };
+        if let Some(last) = piece.batches.last() {
+            self.write_group(&piece.batches)?;
+            (state.end, state.complete_at) = (last.end(), TimeOfDay::of(last.end()));
+        }
+        state.complete_at = piece.complete_at.into_iter().fold(state.complete_at, Ord::max);
+        state.format = state.format.max(piece.format);
+        if piece.is_fresh {
+            state.addresses.clone_from(&piece.addresses);
+        }
+        self.state = Some(state);
+        Ok(())
+    }
+
+    fn begin_log(&self, piece: &LogPiece, end: Mark) -> io::Result<LogState> {
+        let LogPiece { format, cluster, .. } = *piece;
+        let (complete_at, addresses) = (TimeOfDay::of(end), piece.addresses.clone());
+        let state = LogState { format, cluster, end, complete_at, addresses };
+        self.vfs.ensure_dir(&self.dir.join(LOG_DIR))?;
+        state.write(&self.vfs, &self.dir).map(|()| state)
+    }
+
+    fn write_group(&mut self, batches: &[Batch]) -> io::Result<()> {
+        if let Some((full, _)) = self.segment.take_if(|(_, size)| *size >= self.segment_bytes) {
+            full.sync()?;
+        }
+        let (file, offset) = match &mut self.segment {
+            Some(segment) => segment,
+            none => {
+                let path = self.dir.join(segment_path(batches[0].header().first()));
+                let file = self.vfs.open(&path, Open::CreateNew)?;
+                self.vfs.sync_dir(&self.dir.join(LOG_DIR))?;
+                none.insert((file, 0))
+            }
+        };
+        let size = encoded_size(batches);
+        let mut group = Vec::with_capacity(group_size(size));
+        group.extend((size as u32).to_le_bytes());
+        batches.iter().for_each(|batch| group.extend_from_slice(batch.bytes()));
+        group.resize(group_size(size), 0);
+        file.write_all_at(&group, *offset)?;
+        *offset += group.len() as u64;
+        Ok(())
+    }
+
+    /// Makes all that has been appended durable, and part of the archive.
+    pub fn commit(&mut self) -> Result<(), BackupError> {
+        self.segment.iter().try_for_each(|(file, _)| file.sync())?;
+        Ok(self.state.iter().try_for_each(|state| state.write(&self.vfs, &self.dir))?)
+    }
+}

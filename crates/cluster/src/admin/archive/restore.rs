@@ -1,0 +1,92 @@
+//! Makes a new cluster of an archive.
+
+use std::io;
+use std::path::Path;
+
+use abreast_log::{Mark, Position, Writer};
+use abreast_replication::Config;
+use abreast_store::Digest;
+use abreast_vfs::{File, Open, TempDir};
+
+use super::roll_forward::RollForward;
+use super::{BackupError, CHUNK_SIZE, Manifest};
+use crate::data_dir::DataDir;
+use crate::{Error, Storage, Tuning, Url, coordinator};
+
+/// An archive's folder, its copy, and how much of its log to add to that.
+type Source<'a> = (&'a Path, &'a Manifest, Option<&'a RollForward<'a>>);
+
+/// Creates a cluster, as [`init`](crate::init) does, that goes on from `source`. `dir` becomes the
+/// first member's data folder, and the others copy from that member when they start.
+/// Returns where the data ends, and its digest. Blocks, and must not be called from a runtime's thread.
+pub fn restore(
+    storage: &Storage,
+    source: Source<'_>,
+    dir: &Path,
+    url: Url,
+    members: Vec<(String, String)>,
+) -> Result<(Mark, Digest), BackupError> {
+    let mut config = coordinator::first_config(members)?;
+    coordinator::ensure_vacant(&url)?;
+    let (_folder, mark, digest) = restore_folder(storage, source, dir, &config)?;
+    // Epochs must go on rising. And with this floor, no member that lacks the data can be elected.
+    (config.epoch, config.floor) = (mark.epoch, mark.into());
+    config.epoch_ids.insert(mark.epoch, mark.epoch_id);
+    // The cluster comes last, so that it never exists without its data.
+    coordinator::create(url, config, source.1.hash_secret)?;
+    Ok((mark, digest))
+}
+
+/// Makes the empty `dir` the data folder of the first member, durably, and returns it locked.
+pub(crate) fn restore_folder(
+    storage: &Storage,
+    (backup, manifest, roll_forward): Source<'_>,
+    dir: &Path,
+    config: &Config,
+) -> Result<(DataDir, Mark, Digest), BackupError> {
+    let vfs = &storage.vfs;
+    let names = if vfs.exists(dir)? { vfs.list(dir)? } else { Vec::new() };
+    if let Some(name) = names.iter().find(|name| !is_debris(name)) {
+        return Err(BackupError::NotEmpty(name.clone()));
+    }
+    let folder = DataDir::lock(vfs, dir)?;
+    for name in names.iter().filter(|name| TempDir::is_name(name)) {
+        vfs.remove_dir_all(&dir.join(name))?;
+    }
+    let copy = TempDir::new_in(vfs, dir)?;
+    manifest.copy_files(storage, copy.path(), |name, offset| {
+        let file = vfs.open(&backup.join(name), Open::Read);
+        let chunk = file.and_then(|file| read_chunk(&*file, offset));
+        chunk.map_err(|error| BackupError::Damaged(format!("{name}: {error}")))
+    })?;
+    match manifest.check(storage, copy.path()) {
+        // It may be the only backup, and has lost nothing.
+        Err(BackupError::Blemished(_)) => {
+            let (engine, secret) = (&*storage.engine, &manifest.hash_secret);
+            abreast_store::mend(engine, copy.path(), secret).map_err(Error::from)?;
+        }
+        outcome => outcome?,
+    }
+    let (mark, digest) = match roll_forward {
+        Some(roll_forward) => roll_forward.apply(storage, copy.path(), manifest.hash_secret)?,
+        None => (manifest.mark, manifest.digest),
+    };
+
+    folder.claim(config, config.members[0].name, manifest.hash_secret)?;
+    folder.swap_store(copy.path())?;
+    let log =
+        Writer::open_after(vfs, &folder.log(), Tuning::default().segment_bytes, Position::ZERO);
+    log.and_then(|mut log| log.reset(mark)).map_err(Error::from)?;
+    Ok((folder, mark, digest))
+}
+
+/// What a new filesystem has in it, or a restore that was refused or interrupted has left.
+fn is_debris(name: &str) -> bool {
+    name == "lost+found" || name == "lock" || TempDir::is_name(name)
+}
+
+/// Empty at the end of the file.
+fn read_chunk(file: &dyn File, offset: u64) -> io::Result<Vec<u8>> {
+    let mut chunk = vec![0; file.size()?.saturating_sub(offset).min(CHUNK_SIZE) as usize];
+    file.read_exact_at(&mut chunk, offset).map(|()| chunk)
+}

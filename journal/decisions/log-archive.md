@@ -1,0 +1,27 @@
+# Restoring to any position
+
+## The problem
+
+After a mistaken `FLUSHALL`, all that was written since the nightly backup was lost. The committed log has it, but the nodes trim that within a minute.
+
+## Options
+
+These were weighed by reasoning, and only the chosen ones were built.
+
+| question | option | verdict |
+| --- | --- | --- |
+| how the log gets there | the follower joins as a member | It would need the peer secret and the coordinator, and would count in elections and admission. |
+| | **a client that asks any node for what follows its last mark** | Chosen. Each request is whole, so a failover is only another address. The mark's epoch id shows a changed history. |
+| the archive's format | the nodes' own segments | Opening them writes, so `check-backup` could not run beside the follower. And a bad last group looks like a torn one: a node can ask its peers, and an archive cannot. |
+| | **plain groups of batches, and a state file that is replaced after each sync** | Chosen. It costs three syncs, twice a second. Every missing or changed byte before the end is then damage. |
+| the log during a long copy | the node holds it from the copy's position | 100 GB at the default rate takes 17 minutes, which is tens of gigabytes of log on a busy node. |
+| | **begin to follow before asking for the copy** | Chosen. The nodes hold nothing. |
+| a position inside a batch, which has no counts in the log | refuse it, or round down | The record before a `FLUSHALL` is nearly always inside a batch. |
+| | count all keys afterwards | It reads everything, and must parse headers, which the store cannot. |
+| | **look up the headers and expiry entries that the part of the batch writes** | Chosen. It is a few thousand lookups at most, unless a record is huge. |
+| the times that an idle cluster's archive covers | up to its last record | "One minute ago" would be refused, though nothing is missing. |
+| | log a record every second | It costs every cluster. |
+| | **the node says "you have all up to now, less my lag"** | Chosen. |
+
+A batch has only the time of its last record. That is enough: a batch with a record later than T was sealed after T, so none of its records had been acknowledged at T.
+`reset-clock` can take the time of day back, so a search for a time reads on to the end of the log.
