@@ -1,4 +1,4 @@
-# B260: a script can overrun the CPU limit inside one instruction (open)
+# B260: a script can overrun the CPU limit inside one instruction
 
 Found by reading Lua's source for loops that neither allocate nor call the hook.
 
@@ -10,10 +10,16 @@ Adding them is cheap. The instruction that doubles the table then moves them all
 Keys that collide at every size are no such problem, since adding them costs as much, and the hook sees that.
 The first attempt, on a thread that serves other clients, is stopped after 5 ms, which leaves too few keys to matter. So the overrun happens on the script's own thread.
 
-## Why it is open
+## Fix
 
-Nothing of ours runs during the move. It needs a change to Lua: a secret in the hash of numbers, or a call of the hook from `resize`. We build Lua unpatched, from `lua-src`.
-Redis has the same hash, and serves nobody meanwhile.
+Nothing of ours ran during the move, so it took a change to Lua. Redis has the same hash, and serves nobody meanwhile.
+
+| option | outcome |
+| --- | --- |
+| A secret in the hash of numbers | `pairs` would go in another order than in Redis, and strings can be made to collide in a table that shrinks. |
+| Raise the stop from within `resize` | The table's old slots would leak. |
+| Keep a patched copy of Lua | 17,000 lines for the sake of one. |
+| **Redefine the macro by which `resize` moves an entry** | Chosen. [A header](../../crates/script/src/vm/resize.h) has it ask the meter first. After a stop the other entries are dropped, and so is the whole state. |
 
 ## Test
 

@@ -42,7 +42,7 @@ We use `mlua-sys`, which is `mlua`'s own FFI layer and vendored Lua 5.1, under a
 its memory limit is one fixed number, where ours must draw on the node's budget as the heap grows; and its errors reach Lua as userdata, where scripts expect strings and tables from `pcall`.
 The price is about 700 lines that have `unsafe` in them.
 
-Lua itself is not patched, as Redis's is. Reading its source turned up these, each of which has a test:
+Lua's source is not patched, as Redis's is, though [one macro is redefined](../bugs/260-script-overruns-cpu-limit.md). Reading its source turned up these, each of which has a test:
 
 | hazard | answer |
 | --- | --- |

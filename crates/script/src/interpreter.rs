@@ -127,7 +127,7 @@ fn with_lua<T>(
             return result;
         }
     }
-    if !run.has_tuned_collector {
+    if !run.has_tuned_collector && !vm.is_damaged() {
         IDLE.set(Some(vm));
     }
     result

@@ -27,6 +27,8 @@ const BYTES_AN_INTERVAL: usize = 32 << 20;
 const WORK_A_LOOK: usize = 4096;
 /// What an allocation counts as, besides a part of its size.
 const WORK_AN_ALLOCATION: usize = 16;
+/// Moving a table's entry may walk a chain of all the others.
+const WORK_A_MOVE: usize = 64;
 const LOOKS_A_POLL: u32 = 64;
 const ALIGNMENT: usize = 8;
 
@@ -46,6 +48,8 @@ pub(super) struct Meter {
     interval: Cell<usize>,
     work: Cell<usize>,
     looks: Cell<u32>,
+    /// A stop has made some table lose entries.
+    pub(super) is_damaged: Cell<bool>,
 }
 
 impl Meter {
@@ -61,6 +65,7 @@ impl Meter {
             interval: Cell::new(LONGEST_INTERVAL),
             work: Cell::new(0),
             looks: Cell::new(0),
+            is_damaged: Cell::new(false),
         }
     }
 
@@ -235,6 +240,20 @@ unsafe extern "C-unwind" fn hook(state: *mut ffi::lua_State, _: *mut ffi::lua_De
             raise_stop(state);
         }
     }
+}
+
+/// One instruction can move all the entries of a table, in time that grows with the square of their
+/// number if they collide. So `resize.h` has Lua ask this before each move, and drop the entry on a no.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn abreast_may_move_entry(state: *mut ffi::lua_State) -> bool {
+    // SAFETY: every state belongs to a `Vm`.
+    let meter = unsafe { Meter::of(state) };
+    if !meter.thread.get().is_null() && meter.add_work(WORK_A_MOVE) {
+        // SAFETY: as in the hook, unless Rust code is running.
+        if meter.in_rust.get() { meter.check_time() } else { unsafe { meter.look() } }
+    }
+    meter.is_damaged.set(meter.is_damaged.get() || meter.is_stopped());
+    !meter.is_stopped()
 }
 
 /// # Safety

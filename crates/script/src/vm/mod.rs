@@ -102,6 +102,11 @@ impl Vm {
         self.meter().has_large_blocks()
     }
 
+    /// Whether a stop has cut the growth of a large table short, so that it must not be used again.
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.meter().is_damaged.get()
+    }
+
     /// Frees all garbage.
     pub(crate) fn collect(&mut self) {
         // SAFETY: there are no finalizers, and the allocator does not fail outside scripts.
