@@ -1,4 +1,4 @@
-# B259: slow patterns delay every subscriber of a node (open)
+# B259: slow patterns delay every subscriber of a node
 
 Found by reading the feed, and then trying it.
 
@@ -13,7 +13,10 @@ It takes long channel names too, or hundreds of thousands of patterns. Redis has
 The patterns were tried under the broker's read lock. Subscribing, and closing a subscribed connection, take the write lock on a thread that serves many clients, so those clients waited too:
 with 20 such connections, for over 20 s. The feed and `PUBLISH` now match against a shared list of the patterns, without the lock.
 
-## What is left
+## Fix
+
+The feed adds up the time that it has spent on patterns since it last caught up with the log. Above a second, it disconnects the connections whose patterns cost most, unless there are no others.
+That is [B261](261-steady-subscriber-sets-pace.md)'s rule too. A message that is being matched is finished first.
 
 | option | why it was not built |
 | --- | --- |

@@ -81,6 +81,17 @@ impl Glob {
 impl<C> Glob<C> {
     /// Whether it matches all of `text`.
     pub fn matches(&self, text: &[u8]) -> Result<bool, OverBudget> {
+        self.matches_on(text, &mut Meter::default())
+    }
+
+    /// The same, and it adds to `steps` about how many bytes it has compared.
+    pub fn matches_counting(&self, text: &[u8], steps: &mut u64) -> Result<bool, OverBudget> {
+        let mut meter = Meter(1);
+        self.matches_on(text, &mut meter).inspect(|_| *steps += meter.0 as u64)
+    }
+
+    #[inline]
+    fn matches_on(&self, text: &[u8], meter: &mut Meter) -> Result<bool, OverBudget> {
         abreast_budget::step()?;
         if text.is_empty() {
             return Ok(self.matches_empty);
@@ -89,7 +100,6 @@ impl<C> Glob<C> {
         let Some(mut slack) = text.len().checked_sub(self.least_len) else { return Ok(false) };
         let (mut elements, tail) = self.elements.split_at(self.tail);
         let (mut text, end) = text.split_at(text.len() - tail.len());
-        let mut meter = Meter::default();
         for (element, byte) in tail.iter().zip(end) {
             meter.tick()?;
             if !self.takes(*element, *byte) {

@@ -4,12 +4,13 @@
 //! which is how Redis's clients learn of a gap.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use abreast_cluster::{LogCursor, LogGap};
 use abreast_commands::{Message, Notification};
 use abreast_log::Position;
 
+use super::delay::Delay;
 use crate::Server;
 use crate::client::registry::Entry;
 
@@ -17,7 +18,7 @@ use crate::client::registry::Entry;
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
 /// It then disconnects the subscribers that are this far behind, the furthest first. So a slow
 /// subscriber holds the others up for no longer than this, and only once.
-const MAX_SUBSCRIBER_LAG: Duration = Duration::from_secs(1);
+pub(super) const MAX_SUBSCRIBER_LAG: Duration = Duration::from_secs(1);
 const BACKLOG_POLL: Duration = Duration::from_millis(2);
 
 pub(crate) fn run(server: &Arc<Server>) {
@@ -32,8 +33,7 @@ pub(crate) fn run(server: &Arc<Server>) {
                 _ = listeners.wait_for(|count| *count == 0) => {}
                 gap = follow => {
                     tracing::warn!("disconnecting subscribers, who would miss messages: {gap}");
-                    let entries = server.broker.collect(|it| it.after.map(|_| it.entry.clone()));
-                    entries.iter().for_each(|entry| _ = server.clients.kill(entry.id));
+                    server.broker.log_subscribers().keys().for_each(|id| _ = server.clients.kill(*id));
                 }
             }
         }
@@ -52,16 +52,26 @@ async fn open_cursor(server: &Server) -> LogCursor {
 }
 
 async fn follow(server: &Server, mut cursor: LogCursor) -> LogGap {
+    let mut delay = Delay::default();
     loop {
+        let readable = server.node.service().map(|service| service.store.readable().position);
         let batches = match cursor.next().await {
             Ok(batches) => batches,
             Err(gap) => return gap,
         };
+        delay.note_read(batches.last().map(|batch| batch.end().position) >= readable);
         for (position, event) in batches.iter().flat_map(|batch| batch.events()) {
-            let deliver = |message: Message<'_>| server.broker.deliver(message, Some(position));
-            Message::decode(event).into_iter().for_each(deliver);
-            Notification::decode(event).into_iter().for_each(|it| it.messages(deliver));
-            make_room(server).await;
+            let mut deliver = |message: Message<'_>| {
+                server.broker.deliver(message, Some((position, &mut delay.matches)));
+                delay.add_matches(server);
+            };
+            Message::decode(event).into_iter().for_each(&mut deliver);
+            Notification::decode(event).into_iter().for_each(|it| it.messages(&mut deliver));
+            while disconnect_if_full(server) {
+                let began = Instant::now();
+                tokio::time::sleep(BACKLOG_POLL).await;
+                delay.add_wait(server, began.elapsed());
+            }
         }
     }
 }

@@ -6,6 +6,7 @@
 //! subscribers get messages in the log's order, and none gets a message that a failover could undo.
 //! Sentinel's news does not come from the log: each node gives its own to the broker.
 
+mod delay;
 pub(crate) mod feed;
 pub(crate) mod subscriptions;
 
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
+use self::delay::MatchCosts;
 use crate::client::mailbox::{Backlog, Push};
 use crate::client::registry::Entry;
 
@@ -61,7 +63,9 @@ impl Topics {
 
     fn patterns(&self) -> &Patterns {
         self.patterns.get_or_init(|| {
-            let topics = self.of(Subscription::Patterns).iter();
+            let is_heard =
+                |it: &Topic| it.listeners.values().any(|it| !it.entry.mailbox.is_closed());
+            let topics = self.of(Subscription::Patterns).iter().filter(|(_, it)| is_heard(it));
             topics.filter_map(|(name, topic)| Some((name.clone(), topic.glob.clone()?))).collect()
         })
     }
@@ -125,6 +129,7 @@ impl Broker {
     fn matching(
         &self,
         message: Message<'_>,
+        costs: Option<&mut MatchCosts>,
         mut visit: impl FnMut(Subscription, &Bytes, &Topic),
     ) -> Result<(), OverBudget> {
         let mut show = |topics: &Topics, kind, name: &[u8]| {
@@ -140,16 +145,31 @@ impl Broker {
         }
         let patterns = Arc::clone(topics.patterns());
         drop(topics);
-        for (pattern, glob) in patterns.iter() {
-            if glob.matches(message.channel)? {
-                show(&self.topics.read(), Subscription::Patterns, pattern);
+        let mut try_all = |costs: &mut [u64]| {
+            let mut all_steps = 0;
+            for (nth, (pattern, glob)) in patterns.iter().enumerate() {
+                let mut steps = 0;
+                if glob.matches_counting(message.channel, &mut steps)? {
+                    show(&self.topics.read(), Subscription::Patterns, pattern);
+                }
+                costs.get_mut(nth).into_iter().for_each(|cost| *cost += steps);
+                all_steps += steps;
             }
+            Ok(all_steps)
+        };
+        match costs {
+            Some(costs) => costs.measure(&patterns, try_all),
+            None => try_all(&mut []).map(drop),
         }
-        Ok(())
     }
 
-    /// Delivers a message of the record at `position` or, with None, Sentinel's news.
-    pub(crate) fn deliver(&self, message: Message<'_>, position: Option<Position>) {
+    /// Delivers a message of the record at a position or, with None, Sentinel's news.
+    pub(crate) fn deliver(
+        &self,
+        message: Message<'_>,
+        logged: Option<(Position, &mut MatchCosts)>,
+    ) {
+        let (position, costs) = logged.unzip();
         let is_owed =
             |it: &&Listener| position.is_none() || it.after.is_some() && it.after < position;
         let mut text = None;
@@ -164,7 +184,7 @@ impl Broker {
                 listener.entry.mailbox.put(Arc::clone(&push));
             }
         };
-        self.matching(message, deliver).expect("no request is running");
+        self.matching(message, costs, deliver).expect("no request is running");
     }
 
     /// How many connections listen to `name`.
@@ -192,7 +212,7 @@ impl Broker {
     /// How many subscriptions `message` is for.
     pub(crate) fn receivers(&self, message: Message<'_>) -> Result<usize, OverBudget> {
         let mut count = 0;
-        self.matching(message, |_, _, topic| count += topic.listeners.len())?;
+        self.matching(message, None, |_, _, topic| count += topic.listeners.len())?;
         Ok(count)
     }
 }
