@@ -11,6 +11,8 @@
 //! | `01nnnnnn nnnnnnnn` | n + 1 zeros |
 //! | `1vvvvvnn` | n + 1 registers that hold v + 1 |
 
+use std::ops::Range;
+
 use abreast_budget::Charge;
 
 use crate::failure::{Failure, Outcome, error};
@@ -20,7 +22,7 @@ const INDEX_BITS: u32 = 14;
 const RANK_BITS: usize = 50;
 pub(crate) const REGISTERS: usize = 1 << INDEX_BITS;
 
-const HEADER_BYTES: usize = 16;
+pub(crate) const HEADER_BYTES: usize = 16;
 const ENCODING_AT: usize = 4;
 const DENSE: u8 = 0;
 const SPARSE: u8 = 1;
@@ -41,9 +43,10 @@ impl Header {
     /// Sparse, with a count of zero.
     pub(crate) const EMPTY: Self = Self(*b"HYLL\x01\0\0\0\0\0\0\0\0\0\0\0");
 
-    pub(crate) fn parse(value: &[u8]) -> Outcome<Self> {
-        let header = *value.first_chunk().filter(|it| it.starts_with(b"HYLL")).ok_or(INVALID)?;
-        match (header[ENCODING_AT], value.len()) {
+    /// Reads the `start` of a value of `len` bytes.
+    pub(crate) fn parse(start: &[u8], len: usize) -> Outcome<Self> {
+        let header = *start.first_chunk().filter(|it| it.starts_with(b"HYLL")).ok_or(INVALID)?;
+        match (header[ENCODING_AT], len) {
             (DENSE, DENSE_BYTES) | (SPARSE, _) => Ok(Self(header)),
             _ => Err(INVALID),
         }
@@ -56,6 +59,147 @@ impl Header {
     /// The count that Redis left in a value, unless the value has changed since.
     pub(crate) fn cached_count(self) -> Option<i64> {
         self.0.last_chunk().map(|count| i64::from_le_bytes(*count)).filter(|count| *count >= 0)
+    }
+
+    /// Its bytes after a change to the registers, which makes its count stale.
+    pub(crate) fn after_change(mut self) -> [u8; HEADER_BYTES] {
+        self.0[HEADER_BYTES - 1] |= 0x80;
+        self.0
+    }
+}
+
+/// The register that an element chooses, and what it raises that to.
+#[derive(Clone, Copy)]
+pub(crate) struct Sample {
+    register: usize,
+    rank: u8,
+}
+
+impl Sample {
+    pub(crate) fn of(element: &[u8]) -> Self {
+        let hash = murmur_hash_64a(element, 0xadc8_3b19);
+        let rank = (hash >> INDEX_BITS | 1 << RANK_BITS).trailing_zeros() as u8 + 1;
+        Self { register: hash as usize % REGISTERS, rank }
+    }
+
+    /// The three bytes of a dense value that hold its register.
+    pub(crate) fn dense_place(self) -> Range<usize> {
+        let start = HEADER_BYTES + self.register / 4 * 3;
+        start..start + 3
+    }
+
+    /// What those bytes become, if they change.
+    pub(crate) fn raise_dense(self, bytes: &[u8]) -> Option<[u8; 3]> {
+        let mut four = unpack(*bytes.first_chunk()?);
+        let old = std::mem::replace(&mut four[self.register % 4], self.rank);
+        (old < self.rank).then(|| pack(four))
+    }
+
+    /// Raises its register in a sparse `value`, without unpacking the others.
+    pub(crate) fn raise_sparse(self, header: Header, value: &[u8]) -> Outcome<Raised> {
+        let mut old = 0;
+        each_run(value, |registers, rank| {
+            old = if registers.contains(&self.register) { rank } else { old };
+        })?;
+        if old >= self.rank {
+            return Ok(Raised::Not);
+        }
+        let mut sparse = SparseWriter::new(header, value.len() + 4);
+        each_run(value, |registers, rank| {
+            if registers.contains(&self.register) {
+                sparse.add(rank, self.register - registers.start);
+                sparse.add(self.rank, 1);
+                sparse.add(rank, registers.end - self.register - 1);
+            } else {
+                sparse.add(rank, registers.len());
+            }
+        })?;
+        Ok(sparse.finish().map_or(Raised::NoLongerSparse, Raised::To))
+    }
+}
+
+/// What became of a sparse value.
+pub(crate) enum Raised {
+    Not,
+    To(Vec<u8>),
+    NoLongerSparse,
+}
+
+#[inline(always)]
+fn unpack([a, b, c]: [u8; 3]) -> [u8; 4] {
+    let bits = u32::from_le_bytes([a, b, c, 0]);
+    (bits & 0x3f | bits << 2 & 0x3f00 | bits << 4 & 0x3f_0000 | bits << 6 & 0x3f00_0000)
+        .to_le_bytes()
+}
+
+#[inline(always)]
+fn pack([a, b, c, d]: [u8; 4]) -> [u8; 3] {
+    [a | b << 6, b >> 2 | c << 4, c >> 4 | d << 2]
+}
+
+/// Shows `visit` the registers and the rank of each run of a sparse value. They must cover exactly all.
+#[inline]
+fn each_run(value: &[u8], mut visit: impl FnMut(Range<usize>, u8)) -> Outcome {
+    let (mut runs, mut next) = (&value[HEADER_BYTES..], 0);
+    while let Some(&code) = runs.split_off_first() {
+        let low = usize::from(code & 0x3f);
+        let (rank, len) = match code >> 6 {
+            0 => (0, low + 1),
+            1 => (0, (low << 8 | usize::from(*runs.split_off_first().ok_or(CORRUPT)?)) + 1),
+            _ => ((code >> 2 & 0x1f) + 1, (low & 3) + 1),
+        };
+        if next + len > REGISTERS {
+            return Err(CORRUPT);
+        }
+        visit(next..next + len, rank);
+        next += len;
+    }
+    if next == REGISTERS { Ok(()) } else { Err(CORRUPT) }
+}
+
+/// Makes a sparse value from runs, and joins those of one rank.
+struct SparseWriter {
+    value: Vec<u8>,
+    /// The rank and the length of the run that is yet to be written.
+    last: (u8, usize),
+    fits: bool,
+}
+
+impl SparseWriter {
+    fn new(header: Header, expected_bytes: usize) -> Self {
+        let mut value = Vec::with_capacity(expected_bytes);
+        value.extend(header.after_change());
+        Self { value, last: (0, 0), fits: true }
+    }
+
+    #[inline]
+    fn add(&mut self, rank: u8, len: usize) {
+        if rank != self.last.0 && len > 0 {
+            self.write_last();
+            self.last = (rank, 0);
+        }
+        self.last.1 += len;
+    }
+
+    #[inline]
+    fn write_last(&mut self) {
+        match self.last {
+            (_, 0) => {}
+            (0, len @ ..=64) => self.value.push(len as u8 - 1),
+            (0, len) => self.value.extend((0x4000 | (len - 1) as u16).to_be_bytes()),
+            (rank @ ..=32, len) => {
+                for done in (0..len).step_by(4) {
+                    self.value.push(0x80 | (rank - 1) << 2 | ((len - done).min(4) as u8 - 1));
+                }
+            }
+            _ => self.fits = false,
+        }
+    }
+
+    /// None if the registers do not fit the sparse encoding.
+    fn finish(mut self) -> Option<Vec<u8>> {
+        self.write_last();
+        (self.fits && self.value.len() <= MAX_SPARSE_BYTES).then_some(self.value)
     }
 }
 
@@ -74,9 +218,8 @@ impl Registers {
 
     /// Says whether the element raised its register.
     pub(crate) fn add(&mut self, element: &[u8]) -> bool {
-        let hash = murmur_hash_64a(element, 0xadc8_3b19);
-        let rank = (hash >> INDEX_BITS | 1 << RANK_BITS).trailing_zeros() as u8 + 1;
-        let register = &mut self.ranks[hash as usize % REGISTERS];
+        let Sample { register, rank } = Sample::of(element);
+        let register = &mut self.ranks[register];
         let is_raised = rank > *register;
         *register = rank.max(*register);
         is_raised
@@ -84,83 +227,80 @@ impl Registers {
 
     /// Raises each register to that of `value`, which `header` was parsed from.
     pub(crate) fn merge(&mut self, header: Header, value: &[u8]) -> Outcome {
-        let body = &value[HEADER_BYTES..];
         if !header.is_dense() {
-            return self.merge_sparse(body).ok_or(CORRUPT);
+            return each_run(value, |registers, rank| {
+                if rank > 0 {
+                    self.ranks[registers].iter_mut().for_each(|own| *own = rank.max(*own));
+                }
+            });
         }
-        let fours = self.ranks.as_chunks_mut::<4>().0;
-        for (four, &[a, b, c]) in fours.iter_mut().zip(body.as_chunks().0) {
-            let ranks = [a, a >> 6 | b << 2, b >> 4 | c << 4, c >> 2];
-            *four = std::array::from_fn(|at| four[at].max(ranks[at] & 0x3f));
+        // In groups, so that the comparisons are vectorized.
+        let groups = value[HEADER_BYTES..].as_chunks::<3>().0.as_chunks::<16>().0;
+        for (own, group) in self.ranks.as_chunks_mut::<64>().0.iter_mut().zip(groups) {
+            let ranks: [[u8; 4]; 16] = std::array::from_fn(|at| unpack(group[at]));
+            own.iter_mut()
+                .zip(ranks.as_flattened())
+                .for_each(|(own, rank)| *own = (*rank).max(*own));
         }
         Ok(())
     }
 
-    /// None unless the runs cover exactly all the registers.
-    fn merge_sparse(&mut self, mut runs: &[u8]) -> Option<()> {
-        let mut rest = &mut self.ranks[..];
-        while let Some(&code) = runs.split_off_first() {
-            let low = usize::from(code & 0x3f);
-            let (rank, len) = match code >> 6 {
-                0 => (0, low + 1),
-                1 => (0, (low << 8 | usize::from(*runs.split_off_first()?)) + 1),
-                _ => ((code >> 2 & 0x1f) + 1, (low & 3) + 1),
-            };
-            let run = rest.split_off_mut(..len)?;
-            if rank > 0 {
-                run.iter_mut().for_each(|register| *register = rank.max(*register));
-            }
-        }
-        rest.is_empty().then_some(())
-    }
-
     /// The value that follows one with this `header`. Its count is stale. A dense value stays dense.
     pub(crate) fn encode(&self, header: Header, is_dense: bool) -> Vec<u8> {
-        let mut value = header.0.to_vec();
-        value[HEADER_BYTES - 1] |= 0x80;
-        if is_dense || header.is_dense() || !self.append_sparse(&mut value) {
-            value[ENCODING_AT] = DENSE;
-            value.resize(DENSE_BYTES, 0);
-            let threes = value[HEADER_BYTES..].as_chunks_mut().0;
-            for (three, &[a, b, c, d]) in threes.iter_mut().zip(self.ranks.as_chunks().0) {
-                *three = [a | b << 6, b >> 2 | c << 4, c >> 4 | d << 2];
+        if !is_dense && !header.is_dense() {
+            let mut sparse = SparseWriter::new(header, MAX_SPARSE_BYTES);
+            for word in self.ranks.as_chunks::<8>().0 {
+                match *word == NO_RANKS {
+                    true => sparse.add(0, word.len()),
+                    false => word.iter().for_each(|rank| sparse.add(*rank, 1)),
+                }
+            }
+            if let Some(value) = sparse.finish() {
+                return value;
             }
         }
+        let mut value = header.after_change().to_vec();
+        value[ENCODING_AT] = DENSE;
+        value.resize(DENSE_BYTES, 0);
+        let threes = value[HEADER_BYTES..].as_chunks_mut().0.iter_mut();
+        threes.zip(self.ranks.as_chunks().0).for_each(|(three, four)| *three = pack(*four));
         value
     }
 
-    /// Says whether the registers fit the sparse encoding.
-    fn append_sparse(&self, value: &mut Vec<u8>) -> bool {
-        for run in self.ranks.chunk_by(|a, b| a == b) {
-            match (run[0], run.len() - 1) {
-                (0, more @ ..64) => value.push(more as u8),
-                (0, more) => value.extend((0x4000 | more as u16).to_be_bytes()),
-                (rank @ ..=32, _) => {
-                    let code = |part: &[u8]| 0x80 | (rank - 1) << 2 | (part.len() as u8 - 1);
-                    value.extend(run.chunks(4).map(code));
-                }
-                _ => return false,
-            }
-            if value.len() > MAX_SPARSE_BYTES {
-                return false;
-            }
-        }
-        true
-    }
-
-    /// The improved estimate of Otmar Ertl's "New cardinality estimation algorithms for HyperLogLog
-    /// sketches" (2017), which Redis uses too.
     pub(crate) fn estimate(&self) -> i64 {
-        let mut histogram = [0_u32; 64];
-        for run in self.ranks.chunk_by(|a, b| a == b) {
-            histogram[usize::from(run[0])] += run.len() as u32;
+        // With one histogram, each addition would wait for the last to the same rank.
+        let (mut histograms, mut zeros) = ([[0_u32; 64]; 8], 0);
+        for word in self.ranks.as_chunks::<8>().0 {
+            if *word == NO_RANKS {
+                zeros += word.len() as u32;
+                continue;
+            }
+            histograms
+                .iter_mut()
+                .zip(word)
+                .for_each(|(it, rank)| it[usize::from(rank & 0x3f)] += 1);
         }
-        let (m, histogram) = (REGISTERS as f64, histogram.map(f64::from));
-        let saturated = m * tau((m - histogram[RANK_BITS + 1]) / m);
-        let ranked = histogram[1..=RANK_BITS].iter().rfold(saturated, |z, n| (z + n) * 0.5);
-        let alpha = 0.5 * std::f64::consts::LOG2_E;
-        (alpha * m * m / (ranked + m * sigma(histogram[0] / m))).round() as i64
+        histograms[0][0] += zeros;
+        estimate(std::array::from_fn(|rank| histograms.iter().map(|it| it[rank]).sum()))
     }
+}
+
+const NO_RANKS: [u8; 8] = [0; 8];
+
+pub(crate) fn estimate_sparse(value: &[u8]) -> Outcome<i64> {
+    let mut histogram = [0; 64];
+    each_run(value, |registers, rank| histogram[usize::from(rank)] += registers.len() as u32)?;
+    Ok(estimate(histogram))
+}
+
+/// The improved estimate of Otmar Ertl's "New cardinality estimation algorithms for HyperLogLog
+/// sketches" (2017), which Redis uses too, from how many registers have each rank.
+fn estimate(histogram: [u32; 64]) -> i64 {
+    let (m, histogram) = (REGISTERS as f64, histogram.map(f64::from));
+    let saturated = m * tau((m - histogram[RANK_BITS + 1]) / m);
+    let ranked = histogram[1..=RANK_BITS].iter().rfold(saturated, |z, n| (z + n) * 0.5);
+    let alpha = 0.5 * std::f64::consts::LOG2_E;
+    (alpha * m * m / (ranked + m * sigma(histogram[0] / m))).round() as i64
 }
 
 /// Ertl's correction for the share `x` of registers that are zero.
