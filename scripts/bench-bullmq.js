@@ -1,4 +1,4 @@
-// bench-bullmq.js PORT QUEUE add|work JOBS: adds that many jobs through BullMQ, or does them, for bench-bullmq.py.
+// bench-bullmq.js PORT QUEUE add|work JOBS: adds that many jobs through BullMQ, or does them, for bench-families.py.
 // It says when it is ready, starts on a line of input, and exits when it is done.
 
 const { once } = require("node:events");

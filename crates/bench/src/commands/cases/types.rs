@@ -1,63 +1,11 @@
-//! What is timed, and the keys that it is timed on.
-//!
-//! A request is a line of words, with `;` between commands. In it, `KEY` is the key, `OLD` a random
-//! member, `RANK` a random index, and `NEW` a number above all before it. Commands that grow a
-//! collection are paired with others that shrink it, so it keeps its size while it is timed.
+//! The commands of each type of key, all on one key.
 
-use serde::Serialize;
-
-/// How large a key is, and what it has been through.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
-pub(super) enum Shape {
-    /// A hundred members, or bytes
-    Small,
-    /// --size members, or bytes
-    Large,
-    /// A hundred members, after --size were added and deleted; or --size bytes written in parts
-    Churned,
-}
-
-/// One type of key.
-pub(super) struct Family {
-    pub(super) name: &'static str,
-    /// Comes before the first member.
-    pub(super) create: Option<&'static str>,
-    /// Adds the member `NEW`, and takes the member `NEW` away again.
-    pub(super) add: &'static str,
-    pub(super) remove: &'static str,
-    pub(super) cases: &'static [Case],
-}
-
-pub(super) struct Case {
-    pub(super) request: &'static str,
-    pub(super) writes: bool,
-    /// Redis takes time for each member, so on a large key it is not pipelined.
-    pub(super) is_linear: bool,
-}
-
-const fn read(request: &'static str) -> Case {
-    Case { request, writes: false, is_linear: false }
-}
-
-const fn write(request: &'static str) -> Case {
-    Case { writes: true, ..read(request) }
-}
-
-const fn linear(case: Case) -> Case {
-    Case { is_linear: true, ..case }
-}
-
-/// Its keys are not made a member at a time.
-pub(super) const STRING: &str = "string";
+use super::{Family, ONE_KEY, STRING, UNCHURNED, linear, read, write};
 
 /// In each, the cases after which `OLD` is no longer a member come last.
-pub(super) const FAMILIES: [Family; 8] = [
+pub(super) const FAMILIES: &[Family] = &[
     Family {
         name: STRING,
-        create: None,
-        add: "",
-        remove: "",
         cases: &[
             read("GET KEY"),
             read("STRLEN KEY"),
@@ -68,10 +16,10 @@ pub(super) const FAMILIES: [Family; 8] = [
             write("APPEND KEY 0123456789"),
             write("SET KEY NEW; INCR KEY"),
         ],
+        ..ONE_KEY
     },
     Family {
         name: "hash",
-        create: None,
         add: "HSET KEY NEW 1",
         remove: "HDEL KEY NEW",
         cases: &[
@@ -82,10 +30,10 @@ pub(super) const FAMILIES: [Family; 8] = [
             write("HINCRBY KEY OLD 1"),
             write("HSET KEY NEW 1; HDEL KEY NEW"),
         ],
+        ..ONE_KEY
     },
     Family {
         name: "set",
-        create: None,
         add: "SADD KEY NEW; SADD KEY:2 NEW",
         remove: "SREM KEY NEW; SREM KEY:2 NEW",
         cases: &[
@@ -95,13 +43,15 @@ pub(super) const FAMILIES: [Family; 8] = [
             // Redis notices that the sets are the same, and looks nothing up.
             read("SINTERCARD 2 KEY KEY LIMIT 10"),
             linear(read("SMEMBERS KEY")),
+            linear(read("SINTER KEY KEY:2")),
+            linear(write("SUNIONSTORE KEY:3 KEY KEY:2")),
             write("SADD KEY NEW; SREM KEY NEW"),
             write("SADD KEY NEW; SPOP KEY"),
         ],
+        ..ONE_KEY
     },
     Family {
         name: "zset",
-        create: None,
         add: "ZADD KEY NEW NEW",
         remove: "ZREM KEY NEW",
         cases: &[
@@ -113,22 +63,24 @@ pub(super) const FAMILIES: [Family; 8] = [
             read("ZRANGEBYSCORE KEY OLD +inf LIMIT 0 10"),
             read("ZCOUNT KEY OLD +inf"),
             read("ZRANDMEMBER KEY"),
+            linear(write("ZUNIONSTORE KEY:3 1 KEY WEIGHTS 2")),
+            linear(read("DUMP KEY")),
             write("ZINCRBY KEY RANK OLD"),
             write("ZADD KEY NEW NEW; ZPOPMIN KEY"),
             write("ZADD KEY NEW NEW; ZREMRANGEBYRANK KEY RANK RANK"),
             linear(write("COPY KEY KEY:2; DEL KEY:2")),
         ],
+        ..ONE_KEY
     },
     Family {
         name: "lex",
-        create: None,
         add: "ZADD KEY 0 NEW",
         remove: "ZREM KEY NEW",
         cases: &[read("ZRANGEBYLEX KEY [OLD + LIMIT 0 10"), read("ZLEXCOUNT KEY [OLD +")],
+        ..ONE_KEY
     },
     Family {
         name: "list",
-        create: None,
         add: "RPUSH KEY NEW",
         remove: "LPOP KEY",
         cases: &[
@@ -143,10 +95,10 @@ pub(super) const FAMILIES: [Family; 8] = [
             write("RPUSH KEY NEW; LPOP KEY"),
             write("LPUSH KEY NEW; LTRIM KEY 0 -2"),
         ],
+        ..ONE_KEY
     },
     Family {
         name: "stream",
-        create: None,
         add: "XADD KEY NEW event added job NEW",
         remove: "XDEL KEY NEW",
         cases: &[
@@ -159,10 +111,11 @@ pub(super) const FAMILIES: [Family; 8] = [
             write("XADD KEY MAXLEN ~ 10000 * event added job NEW"),
             write("XADD KEY MAXLEN 10000 * event added job NEW"),
         ],
+        ..ONE_KEY
     },
     Family {
         name: "group",
-        create: Some("XGROUP CREATE KEY g 0 MKSTREAM"),
+        create: "XGROUP CREATE KEY g 0 MKSTREAM",
         add: "XADD KEY NEW job NEW; XREADGROUP GROUP g ann STREAMS KEY >",
         remove: "XACK KEY g NEW; XDEL KEY NEW",
         cases: &[
@@ -174,5 +127,43 @@ pub(super) const FAMILIES: [Family; 8] = [
             write("XACK KEY g OLD; XCLAIM KEY g ann 0 OLD FORCE"),
             write("XADD KEY * job NEW; XREADGROUP GROUP g ann STREAMS KEY >"),
         ],
+        ..ONE_KEY
+    },
+    Family {
+        name: "bits",
+        shapes: UNCHURNED,
+        add: "SETRANGE KEY RANK x",
+        cases: &[
+            read("GETBIT KEY RANK"),
+            linear(read("BITCOUNT KEY")),
+            write("SETBIT KEY RANK 1; SETBIT KEY RANK 0"),
+            write("BITFIELD KEY INCRBY u8 #RANK 1"),
+            linear(write("BITOP NOT KEY:2 KEY")),
+        ],
+        ..ONE_KEY
+    },
+    Family {
+        name: "hll",
+        shapes: UNCHURNED,
+        add: "PFADD KEY NEW; PFADD KEY:2 -NEW",
+        cases: &[
+            read("PFCOUNT KEY"),
+            read("PFCOUNT KEY KEY:2"),
+            write("PFMERGE KEY:3 KEY KEY:2"),
+            write("PFADD KEY OLD"),
+            write("PFADD KEY NEW"),
+        ],
+        ..ONE_KEY
+    },
+    Family {
+        name: "geo",
+        shapes: UNCHURNED,
+        add: "GEOADD KEY 13.RANK 52.5 NEW",
+        cases: &[
+            read("GEOPOS KEY OLD; GEODIST KEY OLD OTHER"),
+            read("GEOSEARCH KEY FROMMEMBER OLD BYRADIUS 20 m ASC COUNT 10"),
+            write("GEOADD KEY 13.RANK 52.5 OLD"),
+        ],
+        ..ONE_KEY
     },
 ];
