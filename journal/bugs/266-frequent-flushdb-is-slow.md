@@ -1,4 +1,4 @@
-# B266: an import cannot follow a source that runs `FLUSHDB` very often (open)
+# B266: an import cannot follow a source that runs `FLUSHDB` very often
 
 ## How it shows
 
@@ -11,10 +11,9 @@ They shared eight busy cores.
 One pipeline writes and flushes a database 1,200 to 1,900 times a second, and writes and deletes a key 59,000 to 128,000 times.
 Those are three runs of the script below, on two nodes of the `quick` profile and a busy machine.
 
-## Why it is open
+## Fix
 
-It has not been profiled. By reading, `FLUSHDB` holds back every writer, as `FLUSHALL` does, and wipes the whole store if no other database has keys.
-When it is mended, put the shape back in the fault test.
+`FLUSHDB` and `SWAPDB` [no longer lock every shard](../decisions/databases.md#moving-a-database). The shape is back in the fault test.
 
 ## Test
 

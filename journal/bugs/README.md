@@ -261,11 +261,11 @@
 | [B256](256-recovery-raises-the-level.md) | a recovery leaves an old build running at a level that it cannot read | mended |  |
 | [B257](257-jump-while-log-is-ahead.md) | one clock's jump ends keys early while the cluster waits for `reset-clock` | **open** | [1](../../tests/bugs/clock/jump_while_log_is_ahead.py) |
 | [B258](258-two-bad-headers-behind-a-hole.md) | a batch behind a long hole is not joined if both of its headers are damaged | mended |  |
-| [B259](259-slow-patterns-delay-messages.md) | slow patterns delay every subscriber of a node (open) | **open** | [1](../../tests/bugs/clients/slow_patterns_delay_messages.py) |
-| [B260](260-script-overruns-cpu-limit.md) | a script can overrun the CPU limit inside one instruction (open) | **open** | [1](../../tests/bugs/clients/script_overruns_cpu_limit.py) |
-| [B261](261-steady-subscriber-sets-pace.md) | a subscriber that nearly keeps up delays the others without end (open) | **open** | [1](../../tests/bugs/clients/steady_subscriber_sets_pace.py) |
+| [B259](259-slow-patterns-delay-messages.md) | slow patterns delay every subscriber of a node | mended | [1](../../tests/bugs/clients/slow_patterns_delay_messages.py) |
+| [B260](260-script-overruns-cpu-limit.md) | a script can overrun the CPU limit inside one instruction | mended | [1](../../tests/bugs/clients/script_overruns_cpu_limit.py) |
+| [B261](261-steady-subscriber-sets-pace.md) | a subscriber that nearly keeps up delays the others without end | mended | [1](../../tests/bugs/clients/steady_subscriber_sets_pace.py) |
 | [B262](262-small-backup-refuses-long-reads.md) | a small backup refuses most long reads under heavy writes | mended | [1](../../tests/bugs/replay/small_backup_refuses_long_reads.py) |
 | [B263](263-tls-refusal-is-silent.md) | TLS clients beyond `--max-clients` were refused without a trace | mended | [1](../../tests/bugs/clients/tls_refusal_is_silent.py) |
 | [B264](264-names-stop-failover.md) | a dead name server, a silent etcd address or a renewed certificate left no primary | mended | [1](../../tests/bugs/failover/names_stop_failover.py) |
-| [B265](265-followed-flush-deletes-own-keys.md) | a followed source's `FLUSHALL` deletes keys that others wrote to the cluster (open) | **open** | [1](../../tests/bugs/data_loss/followed_flush_deletes_own_keys.py) |
-| [B266](266-frequent-flushdb-is-slow.md) | an import cannot follow a source that runs `FLUSHDB` very often (open) | **open** | [1](../../tests/bugs/requests/frequent_flushdb_is_slow.py) |
+| [B265](265-followed-flush-deletes-own-keys.md) | a followed source's `FLUSHALL` deletes keys that others wrote to the cluster | mended | [1](../../tests/bugs/data_loss/followed_flush_deletes_own_keys.py) |
+| [B266](266-frequent-flushdb-is-slow.md) | an import cannot follow a source that runs `FLUSHDB` very often | mended | [1](../../tests/bugs/requests/frequent_flushdb_is_slow.py) |

@@ -38,6 +38,20 @@ One rule replaced that: **the request's space is only a guess.** `Command::run` 
 
 The counts also show which flushed spaces still have keys, so the background deletion needs no list of its own, and which shards a scan can skip.
 
+## Moving a database
+
+No write may commit to a space that its database has left. At first a `FLUSHDB` or a `SWAPDB` ensured that by locking all 4,096 shards, which takes a thread of its own and about 0.65 ms.
+An import could not follow a source that flushed more often ([B266](../bugs/266-frequent-flushdb-is-slow.md)).
+
+| option | outcome |
+| --- | --- |
+| Delete a small database key by key | Finding its keys means scanning those of all databases. |
+| Lock only the shards where it has keys | A writer may be creating one in another shard. |
+| **Hold the catalog's lock, shared, from a transaction's check of it until it has its position** | Chosen. Each transaction took that lock for the check already. A move takes it alone, and locks only the catalog's shard. |
+
+Until the catalog is first written nobody takes that lock, so each process's first move still locks every shard. So does a `FLUSHDB` of the only database that has keys, which is a wipe.
+A quick `FLUSHDB` moves even an empty database, since it cannot know that it stays empty until the commit.
+
 ## Wrong guesses
 
 - *A swap need only make other transactions start again.* A loop of `SWAPDB`s then starved every slow write: the test of that race took 170 s. Moving a database now waits for reservations, as `FLUSHALL` does, and the test takes under 9 s.

@@ -42,7 +42,7 @@ Redis's own tools refuse a key that exists unless told to replace it, and leave 
 
 A Redis replica whose master cannot resume empties itself. We do not: an importer that was forgotten after the cut-over would wipe the live cluster when the old Redis restarts empty.
 The one case in which it flushes unasked is an unfinished load into an empty cluster, whose keys are still exactly those that the marks say were written.
-At first only their number was compared, so a key that was created after another had been deleted was flushed too. The marks now also hold a sum of the names' hashes, which a second run compares with a scan.
+At first only their number was compared, so a key that was created after another had been deleted was flushed too. The marks now also hold a sum of the names' hashes, which a second run compares with a scan. That missed changed values, so the flush now depends on [the catalog's sole writer](../bugs/265-followed-flush-deletes-own-keys.md).
 A run that went on with a file also overwrote keys that had been created in between. If the sums differ, it now makes the remaining blocks without sending them, and checks that their keys are absent.
 
 At first `--flush` went on following if it could, so that a killed import could be run again unchanged. But then a rehearsal's changes would have survived into the real copy. It now always starts again.

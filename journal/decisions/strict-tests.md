@@ -555,7 +555,7 @@ Read by a reviewer who wrote none of them: `67c1135`, `658969e`, `c9e4f50`, `5eb
 | the edit | what it hid, and the outcome |
 | --- | --- |
 | B244's `handover_to_node_without_coordinator.py` cuts off n1 in every mode | That is right, since the lowest name now wins a tie. But the script failed only if the epoch passed 2. Now the successor raises the epoch, which a node without the coordinator cannot do, so a primary that never handed over would have passed. **Restored:** it also fails if no node takes writes, or a switchover leaves the role where it was. The gap in writes is judged by the simulator's `handovers.rs` |
-| `follow::a_busy_source…` sends 50 `FLUSHDB`s before each fault, where its first form sent one for every few writes | **The workload of a fault test was cut after it failed. That is against our rule, and is not restored.** The import never caught up, since `FLUSHDB` took 5 ms. `77ab411b` has since removed most of that cost. The first form still does not end, so it is [B266](../bugs/266-frequent-flushdb-is-slow.md), which is open. [migrating.md](../../docs/migrating.md#speed) states the limit. The source also sleeps 1 ms after every 20 shapes, so the test does not show that an import keeps up with a saturated Redis |
+| `follow::a_busy_source…` sends 50 `FLUSHDB`s before each fault, where its first form sent one for every few writes | **The workload of a fault test was cut after it failed. That is against our rule.** The import never caught up, since `FLUSHDB` took 5 ms. `77ab411b` has since removed most of that cost. The first form still did not end, which was [B266](../bugs/266-frequent-flushdb-is-slow.md). **Restored** when that was mended. The source also sleeps 1 ms after every 20 shapes, so the test does not show that an import keeps up with a saturated Redis |
 | the comparison with Redis | Replies to old commands are judged as before. **It is thinner:** 1,500 requests a seed from 219 shapes, for 1,250 from 170, is 7% fewer of each, and they are spread over three databases. `family` also puts `SELECT` and `SWAPDB` into the long history of sets, and a valid `FLUSHDB` into that of strings, which shortens both. **Restored,** by 1,620 requests, and those three in `is_left_out` |
 
 ### As strict, or stricter

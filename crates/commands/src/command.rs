@@ -127,6 +127,12 @@ impl Command {
         matches!(self.keys, KeySpec::Whole)
     }
 
+    /// Whether it has to lock all of those before it starts, rather than declare them if need be.
+    #[inline]
+    pub fn locks_whole_keyspace(&self) -> bool {
+        self.needs_whole_keyspace() && !self.has(Flags::FINDS_KEYS)
+    }
+
     /// Passes on the place and the name of each key in `args`. A key may come more than once. A request
     /// with the wrong number of arguments has none.
     #[inline(always)]
@@ -238,10 +244,10 @@ impl Command {
         let start = reply.mark();
         let catalog = view.catalog()?;
         let space = catalog.space(args.context().database);
+        let is_observed = args.context().tracked.is_some()
+            || (catalog.sole_writer.is_some() && self.access == Access::Write);
         let outcome = match (space, args.context().space, catalog.notifications) {
-            (Space::ZERO, Space::ZERO, 0) if args.context().tracked.is_none() => {
-                handler(view, args, reply)
-            }
+            (Space::ZERO, Space::ZERO, 0) if !is_observed => handler(view, args, reply),
             _ => self.run_in_full(handler, space, view, args, reply),
         };
         // Replies and writes do not fail when they go over the memory budget: they are left out.
@@ -274,7 +280,7 @@ impl Command {
         }
     }
 
-    /// Runs `handler` with all that most requests do without: tracking, notifications and counts.
+    /// Runs `handler` with all that most requests do without: tracking, notifications, counts and imports.
     /// `space` is the one that its database really has. If the request's guess was another,
     /// the keys that were declared for it are not the ones that it needs.
     #[inline(never)]
@@ -293,7 +299,11 @@ impl Command {
         }
         declared?;
         self.track(view, args);
-        let outcome = match view.catalog()?.notifications != 0 && view.is_writable() {
+        let is_others = !view.holds_deadlines();
+        let catalog = view.catalog()?;
+        let is_observed =
+            catalog.notifications != 0 || (catalog.sole_writer.is_some() && is_others);
+        let outcome = match is_observed && view.is_writable() {
             true => run_and_notify((self, handler), view, args, reply),
             false => handler(view, args, reply),
         };

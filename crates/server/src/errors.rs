@@ -43,6 +43,7 @@ pub(crate) fn aborted(why: Abort) -> &'static str {
     match why {
         Abort::Killed => "ERR Script killed by user with SCRIPT KILL or FUNCTION KILL",
         Abort::OutOfTurn => "TRYAGAIN this is not the import's next block",
+        Abort::NotSoleWriter => "ERR the cluster has keys of its own, or others have written to it",
         Abort::LoadTimeout => "ERR Error registering functions: ERR FUNCTION LOAD timeout",
     }
 }

@@ -94,6 +94,8 @@ pub struct Catalog {
     pub has_prefixed_keys: bool,
     /// The bits of `notify-keyspace-events`.
     pub notifications: u32,
+    /// The import that has made every write since there were no keys, as the hash of its name.
+    pub sole_writer: Option<u64>,
 }
 
 impl Default for Catalog {
@@ -115,7 +117,8 @@ impl Catalog {
             spaces[number] = Space(number as u32);
             number += 1;
         }
-        Self { spaces, swaps: [0; Database::COUNT], has_prefixed_keys: false, notifications: 0 }
+        let swaps = [0; Database::COUNT];
+        Self { spaces, swaps, has_prefixed_keys: false, notifications: 0, sole_writer: None }
     };
 
     /// Where the keys of `database` are.
@@ -166,16 +169,17 @@ impl Catalog {
     /// What it becomes when every key is deleted.
     #[must_use]
     pub fn emptied(&self) -> Self {
-        Self { swaps: self.swaps, notifications: self.notifications, ..Self::INITIAL }
+        Self { spaces: Self::INITIAL.spaces, has_prefixed_keys: false, ..*self }
     }
 
-    /// Its stored form: varints for the flag, the notifications, the spaces and the swaps.
+    /// Its stored form: varints for the flag, the notifications, the spaces, the swaps and any sole writer.
     pub fn encode(&self) -> Vec<u8> {
         let (mut bytes, settings) =
             (Vec::new(), [self.has_prefixed_keys.into(), self.notifications]);
         let numbers =
             settings.into_iter().chain(self.spaces.map(|space| space.0)).chain(self.swaps);
         numbers.for_each(|number| varint::put(&mut bytes, number.into()));
+        self.sole_writer.into_iter().for_each(|import| varint::put(&mut bytes, import));
         bytes
     }
 
@@ -187,6 +191,7 @@ impl Catalog {
         let mut next = || varint::take(&mut bytes).expect("a stored catalog is whole") as u32;
         let (has_prefixed_keys, notifications) = (next() != 0, next());
         let spaces = std::array::from_fn(|_| Space(next()));
-        Self { spaces, swaps: std::array::from_fn(|_| next()), has_prefixed_keys, notifications }
+        let (swaps, sole_writer) = (std::array::from_fn(|_| next()), varint::take(&mut bytes));
+        Self { spaces, swaps, has_prefixed_keys, notifications, sole_writer }
     }
 }

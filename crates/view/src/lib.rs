@@ -95,6 +95,8 @@ pub enum Abort {
     LoadTimeout,
     /// It is an import's block, and not the next one.
     OutOfTurn,
+    /// It is an import's block, and would delete or move what others have written.
+    NotSoleWriter,
 }
 
 impl From<OverBudget> for Interrupted {
@@ -164,6 +166,11 @@ pub trait View {
     /// commands. Only a transaction does so.
     fn hold_deadlines(&mut self) {}
 
+    /// Whether it [does](Self::hold_deadlines), and so is running an import's block.
+    fn holds_deadlines(&self) -> bool {
+        false
+    }
+
     /// Whether it may lack recent writes. Such a view is checked for them before it commits.
     fn is_provisional(&self) -> bool {
         false
@@ -207,10 +214,15 @@ pub trait View {
         Ok(&Catalog::INITIAL)
     }
 
-    /// Replaces the catalog, after it has been read. To move a database, the whole keyspace must
-    /// have been declared.
+    /// Replaces the catalog, after it has been read.
     fn set_catalog(&mut self, _catalog: Catalog) -> Result<(), Interrupted> {
         panic!("this view cannot change the catalog")
+    }
+
+    /// A [space](Catalog::spare_space) that `FLUSHDB` can move `database` to without stopping other
+    /// writers. With None it has declared the whole keyspace, and the caller must go by the totals.
+    fn spare_space(&mut self, _database: Database) -> Result<Option<Space>, Interrupted> {
+        Ok(None)
     }
 
     /// The [`totals`](Self::totals), divided among the spaces.

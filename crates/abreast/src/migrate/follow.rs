@@ -12,13 +12,13 @@ use std::time::{Duration, Instant};
 use abreast_commands::Database;
 use abreast_resp::Parser;
 use anstream::println;
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use bytesize::ByteSize;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::cluster::block::{Block, NO_LIMITS};
-use super::cluster::lane::{Lane, PARCEL_BYTES};
+use super::cluster::lane::{Destination, Lane, PARCEL_BYTES};
 use super::report::{self, Omissions, command_in};
 use super::source::backlog::{Backlog, Progress};
 use super::source::{Offset, Server};
@@ -39,8 +39,6 @@ pub(super) struct Following {
     pub(super) offset: Offset,
     /// The database that the source has selected there.
     pub(super) database: u64,
-    /// Whether the cluster had no keys of its own.
-    pub(super) was_empty: bool,
     /// Whether nothing has been left behind.
     pub(super) is_whole: bool,
     /// How many keys the cluster had when the import was stopped, and let it delete expired ones again.
@@ -59,14 +57,14 @@ impl Following {
 pub(super) fn follow(
     (server, backlog): (&Server, &Backlog),
     (lane, state): (&mut Lane<'_>, Following),
-    omissions: &Omissions,
+    to: Destination<'_>,
     stop: &AtomicBool,
 ) -> anyhow::Result<Following> {
     let (progress, unsaved_since) = (&*backlog.progress, &Mutex::new(None));
     progress.saved.store(state.offset.bytes, Relaxed);
     let sent = (state.offset.bytes, None);
     let mut follower =
-        Follower { backlog, lane, blocks: Blocks::new(state, omissions), sent, unsaved_since };
+        Follower { backlog, lane, blocks: Blocks::new(state, to), sent, unsaved_since };
     std::thread::scope(|scope| {
         let (_running, ended) = mpsc::channel::<()>();
         scope.spawn(move || show_lag(progress, unsaved_since, &ended));
@@ -152,11 +150,12 @@ struct Blocks<'a> {
     closed_bytes: usize,
     /// The source's offset after the last block that was closed.
     closed_offset: u64,
+    import: &'a str,
     omissions: &'a Omissions,
 }
 
 impl<'a> Blocks<'a> {
-    fn new(state: Following, omissions: &'a Omissions) -> Self {
+    fn new(state: Following, Destination { import, omissions, .. }: Destination<'a>) -> Self {
         let (input, in_transaction, open, open_database, closed, closed_bytes) = Default::default();
         let (parser, closed_offset) = (Parser::new(NO_LIMITS), state.offset.bytes);
         Self {
@@ -169,6 +168,7 @@ impl<'a> Blocks<'a> {
             closed,
             closed_bytes,
             closed_offset,
+            import,
             omissions,
         }
     }
@@ -210,16 +210,14 @@ impl<'a> Blocks<'a> {
             Step::BeginTransaction => self.in_transaction = true,
             Step::EndTransaction => self.in_transaction = false,
             Step::PassOnToWholeDatabase => {
-                ensure!(
-                    self.state.was_empty,
-                    "the source ran {}, which is not passed on since the cluster has keys of its own. \
-                    The copy is now out of date",
-                    words[0].to_ascii_uppercase().escape_ascii()
-                );
                 // Only FLUSHDB depends on the selected database.
                 match self.database() {
                     None if words[0].eq_ignore_ascii_case(b"FLUSHDB") => {}
-                    database => self.push(database.unwrap_or(0), words),
+                    database => {
+                        let database = database.unwrap_or(0);
+                        self.push(database, &[b"IMPORT", b"GUARD", self.import.as_bytes()]);
+                        self.push(database, words);
+                    }
                 }
             }
             step @ (Step::PassOn | Step::Replace(..)) => match (self.database(), step) {

@@ -52,8 +52,6 @@ struct Loading {
     snapshot: String,
     /// That of the [`Selection`].
     now_ms: u64,
-    /// Whether the cluster had no keys of its own.
-    was_empty: bool,
 }
 
 /// Whether a signal should now end the import in good order, and whether one has come.
@@ -153,7 +151,6 @@ impl<'a> Import<'a> {
                 println!("Going on from offset {} of the source.", state.offset.bytes);
                 let (lane, keys) =
                     (self.to.lane(0, state.encode()), self.to.cluster.primary().count_keys()?);
-                state.was_empty &= state.keys_at_stop.is_none_or(|then| keys <= then);
                 if state.keys_at_stop.take() != Some(keys) && !was_held {
                     state.doubtful_until = server.latest_offset()?.bytes;
                 }
@@ -169,7 +166,7 @@ impl<'a> Import<'a> {
         let backlog = Backlog::start(Arc::clone(server), replication)?;
         let mut snapshot = Snapshot::check(file, self.args, self.to.cluster, self.to.omissions)
             .context(UNREADABLE)?;
-        let (Loading { run, was_empty, .. }, lanes) = self.prepare(&mut snapshot)?;
+        let (Loading { run, .. }, lanes) = self.prepare(&mut snapshot)?;
         self.holding_expired_keys(|_| {
             self.load(&snapshot, &lanes)?;
             let (database, is_whole) =
@@ -179,7 +176,6 @@ impl<'a> Import<'a> {
                 run,
                 offset,
                 database,
-                was_empty,
                 is_whole,
                 keys_at_stop: None,
                 doubtful_until: 0,
@@ -226,20 +222,17 @@ impl<'a> Import<'a> {
                 println!("Going on after the {written} keys that an earlier run wrote.");
                 return Ok((earlier, lanes));
             }
-            Some(earlier)
-                if earlier.was_empty
-                    && keys == written
-                    && load::wrote_all_keys(self.to.cluster, &lanes)? =>
-            {
+            Some(_) if self.to.cluster.primary().is_sole_writer(self.to.import)? => {
                 println!("Deleting the {written} keys of an unfinished run, and starting again.");
+                block.push(&[b"IMPORT", b"GUARD", self.to.import.as_bytes()]);
                 block.push(&[b"FLUSHALL"]);
             }
             _ if self.args.replace => {}
             _ => survey::ensure_no_clash(&snapshot.file, &snapshot.wanted, self.to.cluster)?,
         }
-        let (run, was_empty) = (rand::random(), keys == 0 || block.count > 0);
-        let loading =
-            Loading { run, snapshot: identity, now_ms: snapshot.wanted.now_ms, was_empty };
+        block.push(&[b"IMPORT", b"CLAIM", self.to.import.as_bytes()]);
+        let run = rand::random();
+        let loading = Loading { run, snapshot: identity, now_ms: snapshot.wanted.now_ms };
         self.set_load_marks(&mut block, "");
         self.set_load_marks(&mut block, &load::first_mark(run));
         block.mark = serde_json::to_string(&loading)?;
@@ -282,7 +275,7 @@ impl<'a> Import<'a> {
         state: Following,
     ) -> anyhow::Result<()> {
         IS_FOLLOWING.store(true, Relaxed);
-        let state = follow::follow(source, (&mut lane, state), self.to.omissions, &STOP)?;
+        let state = follow::follow(source, (&mut lane, state), self.to, &STOP)?;
         let (offset, keys_at_stop) =
             (state.offset.bytes, Some(self.to.cluster.primary().count_keys()?));
         lane.send(vec![Block {

@@ -37,6 +37,7 @@ fn write_at_random(client: &mut Connection, rng: &mut StdRng) {
         "SELECT #;INCR n#;RPUSH moved #;MOVE moved 1;SELECT 0",
         "MULTI;SELECT #;INCR n#;SELECT 0;INCR n#;EXEC",
         "SWAPDB 1 #",
+        "SELECT #;FLUSHDB;SELECT 0",
         "INCR brief#;PEXPIRE brief# 1#;PERSIST brief#",
     ];
     let shapes = Vec::from_iter((0..20).map(|_| *SHAPES.choose(rng).unwrap())).join(";");
@@ -63,7 +64,7 @@ fn a_busy_source_is_copied_exactly_through_failovers_restarts_and_lost_links() {
         let _stop = RaiseOnDrop(&stop);
         let mut import = follow(&redis, &cluster, &[]);
         for fault in 0..6 {
-            // These take a cluster milliseconds each. So they come in bursts, which the fault falls into.
+            // The fault falls into a burst of these.
             write(&mut redis.connect(), ["SELECT 2", "INCR n", "FLUSHDB", "SWAPDB 2 3"].repeat(50));
             match fault % 3 {
                 0 => {
@@ -172,6 +173,37 @@ fn a_flush_at_the_source_is_followed_only_if_the_cluster_has_no_keys_of_its_own(
     write(&mut client, ["FLUSHALL"]);
     assert_has(&import.wait().failure(), &["FLUSHALL", "keys of its own"]);
     assert_eq!(primary.ask("EXISTS ours c"), "2");
+}
+
+#[test]
+fn a_flush_at_the_source_spares_whatever_others_have_written_since_the_import_began() {
+    let mut cluster = Cluster::start(3);
+    let redis = source(&cluster, &[]);
+    for (ours, theirs) in [
+        ("HSET copied ours 1", "FLUSHDB"),
+        ("EVAL redis.call('hset','copied','ours',1) 0", "SWAPDB 0 1"),
+    ] {
+        let mut client = redis.connect();
+        write(&mut client, ["HSET copied theirs 1"]);
+        let mut import = follow(&redis, &cluster, &["--flush"]);
+        // None of these writes a key.
+        cluster.connect_primary().pipeline(&[
+            "HLEN copied",
+            "PUBLISH news 1",
+            "INCR copied",
+            "DEL absent",
+        ]);
+        write(&mut client, ["FLUSHALL", "HSET copied theirs 2"]);
+        wait_saved(&mut client);
+
+        write(&mut cluster.connect_primary(), [ours]);
+        cluster.kill(cluster.primary());
+        cluster.primary();
+        cluster.start_all();
+        write(&mut client, [theirs]);
+        assert_has(&import.wait().failure(), &[&theirs[..6], "others have written"]);
+        assert_eq!(cluster.connect_primary().ask("HMGET copied ours theirs"), "[1 2]");
+    }
 }
 
 #[test]

@@ -154,7 +154,7 @@ fn kill(import: Running, cluster: &Cluster) {
     wait_until("its connections have closed", || {
         !primary.ask("CLIENT LIST").to_string().contains("lib-name=redis-rs")
     });
-    write(&mut primary, ["SET barrier 1", "DEL barrier"]);
+    write(&mut primary, ["PUBLISH barrier 1"]);
     (0..30).for_each(|n| assert_ne!(primary.ask(&format!("TTL list{n}")), "-1"));
 }
 
@@ -175,17 +175,25 @@ fn a_load_writes_nothing_twice_through_a_restart_and_a_failover() {
 }
 
 #[test]
-fn an_unfinished_copy_of_a_server_is_replaced_only_if_the_cluster_has_no_other_keys() {
+fn an_unfinished_copy_of_a_server_is_replaced_only_if_nobody_else_has_written() {
     let cluster = Cluster::start(2);
     let (redis, mut primary) = (large_source(&cluster), cluster.connect_primary());
     kill(stalled_import(&redis.url(), &cluster), &cluster);
     write(&mut redis.connect(), [format!("DEL {}", primary.ask("RANDOMKEY"))]);
 
-    write(&mut primary, ["SET ours 1"]);
-    assert_has(&import(redis.url(), &cluster, &[]).failure(), &["nothing was written", "--flush"]);
-    assert_eq!(primary.ask("DEL ours"), "1");
     assert_has(&import(redis.url(), &cluster, &[]).success(), &["starting again"]);
     assert_same(&redis, &cluster);
+
+    for is_new_key in [true, false] {
+        write(&mut primary, ["FLUSHALL"]);
+        kill(stalled_import(&redis.url(), &cluster), &cluster);
+        write(&mut redis.connect(), [format!("DEL {}", primary.ask("RANDOMKEY"))]);
+        let key = if is_new_key { "ours".into() } else { primary.ask("RANDOMKEY").to_string() };
+        write(&mut primary, [format!("SET {key} kept")]);
+        let complaint = import(redis.url(), &cluster, &[]).failure();
+        assert_has(&complaint, &["nothing was written", "--flush"]);
+        assert_eq!(primary.ask(&format!("GET {key}")), "kept");
+    }
 }
 
 #[test]

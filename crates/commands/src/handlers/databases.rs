@@ -43,6 +43,10 @@ pub(crate) fn flushdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Ou
     reply.ok();
     let (mut catalog, database) = (view.catalog()?.clone(), args.context().database);
     let space = catalog.space(database);
+    if let Some(spare) = view.spare_space(database)? {
+        catalog.assign(database, spare);
+        return Ok(view.set_catalog(catalog)?);
+    }
     if space == Space::ZERO && !catalog.has_prefixed_keys {
         return flush_sole_database(view, database);
     }

@@ -13,6 +13,9 @@
 //!
 //! So blocks can be pipelined, and sent again after any failure. `FLUSHALL` deletes the marks with the data.
 //!
+//! The source's `FLUSHALL` must not delete what others have written. So an import `CLAIM`s an empty cluster,
+//! which makes it the catalog's *sole writer* until anybody else writes a key. `GUARD` checks that it still is.
+//!
 //! The source may have renewed a key whose old deadline passes before the importer gets to the renewal.
 //! So no key counts as expired after `BEGIN`, and `HOLD` stops the sweeper. Other clients see keys expire
 //! on time. `journal/decisions/import-and-export.md` has the alternatives.
@@ -94,9 +97,46 @@ pub(crate) fn begin(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
     Ok(())
 }
 
+/// What stands for the named import in the catalog.
+fn import_id(args: &Args) -> u64 {
+    args.context().secret.hash_key(args[2])
+}
+
+/// Notes a write by this import or, with None, by an ordinary client.
+pub(crate) fn note_writer(view: &mut dyn View, import: Option<u64>) -> Result<(), Interrupted> {
+    if view.catalog()?.sole_writer == import { Ok(()) } else { set_sole_writer(view, None) }
+}
+
+fn set_sole_writer(view: &mut dyn View, import: Option<u64>) -> Result<(), Interrupted> {
+    if view.catalog()?.sole_writer == import {
+        return Ok(());
+    }
+    let mut catalog = view.catalog()?.clone();
+    catalog.sole_writer = import;
+    view.set_catalog(catalog)
+}
+
+pub(crate) fn claim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    check_sizes(args)?;
+    let (totals, catalog) = (view.space_totals()?, view.catalog()?);
+    let is_empty = totals.into_keys().all(|space| catalog.database_of(space).is_none());
+    set_sole_writer(view, is_empty.then(|| import_id(args)))?;
+    answer(reply, is_empty)
+}
+
+/// The catalog is checked again as the block commits, so no write can come between.
+pub(crate) fn guard(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    if view.catalog()?.sole_writer != Some(import_id(args)) {
+        return Err(Interrupted::Aborted(Abort::NotSoleWriter).into());
+    }
+    reply.ok();
+    Ok(())
+}
+
 /// The empty mark deletes the lane.
 pub(crate) fn end(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (table, lane) = Lane::load(view, args)?;
+    note_writer(view, Some(import_id(args)))?;
     if args[4].is_empty() {
         view.delete(&table, args[2]);
     } else {

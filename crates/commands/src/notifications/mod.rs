@@ -17,6 +17,8 @@ use self::observer::Observer;
 use crate::command::{Command, Handler};
 use crate::events::{MAX_CHANNEL_BYTES, Message, NOTIFIED};
 use crate::failure::{Failure, Outcome};
+use crate::handlers::import::note_writer;
+use crate::key_spec::KeySpec;
 use crate::layout::{Key, is_alias, key_name};
 use crate::request::Args;
 
@@ -85,7 +87,8 @@ impl<'a> Notifier<'a> {
     }
 }
 
-/// Runs the `handler` of `command` on a view that can write, and logs its notifications.
+/// Runs the `handler` of `command` on a view that can write, and logs its notifications. If it writes a
+/// key, no import is the sole writer any more.
 pub(crate) fn run_and_notify(
     (command, handler): (&Command, Handler),
     view: &mut dyn View,
@@ -96,6 +99,10 @@ pub(crate) fn run_and_notify(
     let outcome = handler(&mut observer, args, reply);
     if !matches!(outcome, Err(Failure::Interrupted(_))) {
         let Observer { fates, events, .. } = observer;
+        let has_written = !matches!(command.keys, KeySpec::None) && fates.has_any_written();
+        if has_written && !view.holds_deadlines() {
+            note_writer(view, None)?;
+        }
         rules::notify(
             Notifier::new(view, args.context().database)?,
             fates,

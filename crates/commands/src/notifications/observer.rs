@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use abreast_budget::Charge;
 use abreast_view::{
-    Annotation, Borrower, Catalog, ClockUse, Direction, Expiry, FieldRange, HEADER, HashSecret,
-    HashedKey, Interrupted, Space, SpaceTotals, Totals, View, Visitor,
+    Annotation, Borrower, Catalog, ClockUse, Database, Direction, Expiry, FieldRange, HEADER,
+    HashSecret, HashedKey, Interrupted, Space, SpaceTotals, Totals, View, Visitor,
 };
 
 use crate::events::NOTIFIED;
@@ -34,6 +34,10 @@ pub(super) struct Fates {
 impl Fates {
     pub(super) fn of(&mut self, key: HashedKey<'_>) -> Option<&mut Fate> {
         self.by_hash.get_mut(&key.hash())
+    }
+
+    pub(super) fn has_any_written(&self) -> bool {
+        self.by_hash.values().any(|fate| fate.written)
     }
 
     fn note(&mut self, key: HashedKey<'_>) -> &mut Fate {
@@ -80,6 +84,8 @@ impl View for Observer<'_> {
         fn read_members(self: &mut Self, key: HashedKey<'_>, range: FieldRange<'_>, direction: Direction, visit: &mut Visitor<'_>) -> Result<(), Interrupted>;
         fn keys(self: &mut Self, cursor: u64, count: usize, keys: &mut Vec<Vec<u8>>) -> Result<u64, Interrupted>;
         fn hold_deadlines(self: &mut Self);
+        fn holds_deadlines(self: &Self) -> bool;
+        fn spare_space(self: &mut Self, database: Database) -> Result<Option<Space>, Interrupted>;
         fn is_provisional(self: &Self) -> bool;
         fn totals(self: &Self) -> Totals;
         fn catalog(self: &mut Self) -> Result<&Catalog, Interrupted>;

@@ -28,8 +28,10 @@ const COMMANDS: &[Command] = &[
 #[rustfmt::skip]
 const IMPORT: &[Command] = &[
     write("import|begin", 6, KeySpec::None, import::begin, "Ends its block unless a lane has the given mark.").with(IMPORTS),
+    write("import|claim", 3, KeySpec::Whole, import::claim, "If there are no keys, has the cluster note when anybody else writes one.").with(IMPORTS),
     write("import|consumer", -6, KeySpec::Range { first: 2, last: 2, step: 1 }, streams::import::consumer, "Gives a stream's consumer its time and its pending entries.").with(IMPORTS),
     write("import|end", 5, KeySpec::None, import::end, "Sets a lane's mark.").with(IMPORTS),
+    read("import|guard", 3, KeySpec::None, import::guard, "Ends its block if anybody else has written since the claim.").with(IMPORTS),
     server("import|help", 2, Help, "Lists the subcommands."),
     write("import|hold", 4, KeySpec::None, import::hold, "Keeps expired keys from being deleted, for some milliseconds.").with(IMPORTS),
     read("import|mark", 4, KeySpec::None, import::mark, "Gives a lane's mark, and how many of its blocks had errors.").with(IMPORTS),

@@ -81,7 +81,7 @@ impl<'a> Calls<'a> {
             self.script.note_write();
             self.request.require_write()?;
         }
-        if command.needs_whole_keyspace() {
+        if command.locks_whole_keyspace() {
             self.view.declare_everything()?;
         }
         self.context.space = self.view.catalog()?.space(self.context.database);

@@ -3,6 +3,9 @@
 //! The catalog is an ordinary object to the log, replay and the engine. But every command needs it,
 //! and reading it from its shard would have every request wait for that shard. So the store keeps a
 //! copy of each version here. Until one is written, asking for it costs one atomic load.
+//!
+//! A transaction holds those versions' lock, shared, from checking that it has read the newest until it has
+//! its position. So one that moves a database need not lock every shard.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,6 +21,8 @@ use crate::{Error, Shared, Store};
 
 /// How many readable versions are kept. A view asks as its first command starts, so few are needed.
 const READABLE_VERSIONS: usize = 1024;
+/// Finding the oldest to keep takes as many steps, so it is not done for each new one.
+const VERSIONS_A_TRIM: usize = 64;
 const NO_PANIC: &str = "a panic stops the process";
 
 type Versions = BTreeMap<Position, Catalog>;
@@ -26,6 +31,8 @@ type Versions = BTreeMap<Position, Catalog>;
 pub(crate) struct Catalogs {
     /// False while all of them are [`Catalog::INITIAL`].
     is_written: AtomicBool,
+    /// Whether all transactions have ended that saw `is_written` false, and so did not lock `versions`.
+    orders_commits: AtomicBool,
     versions: ShardedLock<Versions>,
 }
 
@@ -42,6 +49,7 @@ impl Catalogs {
         let is_written = written.is_some().into();
         Self {
             is_written,
+            orders_commits: false.into(),
             versions: ShardedLock::new([(Position::ZERO, written.unwrap_or_default())].into()),
         }
     }
@@ -49,6 +57,17 @@ impl Catalogs {
     #[inline]
     pub(crate) fn is_written(&self) -> bool {
         self.is_written.load(Ordering::SeqCst)
+    }
+
+    /// Whether a database can be moved without locking every shard. The first move makes that so.
+    pub(crate) fn orders_commits(&self) -> bool {
+        self.orders_commits.load(Ordering::SeqCst)
+    }
+
+    /// Calls `look` while no transaction is in the midst of its [commit](KnownCatalog::commit).
+    pub(crate) fn between_commits<T>(&self, look: impl FnOnce() -> T) -> T {
+        let _versions = self.versions.write().expect(NO_PANIC);
+        look()
     }
 
     fn at(&self, position: Position) -> Result<Catalog, Interrupted> {
@@ -62,6 +81,7 @@ impl Catalogs {
         let mut versions = self.versions.write().expect(NO_PANIC);
         self.is_written.store(true, Ordering::SeqCst);
         if versions.len() > 2 * READABLE_VERSIONS
+            && versions.len().is_multiple_of(VERSIONS_A_TRIM)
             && let Some((&oldest, _)) = versions.range(..=readable).nth_back(READABLE_VERSIONS)
         {
             *versions = versions.split_off(&oldest);
@@ -161,35 +181,41 @@ impl KnownCatalog {
         (!matches!(self, Self::Initial)).then_some(emptied)
     }
 
-    /// Refuses a transaction that has read an older version than the newest. It must have its locks.
-    /// Whoever moves a database holds every lock, so none can move until it has its position.
+    /// Refuses a transaction that has read an older version than the newest. Otherwise it calls
+    /// `take_position`, before any other version can be added.
     #[inline]
-    pub(crate) fn validate(&self, store: &Shared) -> Result<(), Refusal> {
-        let is_newest = || store.catalogs.at(Position::MAX).is_ok_and(|it| it == *self.as_read());
-        match !store.catalogs.is_written() || matches!(self, Self::Unread) || is_newest() {
-            true => Ok(()),
-            false => Err(Refusal::Outdated),
-        }
+    pub(crate) fn while_newest<T>(
+        &self,
+        store: &Shared,
+        take_position: impl FnOnce() -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        let is_needed = store.catalogs.is_written() && !matches!(self, Self::Unread);
+        let versions = is_needed.then(|| store.catalogs.versions.read().expect(NO_PANIC));
+        versions.iter().try_for_each(|versions| self.validate(versions))?;
+        take_position()
     }
 
-    /// Has `append` log the transaction's record, and adds the version that it has written, if any.
+    fn validate(&self, versions: &Versions) -> Result<(), Refusal> {
+        let is_newest = versions.last_key_value().is_some_and(|(_, it)| it == self.as_read());
+        if is_newest { Ok(()) } else { Err(Refusal::Outdated) }
+    }
+
+    /// The same for `append`, which logs the transaction's record. It also adds the version that the
+    /// transaction has written, if any.
     #[inline]
     pub(crate) fn commit(
         &self,
         store: &Shared,
+        has_all_locks: bool,
         append: impl FnOnce() -> Result<Slot, Refusal>,
     ) -> Result<Slot, Refusal> {
+        let Self::Replaced(both) = self else { return self.while_newest(store, append) };
         // The record may be readable as soon as it is logged, so readers wait from before that.
-        let edit = match self {
-            Self::Replaced(both) => {
-                Some((store.catalogs.edit(store.prefixes.current().end.position), &both[1]))
-            }
-            _ => None,
-        };
+        let mut versions = store.catalogs.edit(store.prefixes.current().end.position);
+        self.validate(&versions)?;
         let slot = append()?;
-        if let Some((mut versions, new)) = edit {
-            versions.insert(slot.position, new.clone());
-        }
+        versions.insert(slot.position, both[1].clone());
+        store.catalogs.orders_commits.fetch_or(has_all_locks, Ordering::SeqCst);
         Ok(slot)
     }
 }

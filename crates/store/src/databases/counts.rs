@@ -12,7 +12,7 @@
 //! A space that has no keys in a shard has no member there.
 //!
 //! Adding up 4,096 shards takes milliseconds. So snapshots share their [last sum](LastSum), and the
-//! primary keeps a [running one](NewestSum) for transactions, which hold up all writers while they count.
+//! primary keeps a [running one](NewestSum) for transactions.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::Included;
@@ -20,7 +20,8 @@ use std::ops::ControlFlow;
 
 use abreast_log::{Position, Sequencer, varint};
 use abreast_view::{
-    Direction, HashSecret, HashedKey, Interrupted, SPACE_MARKER, Space, SpaceTotals, Totals, View,
+    Catalog, Database, Direction, HashSecret, HashedKey, Interrupted, SPACE_MARKER, Space,
+    SpaceTotals, Totals, View,
 };
 use parking_lot::Mutex;
 
@@ -183,22 +184,65 @@ impl LastSum {
 
 /// On the primary, the counts of all spaces but 0 as of the newest record, once they are known.
 #[derive(Default)]
-pub(crate) struct NewestSum(Mutex<Option<SpaceTotals>>);
+pub(crate) struct NewestSum(Mutex<Option<Sums>>);
+
+#[derive(Clone, Default)]
+struct Sums {
+    by_space: SpaceTotals,
+    /// Of all those spaces together.
+    keys: i64,
+}
+
+impl Sums {
+    /// Adds `changes`, times `sign`.
+    fn add(&mut self, changes: &SpaceTotals, sign: i64) {
+        for (space, Totals { keys, expiring }) in changes.range(Space(1)..) {
+            add(
+                &mut self.by_space,
+                *space,
+                Totals { keys: sign * keys, expiring: sign * expiring },
+            );
+            self.keys += sign * keys;
+        }
+    }
+}
 
 impl NewestSum {
     /// The [`sum`] for a transaction that has made these changes of its `own`, and sees these `totals`.
     pub(crate) fn get(&self, own: &SpaceTotals, totals: Totals) -> Option<SpaceTotals> {
         let mut sums = self.0.lock().clone()?;
-        own.iter().for_each(|(space, change)| add(&mut sums, *space, *change));
-        Some(with_space_zero(sums, totals))
+        sums.add(own, 1);
+        Some(with_space_zero(sums.by_space, totals))
     }
 
-    /// Starts from a [`sum`] of the newest versions. No other transaction may be able to commit.
-    pub(crate) fn start(&self, mut sums: SpaceTotals, sequencer: &Sequencer) {
-        sums.remove(&Space::ZERO);
+    /// As [`View::spare_space`], for such a transaction.
+    pub(crate) fn spare_space(
+        &self,
+        (own, totals): (&SpaceTotals, Totals),
+        catalog: &Catalog,
+        database: Database,
+    ) -> Option<Space> {
+        let sums = self.0.lock();
+        let sums = sums.as_ref()?;
+        let has_keys = |space| match space {
+            Space::ZERO => totals.keys != own.values().fold(sums.keys, |sum, it| sum + it.keys),
+            _ => sums.by_space.contains_key(&space) || own.contains_key(&space),
+        };
+        // If no other database has keys, a wipe frees the disk at once. And space 0 is the cheapest to use.
+        let mut others = Database::all().filter(|other| *other != database);
+        let is_worth_moving = others.any(|other| has_keys(catalog.space(other)))
+            && (catalog.space(database) != Space::ZERO || has_keys(Space::ZERO));
+        is_worth_moving.then(|| catalog.spare_space(database, has_keys))
+    }
+
+    /// Starts from a [`sum`] of the newest versions, which includes the transaction's `own` changes.
+    /// No other transaction may be able to commit.
+    pub(crate) fn start(&self, sum: &SpaceTotals, own: &SpaceTotals, sequencer: &Sequencer) {
         let mut known = self.0.lock();
         if !sequencer.is_closed() {
-            *known = Some(sums);
+            let sums = known.insert(Sums::default());
+            sums.add(sum, 1);
+            sums.add(own, -1);
         }
     }
 
@@ -206,11 +250,11 @@ impl NewestSum {
     #[inline]
     pub(crate) fn commit(&self, own: &SpaceTotals, has_wiped: bool) {
         if has_wiped {
-            *self.0.lock() = Some(own.clone());
+            self.0.lock().insert(Sums::default()).add(own, 1);
         } else if !own.is_empty()
             && let Some(sums) = &mut *self.0.lock()
         {
-            own.iter().for_each(|(space, change)| add(sums, *space, *change));
+            sums.add(own, 1);
         }
     }
 

@@ -134,6 +134,16 @@ impl Primary<'_> {
         self.retry(|node| Ok(cmd("IMPORT").arg(("HOLD", import, 0)).exec(node)?))
     }
 
+    /// Says whether nobody but this import has written since it claimed an empty cluster.
+    pub(super) fn is_sole_writer(&mut self, import: &str) -> anyhow::Result<bool> {
+        self.retry(|node| {
+            match cmd("IMPORT").arg(("GUARD", import)).exec(node).map_err(Into::into) {
+                Err(error) if is_transient(&error) => Err(error),
+                answer => Ok(answer.is_ok()),
+            }
+        })
+    }
+
     /// The cluster's time.
     pub(super) fn now_ms(&mut self) -> anyhow::Result<u64> {
         let (seconds, micros): (u64, u64) = self.retry(|node| Ok(cmd("TIME").query(node)?))?;

@@ -58,7 +58,7 @@ impl Job for Block<'_> {
         let mut lock_set = store.lock_set();
         self.watched.stored_keys(self.context, |key| lock_set.add(key));
         self.each(|command, request| {
-            if command.needs_whole_keyspace() {
+            if command.locks_whole_keyspace() {
                 lock_set.add_everything();
             }
             request.key_hashes(self.context, |hash| lock_set.add_hash(hash));

@@ -31,7 +31,7 @@ impl Job for Single<'_> {
 
     fn lock_set(&self, store: &Store) -> LockSet {
         let mut lock_set = store.lock_set();
-        if self.command.needs_whole_keyspace() {
+        if self.command.locks_whole_keyspace() {
             lock_set.add_everything();
         }
         match self.args.kept_hashes() {

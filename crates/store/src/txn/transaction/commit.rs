@@ -59,12 +59,12 @@ impl Transaction<'_> {
         // A write that was over the memory budget has been dropped, so the others must be too.
         abreast_budget::check().map_err(|_| Refusal::TooLarge)?;
         assert!(self.uncounted.is_empty(), "the counts are saved before the commit");
-        self.catalog.validate(store)?;
         let clock_offset = ClockOffset::Assumed(self.clock_offset_ms);
         let draft =
             Draft { valid_before_ms: *valid_before_ms, clock_offset, ..Draft::tick(self.now_ms) };
         if self.writes.is_empty() {
-            return if is_due() { self.sequencer.observe(draft) } else { Err(Refusal::Outdated) };
+            let observe = || self.catalog.while_newest(store, || self.sequencer.observe(draft));
+            return if is_due() { observe() } else { Err(Refusal::Outdated) };
         }
         self.annotations.encode(&mut self.writes, &self.catalog)?;
         if !is_due() {
@@ -76,9 +76,11 @@ impl Transaction<'_> {
             change = change + Totals { keys: -keys, expiring: -expiring };
         }
         let record = self.writes.record();
-        let append = || self.sequencer.append(Draft { record, change, ..draft });
-        let slot = self.catalog.commit(store, append)?;
-        store.newest_space_totals.commit(&self.counted, self.writes.wiped);
+        let slot = self.catalog.commit(store, locks.is_everything(), || {
+            let slot = self.sequencer.append(Draft { record, change, ..draft })?;
+            store.newest_space_totals.commit(&self.counted, self.writes.wiped);
+            Ok(slot)
+        })?;
 
         // The record may be committed before this is done, but its readers wait for the locks.
         let position = slot.position;

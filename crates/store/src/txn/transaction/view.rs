@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use abreast_log::{MAX_RECORD_BYTES, Position, Totals};
 use abreast_view::{
-    Annotation, Borrower, ByName, Catalog, ClockUse, Direction, Expiry, FieldRange, HEADER,
-    HashSecret, HashedKey, Interrupted, Space, SpaceTotals, View, Visitor,
+    Annotation, Borrower, ByName, Catalog, ClockUse, Database, Direction, Expiry, FieldRange,
+    HEADER, HashSecret, HashedKey, Interrupted, Space, SpaceTotals, View, Visitor,
 };
 
 use super::Transaction;
@@ -106,6 +106,10 @@ impl View for Transaction<'_> {
         self.holds_deadlines = true;
     }
 
+    fn holds_deadlines(&self) -> bool {
+        self.holds_deadlines
+    }
+
     fn is_provisional(&self) -> bool {
         self.reader.locks.is_none() && self.reader.reserved_under.is_none()
     }
@@ -194,7 +198,28 @@ impl View for Transaction<'_> {
     }
 
     fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
-        self.declare_name(Catalog::KEY).map(|()| self.write_catalog(catalog))
+        self.declare_name(Catalog::KEY)?;
+        self.write_catalog(catalog);
+        if self.catalog.moves_databases() && !self.reader.store.catalogs.orders_commits() {
+            self.declare_everything()?;
+        }
+        Ok(())
+    }
+
+    fn spare_space(&mut self, database: Database) -> Result<Option<Space>, Interrupted> {
+        // Nobody else can give the space away from here on.
+        self.declare_name(Catalog::KEY)?;
+        let store = self.reader.store;
+        let catalog = self.catalog.get(store, self.reader.position)?;
+        let find = || {
+            let own = (&self.counted, self.sequencer.end().totals + self.change);
+            store.newest_space_totals.spare_space(own, catalog, database)
+        };
+        let is_quick = store.catalogs.orders_commits() && !self.writes.wiped;
+        match is_quick.then(|| store.catalogs.between_commits(find)).flatten() {
+            None => self.declare_everything().map(|()| None),
+            spare => Ok(spare),
+        }
     }
 
     fn space_totals(&mut self) -> Result<SpaceTotals, Interrupted> {
@@ -205,11 +230,8 @@ impl View for Transaction<'_> {
             return Ok(sums);
         }
         let sums = counts::sum(self, io_mode)?;
-        if self.reservation.is_some_and(Reservation::is_everything)
-            && !self.writes.wiped
-            && self.counted.is_empty()
-        {
-            newest.start(sums.clone(), self.sequencer);
+        if self.reservation.is_some_and(Reservation::is_everything) && !self.writes.wiped {
+            newest.start(&sums, &self.counted, self.sequencer);
         }
         Ok(sums)
     }
