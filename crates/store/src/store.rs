@@ -18,6 +18,7 @@ use crate::cache::reader::Reader;
 use crate::checkpoint::metadata::Metadata;
 use crate::checkpoint::queue::Queue;
 use crate::databases::catalog::Catalogs;
+use crate::integrity::state::digest_all;
 use crate::{
     Answers, Backend, Checkpoint, Error, Event, Export, GroupPrefetch, IndexShard, IoMode, LockSet,
     Misses, Options, Reservation, Shared, Snapshot, Stats, Transaction, cache, checkpoint,
@@ -375,8 +376,8 @@ impl Store {
     /// damage is rewritten soon, and until then an export [has damage](Export::has_damage).
     pub fn look_for_damage(&self) -> Result<(), Error> {
         let engine = self.shared.engine.load_full().ok_or(Error::Closed)?;
-        let go_on = || self.shared.check_open();
-        checkpoint::digest_all(&*engine.snapshot(), self.hash_secret(), &go_on).map(drop)
+        let pace = |_| self.shared.check_open();
+        digest_all(&*engine.snapshot(), self.hash_secret(), &pace).map(drop)
     }
 
     /// Stops the background threads and frees the folder. A checkpoint under way is abandoned.

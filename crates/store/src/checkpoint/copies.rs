@@ -8,10 +8,10 @@ use abreast_engine::{ALL_HASHES, Backend, Engine, ExportedFile};
 use abreast_log::Mark;
 use abreast_view::HashSecret;
 
-use super::digest_all;
 use super::metadata::Metadata;
 use crate::Error;
 use crate::integrity::digest::Digest;
+use crate::integrity::state::digest_all;
 use crate::key::hasher;
 
 /// What a copy holds, if all its objects can be read.
@@ -41,7 +41,7 @@ pub fn inspect(
 ) -> Result<Inspection, Error> {
     let engine = backend.open_read_only(dir, hasher(*secret))?;
     let mark = Metadata::load(&*engine, secret)?.mark;
-    let digest = digest_all(&*engine.snapshot(), secret, &|| Ok(()))?;
+    let digest = digest_all(&*engine.snapshot(), secret, &|_| Ok(()))?;
     let files = engine.export()?.into_iter().map(|file| (file.name.clone(), file.is_damaged()));
     Ok(Inspection { mark, digest, files: files.collect() })
 }

@@ -4,86 +4,88 @@
 //! Memory [claims](crate::mvcc::shard::Shard::saved) to know what the engine holds of every object
 //! that has not been written since the checkpoint: its value, or that there is none. One scan holds
 //! the engine's objects against those claims, and what else is cached should then have no value.
-//! Both sides move meanwhile, so a difference counts only if a lookup of that object confirms it.
+//! The scan is of one checkpoint, so it leaves out what has been written or cached since. Both sides
+//! move meanwhile, so a difference counts only if a lookup of that object confirms it.
 
-use std::ops::{ControlFlow, Range};
-use std::sync::atomic::Ordering;
+use std::ops::Range;
 
 use abreast_engine::{Engine, Found, Lookup, Target};
 use abreast_log::Position;
 use abreast_view::{Direction, HEADER};
 
+use crate::integrity::state::Pace;
 use crate::key::{Key, first_hash, shard_of};
 use crate::mvcc::pages::{Field, Window};
+use crate::mvcc::rows::compare;
 use crate::mvcc::shard::Shard;
+use crate::mvcc::tree;
 use crate::{Error, Event, IoMode, Shared};
 
 /// How many of one shard's matches are remembered. Any others are looked up one by one.
 const MAX_MATCHED: usize = 1 << 22;
+/// What a lookup, or a visit to a chunk or a page, counts as for the [`Pace`].
+const VISIT_BYTES: usize = 2 << 10;
 
-/// Reports [`Event::CacheDiffers`] if it does for a key in `hashes`. It asks `go_on` at each step.
-pub(crate) fn compare(
-    store: &Shared,
-    engine: &dyn Engine,
-    hashes: Range<u64>,
-    go_on: impl FnMut() -> Result<(), Error>,
-) -> Result<(), Error> {
-    let mut comparison =
-        Comparison { store, engine, go_on, left: hashes, matched: Vec::new(), differs: false };
-    while !comparison.left.is_empty() {
-        comparison.scan()?;
-    }
-    Ok(())
-}
-
-struct Comparison<'a, F> {
+/// Is shown a checkpoint's objects in order, and reports [`Event::CacheDiffers`] if the cache does.
+pub(crate) struct Comparison<'a, P> {
     store: &'a Shared,
     engine: &'a dyn Engine,
-    go_on: F,
+    checkpoint: Position,
+    pace: &'a P,
     /// The hashes that are not finished.
     left: Range<u64>,
     /// The [names](Self::name) of the objects in the first shard of those that were found in both.
     matched: Vec<u64>,
+    /// Most members are not cached. Memory claims nothing of those of the key with this hash, from the
+    /// last that was visited up to this field, or to the end.
+    unclaimed: Option<(u64, Option<Field>)>,
     differs: bool,
 }
 
-impl<F: FnMut() -> Result<(), Error>> Comparison<'_, F> {
-    /// Goes on to the end, or to the next shard once a checkpoint has outdated its snapshot.
-    fn scan(&mut self) -> Result<(), Error> {
-        let (began, mut goes_on) = (self.store.oldest_readable.load(Ordering::Relaxed), Ok(true));
-        let snapshot = self.engine.snapshot_of(self.left.clone());
-        snapshot.scan(self.left.clone(), &mut |key, field, value| {
-            goes_on = self.visit(began, Key { bytes: key.bytes, hash: key.hash }, field, value);
-            match goes_on {
-                Ok(true) => ControlFlow::Continue(()),
-                _ => ControlFlow::Break(()),
-            }
-        })?;
-        if goes_on? { self.finish_before(self.left.end) } else { Ok(()) }
+impl<'a, P: Pace> Comparison<'a, P> {
+    pub(crate) fn new(
+        store: &'a Shared,
+        engine: &'a dyn Engine,
+        checkpoint: Position,
+        hashes: Range<u64>,
+        pace: &'a P,
+    ) -> Self {
+        let (matched, unclaimed, differs) = Default::default();
+        Self { store, engine, checkpoint, pace, left: hashes, matched, unclaimed, differs }
     }
 
-    /// Says whether the scan that `began` at that checkpoint should go on.
-    fn visit(
-        &mut self,
-        began: u64,
-        key: Key<'_>,
-        field: &[u8],
-        value: &[u8],
-    ) -> Result<bool, Error> {
+    #[inline]
+    pub(crate) fn visit(&mut self, key: Key<'_>, field: &[u8], value: &[u8]) -> Result<(), Error> {
+        if let Some((hash, end)) = &self.unclaimed
+            && *hash == key.hash
+            && field != HEADER
+            && end.as_ref().is_none_or(|end| compare(field, end).is_lt())
+        {
+            return Ok(());
+        }
         if key.shard() != shard_of(self.left.start) {
             self.finish_before(first_hash(key.shard()))?;
-            if self.store.oldest_readable.load(Ordering::Relaxed) != began {
-                return Ok(false);
-            }
         }
-        match self.read(key.shard(), |shard| Some(shard.saved(key, field)? == Some(value))) {
+        let is_equal;
+        (is_equal, self.unclaimed) = self.read(key.shard(), |shard| {
+            let claim = shard.saved(key, field, self.checkpoint);
+            let is_unclaimed = claim.is_none() && field != HEADER;
+            let unclaimed = is_unclaimed.then(|| (key.hash, next_claim(shard, key, field)));
+            (claim.map(|claim| claim == Some(value)), unclaimed)
+        });
+        match is_equal {
             Some(true) if self.matched.len() < MAX_MATCHED => {
                 self.matched.push(self.name(key, field));
             }
             Some(false) => self.look_up(key, field)?,
             Some(true) | None => {}
         }
-        (self.go_on)().map(|()| true)
+        Ok(())
+    }
+
+    /// Follows the last object.
+    pub(crate) fn finish(mut self) -> Result<(), Error> {
+        if self.left.is_empty() { Ok(()) } else { self.finish_before(self.left.end) }
     }
 
     /// Looks up the cached values that the scan has passed without meeting, up to the hash `end`.
@@ -110,7 +112,7 @@ impl<F: FnMut() -> Result<(), Error>> Comparison<'_, F> {
                 let chunk = chunks.numbers().contains(&number).then(|| chunks.get(number));
                 (chunk.into_iter().flat_map(|chunk| chunk.versions()))
                     .filter(|it| it.value().is_some() && !it.links().is_replaced())
-                    .filter(|it| it.position() <= shard.checkpointed)
+                    .filter(|it| it.position() <= self.checkpoint)
                     .map(|version| self.store.memory.key(version.key()))
                     .filter(|key| hashes.contains(&key.hash) && !self.has_matched(*key, HEADER))
                     .map(|key| Field::from_slice(key.bytes))
@@ -119,7 +121,7 @@ impl<F: FnMut() -> Result<(), Error>> Comparison<'_, F> {
             for key in unmatched {
                 self.look_up(self.store.memory.key(&key), HEADER)?;
             }
-            (self.go_on)()?;
+            (self.pace)(VISIT_BYTES)?;
         }
         Ok(())
     }
@@ -140,7 +142,7 @@ impl<F: FnMut() -> Result<(), Error>> Comparison<'_, F> {
                 let pages = &shard.collections.find(key)?.1.at(Position::MAX).pages;
                 let (page, rest) = pages.leading(&window, Direction::Forward);
                 let rows = (page.rows.at(Position::MAX))
-                    .filter(|row| row.value.is_some() && row.position <= shard.checkpointed)
+                    .filter(|row| row.value.is_some() && row.position <= self.checkpoint)
                     .filter(|row| !self.has_matched(key, row.field));
                 unmatched.extend(rows.map(|row| Field::from_slice(row.field)));
                 rest()
@@ -148,7 +150,7 @@ impl<F: FnMut() -> Result<(), Error>> Comparison<'_, F> {
             for field in unmatched {
                 self.look_up(key, &field)?;
             }
-            (self.go_on)()?;
+            (self.pace)(VISIT_BYTES)?;
         }
         Ok(())
     }
@@ -157,13 +159,15 @@ impl<F: FnMut() -> Result<(), Error>> Comparison<'_, F> {
     /// only in objects of which memory claims nothing.
     fn look_up(&mut self, key: Key<'_>, field: &[u8]) -> Result<(), Error> {
         let lookup = Lookup::new(key.into(), Target::Object(Field::from_slice(field)));
-        let claim = |shard: &Shard| shard.saved(key, field).map(|_| shard.checkpointed);
+        let claim =
+            |shard: &Shard| shard.saved(key, field, shard.checkpointed).map(|_| shard.checkpointed);
         while let Some(checkpointed) = self.read(key.shard(), claim).filter(|_| !self.differs) {
             let Found::Object(stored) = self.engine.read(&lookup)? else {
                 unreachable!("it asked for an object, of any size")
             };
             let differs = self.read(key.shard(), |shard| {
-                let differs = shard.saved(key, field).is_some_and(|it| it != stored.as_deref());
+                let differs =
+                    shard.saved(key, field, checkpointed).is_some_and(|it| it != stored.as_deref());
                 (shard.checkpointed == checkpointed).then_some(differs)
             });
             match differs {
@@ -175,7 +179,7 @@ impl<F: FnMut() -> Result<(), Error>> Comparison<'_, F> {
                 None => {}
             }
         }
-        (self.go_on)()
+        (self.pace)(VISIT_BYTES)
     }
 
     fn read<T>(&self, index: usize, read: impl FnOnce(&Shard) -> T) -> T {
@@ -190,4 +194,13 @@ impl<F: FnMut() -> Result<(), Error>> Comparison<'_, F> {
     fn has_matched(&self, key: Key<'_>, field: &[u8]) -> bool {
         self.matched.binary_search(&self.name(key, field)).is_ok()
     }
+}
+
+/// The first member after `field` of which memory may claim anything, if there is one.
+fn next_claim(shard: &Shard, key: Key<'_>, field: &[u8]) -> Option<Field> {
+    let pages = &shard.collections.find(key)?.1.at(Position::MAX).pages;
+    let (page, next_start) = pages.root.find(tree::Target::At(field));
+    let next_row =
+        || page.rows.iter().map(|row| row.field).find(|next| compare(next, field).is_gt());
+    if page.complete { Some(field) } else { next_row().or_else(next_start) }.map(Field::from_slice)
 }

@@ -4,4 +4,5 @@ pub(crate) mod audit;
 pub(crate) mod cached;
 pub(crate) mod digest;
 pub(crate) mod scrub;
+pub(crate) mod state;
 pub(crate) mod underway;

@@ -1,10 +1,11 @@
 //! The scrub: digests one slice of a checkpoint after another, as the log asks.
 //!
 //! It reads the engine, so it pins no memory, and it meets damage in files that nobody else reads.
-//! Then it [compares](super::cached) what memory has of the slice with the engine.
+//! The same scan [compares](super::cached) what memory has of the slice with the engine.
 //! Its cost is bounded by a duty cycle, which needs no estimate of the disk's speed: after each
 //! spell of work it rests nine times as long, and so takes a tenth of one core or of the disk.
 
+use std::cell::Cell;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -12,13 +13,16 @@ use abreast_engine::{Engine, Snapshot};
 use abreast_log::{Mark, Slice};
 use crossbeam_channel::Receiver;
 
-use crate::checkpoint::digest_range;
-use crate::integrity::cached;
-use crate::{Error, Event, Shared};
+use crate::integrity::state::digest_and_compare;
+use crate::{Event, Shared};
 
 /// How many slices may wait. A node that is further behind skips slices, since each pins files.
 pub(crate) const MAX_WAITING: usize = 2;
 const SPELL: Duration = Duration::from_millis(2);
+/// Reading the clock costs as much as digesting a small object, so it is read once for so many bytes.
+const BYTES_A_CLOCK_READING: usize = 16 << 10;
+/// What any step counts as, besides its bytes.
+const STEP_BYTES: usize = 128;
 const REST_RATIO: u32 = 9;
 /// While another slice waits, so that a node that is slower than the primary still keeps up.
 const HURRIED_REST_RATIO: u32 = 2;
@@ -35,21 +39,23 @@ pub(crate) struct Job<'a> {
 /// Does jobs until there will be no more.
 pub(crate) fn run(store: &Shared, engine: &dyn Engine, jobs: &Receiver<Job<'_>>) {
     for Job { mark, slice, snapshot } in jobs {
-        let mut began = Instant::now();
-        let mut pace = || {
-            let worked = began.elapsed();
-            if worked >= SPELL {
-                let ratio = if jobs.is_empty() { REST_RATIO } else { HURRIED_REST_RATIO };
-                store.pause(LONGEST_REST.min(worked * ratio))?;
-                began = Instant::now();
+        let (began, untimed_bytes) = (Cell::new(Instant::now()), Cell::new(0));
+        let pace = |bytes| {
+            untimed_bytes.set(untimed_bytes.get() + STEP_BYTES + bytes);
+            if untimed_bytes.get() >= BYTES_A_CLOCK_READING {
+                untimed_bytes.set(0);
+                let worked = began.get().elapsed();
+                if worked >= SPELL {
+                    let ratio = if jobs.is_empty() { REST_RATIO } else { HURRIED_REST_RATIO };
+                    store.pause(LONGEST_REST.min(worked * ratio))?;
+                    began.set(Instant::now());
+                }
             }
-            Ok::<_, Error>(())
+            store.check_open()
         };
-        let digest = digest_range(&*snapshot, &store.memory.secret, slice.hashes(), &mut pace);
+        let digest = digest_and_compare(store, engine, (&*snapshot, mark), slice.hashes(), &pace);
         drop(snapshot);
-        let compare =
-            |digest| cached::compare(store, engine, slice.hashes(), pace).map(|()| digest);
-        match digest.and_then(compare) {
+        match digest {
             Ok(digest) => (store.on_event)(Event::Scrubbed { mark, slice, digest }),
             Err(error) => store.report(error),
         }

@@ -127,9 +127,9 @@ impl Shard {
     }
 
     /// The value that memory takes the engine to have for an object, or that it has none. None if
-    /// a reader would ask the engine, or the object has changed since the checkpoint. It is no use of
+    /// a reader would ask the engine, or the object is stamped later than the checkpoint `at`. It is no use of
     /// the object, so it keeps nothing from being evicted.
-    pub(crate) fn saved(&self, key: Key<'_>, field: &[u8]) -> Option<Option<&[u8]>> {
+    pub(crate) fn saved(&self, key: Key<'_>, field: &[u8], at: Position) -> Option<Option<&[u8]>> {
         let (absent, wiped) = ((Position::ZERO, None), self.wiped_at(Position::MAX));
         let (written, value) = if field == HEADER {
             match self.headers.newest(key) {
@@ -140,12 +140,11 @@ impl Shard {
             let generation = collection.at(Position::MAX);
             let page = generation.pages.page(field);
             let row = page.rows.get(field, Position::MAX).map(|row| (row.position, row.value));
-            row.or(page.complete.then_some(absent))
-                .filter(|_| generation.since <= self.checkpointed)?
+            row.or(page.complete.then_some(absent)).filter(|_| generation.since <= at)?
         } else {
             (!self.on_disk.may_hold(key.tag().for_members())).then_some(absent)?
         };
-        (written.max(wiped) <= self.checkpointed).then_some(value.filter(|_| written >= wiped))
+        (written.max(wiped) <= at).then_some(value.filter(|_| written >= wiped))
     }
 
     /// The pages that hold a key's members at `position`, unless it is known to have none.
