@@ -10,15 +10,54 @@
 //!
 //! Two more settings have to be there before the first allocation, and are in `.cargo/config.toml`.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::collections::HashSet;
 use std::ffi::{c_int, c_long};
 use std::hint::black_box;
 use std::time::Duration;
 
-use libmimalloc_sys::mi_option_t;
+use libmimalloc_sys::{mi_malloc, mi_option_t, mi_zalloc};
+use mimalloc::MiMalloc;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Allocator = Allocator;
+
+/// mimalloc, asked for alignment only where its plain blocks may lack it. Its own crate always asks,
+/// and it then adds some bytes to be sure. A chunk of 32 KiB would so take a block of 40.
+struct Allocator;
+
+#[expect(unsafe_code, reason = "an allocator is unsafe to implement")]
+// SAFETY: every block of mimalloc's is aligned for a word, and is freed or resized in the same way
+// however it was allocated. The callers' promises are passed on.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let is_plain = layout.align() <= align_of::<usize>();
+        // SAFETY: as above.
+        unsafe { if is_plain { mi_malloc(layout.size()).cast() } else { MiMalloc.alloc(layout) } }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        let is_plain = layout.align() <= align_of::<usize>();
+        // SAFETY: as above.
+        unsafe {
+            if is_plain { mi_zalloc(layout.size()).cast() } else { MiMalloc.alloc_zeroed(layout) }
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: as above.
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: as above.
+        unsafe { MiMalloc.realloc(block, layout, size) }
+    }
+}
 
 /// Huge pages and the reserve cost about 200 MiB, which a smaller node cannot afford.
 pub(crate) const PLENTY: u64 = 1 << 30;
@@ -167,6 +206,19 @@ mod tests {
                 child.args(["--exact", &name]).env(CASE, case.to_string()).output().unwrap();
             let said = String::from_utf8_lossy(&child.stdout);
             assert!(said.contains("1 passed"), "{sizes:?}: {said}");
+        }
+    }
+
+    /// The store chooses these sizes to fit the allocator's, and counts no more than it has asked for.
+    #[test]
+    #[expect(unsafe_code, reason = "the allocator has no safe way to tell a block's size")]
+    fn the_stores_usual_sizes_take_no_larger_blocks() {
+        for bytes in [192, 384, 640, 896, 8 << 10, 16 << 10, 32 << 10] {
+            for block in Vec::from_iter((0..500).map(|_| Vec::<u64>::with_capacity(bytes / 8))) {
+                // SAFETY: the block is the allocator's, and is alive.
+                let size = unsafe { libmimalloc_sys::mi_usable_size(block.as_ptr().cast()) };
+                assert_eq!(size, bytes);
+            }
         }
     }
 
