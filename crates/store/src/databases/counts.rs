@@ -224,9 +224,10 @@ impl NewestSum {
     ) -> Option<Space> {
         let sums = self.0.lock();
         let sums = sums.as_ref()?;
+        let keys_in = |counts: &SpaceTotals, space| counts.get(&space).map_or(0, |it| it.keys);
         let has_keys = |space| match space {
             Space::ZERO => totals.keys != own.values().fold(sums.keys, |sum, it| sum + it.keys),
-            _ => sums.by_space.contains_key(&space) || own.contains_key(&space),
+            _ => keys_in(&sums.by_space, space) + keys_in(own, space) != 0,
         };
         // If no other database has keys, a wipe frees the disk at once. And space 0 is the cheapest to use.
         let mut others = Database::all().filter(|other| *other != database);
