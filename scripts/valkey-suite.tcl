@@ -17,8 +17,8 @@ set ::tuning [join {
     "config .et (save|hash-|set-|zset-|list-|stream-)"
 } |]
 set ::lacking [join {
-    object memory debug
-    sync replicaof slaveof save bgsave bgrewriteaof shutdown monitor "config set(?! notify)" "config resetstat"
+    debug
+    sync replicaof slaveof save bgsave bgrewriteaof shutdown "config set(?! notify)"
 } |]
 set ::lacked ""
 set ::protocol 2

@@ -32,6 +32,10 @@ pub(super) fn random_text(bytes: u64) -> Vec<u8> {
 
 impl Template {
     pub(super) fn new(commands: &str, key: &str, sha: &[u8]) -> Self {
+        let commands = match commands.split(['«', '»']).collect::<Vec<_>>()[..] {
+            [before, repeated, after] => [before, &repeated.repeat(1000), after].concat(),
+            _ => commands.to_owned(),
+        };
         let argument = |word: &str| {
             let numbered =
                 NUMBERS.iter().find_map(|(name, it)| Some((word.strip_suffix(name)?, *it)));
@@ -39,6 +43,7 @@ impl Template {
                 (_, Some((text, number))) => Word(text.replace("KEY", key).into(), Some(number)),
                 ("SHA", _) => Word(sha.into(), None),
                 ("TEXT", _) => Word(random_text(100), None),
+                ("HUGE", _) => Word(random_text(1 << 20), None),
                 ("BLOB", _) => Word(random_text(64 << 10), None),
                 _ => Word(word.replace("KEY", key).into(), None),
             }

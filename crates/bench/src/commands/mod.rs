@@ -48,7 +48,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', default_value = "small,large,churned")]
     shapes: Vec<Shape>,
     /// Time only the requests that contain one of these texts, such as ZREVRANK, or these families:
-    /// string, hash, set, zset, lex, list, stream, group, bits, hll, geo, keys, transactions, scripts,
+    /// string, hash, set, zset, lex, list, stream, group, bits, hll, geo, keys, bulk, transactions, scripts,
     /// queues, pubsub and server
     #[arg(long, value_delimiter = ',', default_value = "", hide_default_value = true)]
     only: Vec<String>,

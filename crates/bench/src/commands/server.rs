@@ -134,7 +134,7 @@ impl Server {
     }
 
     pub(super) fn time(&mut self, case: &Case, key: &Key, mut traffic: Traffic) -> Result<Timing> {
-        if case.is_linear && key.shape == Shape::Large {
+        if case.is_bulky || case.is_linear && key.shape == Shape::Large {
             traffic.connections = traffic.connections.min(MOST_LINEAR_CONNECTIONS);
             traffic.pipeline = 1;
         }

@@ -8,6 +8,10 @@ const fn named(name: &'static str, case: Case) -> Case {
     Case { name, ..case }
 }
 
+const fn bulky(name: &'static str, case: Case) -> Case {
+    Case { name, is_bulky: true, ..case }
+}
+
 const fn attempt(name: &'static str, request: &'static str) -> Case {
     Case { name, may_fail: true, ..write(request) }
 }
@@ -62,6 +66,24 @@ pub(super) const FAMILIES: &[Family] = &[
             named("SET of 64 KiB, and DEL", write("SET KEY:t:OLD BLOB; DEL KEY:t:OLD")),
             write("SET KEY:OLD TEXT EX 3600"),
             write("GETEX KEY:OLD EX 3600"),
+        ],
+        ..MANY_KEYS
+    },
+    Family {
+        name: "bulk",
+        create: "SET KEY HUGE",
+        cases: &[
+            bulky("KEYS", read("KEYS KEY:h:*0000")),
+            bulky("MGET of 1,000", read("MGET« KEY:OTHER»")),
+            bulky("MULTI of 1,000 HGETALLs", read("MULTI«; HGETALL KEY:h:OTHER»; EXEC")),
+            bulky("MSET of 1,000", write("MSET« KEY:OTHER TEXT»")),
+            bulky("MULTI of 1,000 SETs", write("MULTI«; SET KEY:OTHER TEXT»; EXEC")),
+            bulky("HSET of 1,000, on one key", write("HSET KEY:2« OTHER NEW»")),
+            bulky("ZADD of 1,000, on one key", write("ZADD KEY:3« OTHER OTHER»")),
+            bulky("SADD of 1,000, and DEL", write("SADD KEY:z:OLD« OTHER»; DEL KEY:z:OLD")),
+            bulky("RPUSH of 1,000, and DEL", write("RPUSH KEY:z:OLD« TEXT»; DEL KEY:z:OLD")),
+            bulky("SET of 1 MiB", write("SET KEY HUGE")),
+            bulky("GET of 1 MiB", read("GET KEY")),
         ],
         ..MANY_KEYS
     },

@@ -9,7 +9,8 @@
 //! | `OLD`, `RANK` | a random member and a random index, which are the same throughout the request |
 //! | `OTHER` | a random member that is drawn each time |
 //! | `NEW` | a number above all before it |
-//! | `TEXT`, `BLOB` | 100 bytes, and 64 KiB |
+//! | `TEXT`, `BLOB`, `HUGE` | 100 bytes, 64 KiB and 1 MiB |
+//! | `«…»` | what it encloses, a thousand times |
 //! | `SHA` | the digest of the case's script |
 //! | a vertical bar | a wait for the replies so far |
 //! | `&` | What comes before it is sent by other connections, and is not counted. |
@@ -70,6 +71,8 @@ pub(super) struct Case {
     pub(super) writes: bool,
     /// Redis takes time for each member, so on a large key it is not pipelined, and has few connections.
     pub(super) is_linear: bool,
+    /// It is so large that it is sent in that way on any key.
+    pub(super) is_bulky: bool,
     /// It does not count if it is answered with a nil, and is never pipelined.
     pub(super) may_fail: bool,
     pub(super) script: &'static str,
@@ -85,7 +88,8 @@ impl Case {
 
 const fn read(request: &'static str) -> Case {
     let (name, script, listener) = ("", "", "");
-    Case { request, name, writes: false, is_linear: false, may_fail: false, script, listener }
+    let [writes, is_linear, is_bulky, may_fail] = [false; 4];
+    Case { request, name, writes, is_linear, is_bulky, may_fail, script, listener }
 }
 
 const fn write(request: &'static str) -> Case {
