@@ -5,6 +5,8 @@
 #
 #   PRELOAD       writes before the restart; default 25 million, which leaves 2.3 GB on each node
 #   MEMORY        each node's after the restart; default 1GiB
+#   TOTAL_MEMORY  a limit for all nodes and their page cache after the restart, such as 8G. It needs
+#                 root, for a cgroup. By default there is none.
 #   NODE_OPTIONS, BACKUPS, PORT, TMPDIR, ABREAST   as for bench-local.sh
 set -euo pipefail
 source "$(dirname "$0")/bench-common.sh"
@@ -12,10 +14,26 @@ source "$(dirname "$0")/bench-common.sh"
 
 start() {
   # shellcheck disable=SC2086 # The options are meant to be split.
-  "$abreast" up --dir "$dir/data" --port "$port" --backups "$backups" \
-    -- --memory "$1" ${NODE_OPTIONS:-} >>"$dir/server.log" 2>&1 &
+  (
+    [[ -z ${cgroup:-} ]] || echo "$BASHPID" >"$cgroup/cgroup.procs"
+    exec "$abreast" up --dir "$dir/data" --port "$port" --backups "$backups" \
+      -- --memory "$1" ${NODE_OPTIONS:-}
+  ) >>"$dir/server.log" 2>&1 &
   cluster=$!
   servers+=("$cluster")
+}
+
+# Makes the cgroup for the next start, and drops the files from the page cache so that it pays for them.
+limit_memory() {
+  local limit=memory.max
+  cgroup=/sys/fs/cgroup/abreast-bench.$$
+  if [[ -d /sys/fs/cgroup/memory ]]; then
+    cgroup=/sys/fs/cgroup/memory/abreast-bench.$$ limit=memory.limit_in_bytes
+  fi
+  mkdir "$cgroup"
+  trap 'clean_up; rmdir "$cgroup"' EXIT
+  echo "$1" >"$cgroup/$limit"
+  find "$dir/data" -type f -exec dd if={} iflag=nocache count=0 status=none \;
 }
 
 # The CPU seconds of each kind of thread in a process, the largest first.
@@ -43,6 +61,7 @@ done
 "$abreast" verify "127.0.0.1:$port" >/dev/null || status=1
 kill "$cluster"
 wait "$cluster" || true
+[[ -z ${TOTAL_MEMORY:-} ]] || limit_memory "$TOTAL_MEMORY"
 start "${MEMORY:-1GiB}"
 rm "$dir/preloaded"
 wait "$load" || status=$?

@@ -35,6 +35,8 @@ pub(crate) struct Shared {
     pub(crate) oldest_readable: AtomicU64,
     /// What the engine holds. Changed only under `ingesting`.
     pub(crate) checkpointed: Mutex<Mark>,
+    /// The same position, for readers that take no lock.
+    pub(crate) engine_version: cache::resolved::EngineVersion,
     pub(crate) ingesting: Mutex<()>,
     pub(crate) queue: Queue,
     /// Slices that the log has asked for, and that are neither digested nor skipped yet.

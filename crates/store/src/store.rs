@@ -73,6 +73,7 @@ impl Store {
             engine: Some(Arc::new(engine.clone())).into(),
             oldest_readable: mark.position.0.into(),
             checkpointed: mark.into(),
+            engine_version: cache::resolved::EngineVersion::new(mark.position),
             ingesting: Mutex::default(),
             queue: Queue::default(),
             scrubs_due: 0.into(),

@@ -157,15 +157,14 @@ impl<'a> Job<'a> {
             flow = pacer(read - std::mem::replace(&mut charged, read));
             if self.is_wiped() { Break(()) } else { flow }
         })?;
-        let (mut state, slot) =
-            (self.tree.state.lock(), &self.tree.partitions[self.plan.partition]);
-        let mut runs = slot.load().runs.clone();
+        let mut state = self.tree.state.lock();
+        let mut runs = self.tree.partition(self.plan.partition).runs.clone();
         if let Some(pared) = pared
             && let Some(at) = runs.iter().position(|run| Arc::ptr_eq(run, &pared.run))
         {
             state.replaced_bytes += self.tree.space_of(&pared.run);
             runs.splice(at..=at, pared.into_runs());
-            slot.store(Partition::new(runs));
+            self.tree.replace_partition(self.plan.partition, Partition::new(runs));
         }
         Ok(flow)
     }
@@ -278,7 +277,7 @@ impl<'a> Job<'a> {
     }
 
     fn is_wiped(&self) -> bool {
-        self.place_in(&self.tree.partitions[self.plan.partition].load().runs).is_none()
+        self.place_in(&self.tree.partition(self.plan.partition).runs).is_none()
     }
 
     /// Where the inputs start among the partition's `runs`, unless it has been wiped meanwhile.
@@ -289,14 +288,14 @@ impl<'a> Job<'a> {
     /// Readers use the outputs at once. The manifest on disk may go on naming the inputs, which hold
     /// the same objects, so their space is free only after it has next been saved.
     fn install(&self, outputs: Vec<Arc<Run>>) {
-        let (mut state, slot) =
-            (self.tree.state.lock(), &self.tree.partitions[self.plan.partition]);
-        let mut runs = slot.load().runs.clone();
+        let mut state = self.tree.state.lock();
+        let mut runs = self.tree.partition(self.plan.partition).runs.clone();
         if let Some(at) = self.place_in(&runs) {
             let is_whole = runs.len() == self.inputs.len();
             let replaced = runs.splice(at..at + self.inputs.len(), outputs);
             state.replaced_bytes += replaced.map(|run| self.tree.space_of(&run)).sum::<u64>();
-            slot.store(if is_whole { Partition::merged(runs) } else { Partition::new(runs) });
+            let partition = if is_whole { Partition::merged(runs) } else { Partition::new(runs) };
+            self.tree.replace_partition(self.plan.partition, partition);
         }
     }
 }

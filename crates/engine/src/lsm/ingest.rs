@@ -34,7 +34,7 @@ impl Ingest for Checkpoint<'_> {
         let writer = match wipe {
             true => RunWriter::new(self.tree, Purpose::Wipe, &[]),
             false => {
-                let older = self.tree.partitions[partition].load_full();
+                let older = self.tree.partition(partition);
                 RunWriter::new(self.tree, Purpose::Checkpoint, &older.runs)
             }
         };
@@ -60,7 +60,7 @@ impl Ingest for Checkpoint<'_> {
         let dictionary = tree.dictionary.load_full().filter(|_| !wipes);
         tree.save(&mut state, Some(self.metadata.lock().clone()), dictionary.as_ref(), &next)?;
 
-        tree.partitions.iter().zip(next).for_each(|(slot, partition)| slot.store(partition));
+        tree.partitions.store(Arc::new(next));
         let bytes = changes.iter().flat_map(|change| &change.run).map(|run| run.about.size).sum();
         tree.toll.charge(bytes, tree.most_mergeable_runs());
         if wipes {

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use super::filter::FilterTable;
 use super::garbage;
 use super::run::Run;
 
@@ -9,17 +10,20 @@ use super::run::Run;
 pub(super) struct Partition {
     /// Newest first.
     pub(super) runs: Vec<Arc<Run>>,
+    pub(super) filters: FilterTable,
     garbage: OnceLock<Vec<u64>>,
 }
 
 impl Partition {
     pub(super) fn new(runs: impl IntoIterator<Item = Arc<Run>>) -> Arc<Self> {
-        Arc::new(Self { runs: runs.into_iter().collect(), garbage: OnceLock::new() })
+        let runs = Vec::from_iter(runs);
+        Arc::new(Self { filters: FilterTable::new(&runs), runs, garbage: OnceLock::new() })
     }
 
     /// One whose `runs` are all the outputs of one merge, and so have no garbage.
     pub(super) fn merged(runs: Vec<Arc<Run>>) -> Arc<Self> {
-        Arc::new(Self { garbage: vec![0; runs.len()].into(), runs })
+        let garbage = vec![0; runs.len()].into();
+        Arc::new(Self { filters: FilterTable::new(&runs), runs, garbage })
     }
 
     /// See [`garbage::estimate`]. The first call may take milliseconds.

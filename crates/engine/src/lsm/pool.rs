@@ -25,13 +25,15 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use abreast_vfs::{BLOCK, File, Open, Vfs};
+use abreast_view::prefetch::prefetch;
 use parking_lot::{Mutex, MutexGuard};
 
+use super::tally::Tally;
 use super::timer::Timer;
 use super::writeback::Throttle;
 use crate::{CallTimes, Error, Result};
@@ -41,6 +43,9 @@ pub(super) const FILE: &str = "pool";
 const USED_FOR_EACH_SPARE: usize = 4;
 /// The most that one call gives back, unless the disk is short of room.
 const SHRINK_STEP_BYTES: u64 = 8 << 20;
+/// In each call the kernel writes to the open file's state, so threads that shared one handle would
+/// take its cache lines from one another. That was a tenth of the call.
+const READ_HANDLES: usize = 8;
 
 /// The number of an extent in the pool.
 pub(super) type Extent = u32;
@@ -55,6 +60,8 @@ pub(super) struct Pool {
     dir: PathBuf,
     /// An export has none.
     file: Option<Box<dyn File>>,
+    /// The same file, opened again for reads that do not wait.
+    handles: Vec<Box<dyn File>>,
     extent_bytes: u64,
     free: Mutex<FreeSpace>,
     /// What has been dropped and is not yet in `free`. A run's last reader may be a client's thread,
@@ -69,42 +76,6 @@ pub(super) struct Pool {
     writes: Timer,
     write_backs: Timer,
     syncs: Timer,
-}
-
-/// The calls under way, by the *round* in which they began. A round ends only once all calls of the
-/// one before have, so a single call that hangs stops the rounds, however many others end.
-///
-/// Every reader writes to it, so it shares no cache line.
-#[derive(Default)]
-#[repr(align(128))]
-struct Tally {
-    round: AtomicU64,
-    /// Of even and of odd rounds.
-    under_way: [AtomicU64; 2],
-}
-
-impl Tally {
-    fn of_round(&self, round: u64) -> &AtomicU64 {
-        &self.under_way[round as usize % 2]
-    }
-
-    fn count<T>(&self, call: impl FnOnce() -> T) -> T {
-        let under_way = self.of_round(self.round.load(Relaxed));
-        under_way.fetch_add(1, Relaxed);
-        let outcome = call();
-        under_way.fetch_sub(1, Relaxed);
-        outcome
-    }
-
-    /// Begins the next round if it can. While any call is under way, returns the present one.
-    fn progress(&self) -> Option<u64> {
-        let mut round = self.round.load(Relaxed);
-        if self.of_round(round + 1).load(Relaxed) == 0 {
-            round += 1;
-            self.round.fetch_max(round, Relaxed);
-        }
-        (self.of_round(round + 1).load(Relaxed) > 0).then_some(round)
-    }
 }
 
 /// Every extent below `end` is in one of these sets, or has an owner.
@@ -141,11 +112,14 @@ impl Pool {
         assert!(extent_bytes.is_multiple_of(BLOCK as u64), "no two runs share a disk block");
         let file = open_if_there(&**vfs, &dir.join(FILE), how)?;
         let size = file.as_ref().map_or(Ok(0), |file| file.size())?;
+        let reopen = |_| open_if_there(&**vfs, &dir.join(FILE), Open::Read).transpose();
+        let handles = (0..READ_HANDLES).map_while(reopen).collect::<Result<_>>()?;
         let end = size.div_ceil(extent_bytes) as Extent;
         Ok(Arc::new(Self {
             vfs: Arc::clone(vfs),
             dir: dir.to_owned(),
             file,
+            handles,
             extent_bytes,
             free: FreeSpace { end, stale: (0..end).collect(), ..FreeSpace::default() }.into(),
             dropped: Mutex::default(),
@@ -203,6 +177,14 @@ impl Pool {
 
     fn file(&self) -> &dyn File {
         self.file.as_deref().expect("only a pool that has a file has extents, or is written")
+    }
+
+    /// This thread's share of the `handles`.
+    #[inline]
+    fn handle(&self) -> &dyn File {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static HANDLE: usize = THREADS.fetch_add(1, Relaxed) % READ_HANDLES);
+        &*self.handles[HANDLE.with(|handle| *handle)]
     }
 
     fn free(&self) -> MutexGuard<'_, FreeSpace> {
@@ -375,6 +357,12 @@ impl RunFile {
         (self.pool.file(), u64::from(range.start) * size + within, together as usize)
     }
 
+    /// Starts to load what [`Self::read`] needs in order to find the byte at `offset`.
+    #[inline]
+    pub(super) fn prefetch_extent(&self, offset: u64) {
+        self.extents().get((offset / self.pool.extent_bytes) as usize).inspect(|it| prefetch(*it));
+    }
+
     /// Fills `buffer` from `offset` on. Returns false instead if it gave up.
     pub(super) fn read(&self, buffer: &mut [u8], offset: u64, on_miss: OnMiss) -> Result<bool> {
         let (mut done, mut is_whole) = (0, true);
@@ -388,6 +376,10 @@ impl RunFile {
                     .count(|| file.read_exact_at(piece, place))
                     .map(|()| true),
                 OnMiss::GiveUp | OnMiss::Prefetch => {
+                    let file = match self.place {
+                        Place::Extents { .. } => self.pool.handle(),
+                        Place::OwnFile(..) => file,
+                    };
                     self.pool.quick_reads.count(|| file.try_read_exact_at(piece, place))
                 }
             };
@@ -435,20 +427,5 @@ impl Drop for RunFile {
         }
         let nothing = Place::Extents { list: Vec::new(), wipes: 0 };
         self.pool.dropped.lock().push(std::mem::replace(&mut self.place, nothing));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn one_call_that_hangs_shows_among_any_that_end() {
-        let tally = Tally::default();
-        let during_calls = || [(); 3].map(|()| tally.count(|| tally.progress().unwrap()));
-        assert!(during_calls().is_sorted_by(|a, b| a < b));
-        let [first, others @ ..] = tally.count(during_calls);
-        assert_eq!(others, [first; 2]);
-        assert_eq!(tally.progress(), None);
     }
 }

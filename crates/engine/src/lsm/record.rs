@@ -19,6 +19,7 @@
 //! A large value is not in its object's record, which has only its size, but [out of line](super::run).
 //! In runs of format 7 a whole block is one record, which lists several keys.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use abreast_log::varint;
@@ -26,6 +27,7 @@ use abreast_log::varint;
 use super::block::{Shape, StoredRecord};
 use super::bulk::{LONG_FIELD_BYTES, Turn, turn_to_read};
 use super::codec::{Compressed, Method};
+use super::index::shared_prefix;
 use super::symbols::SymbolTable;
 use crate::{Error, Result};
 
@@ -297,12 +299,40 @@ impl Record {
         Ok(None)
     }
 
-    /// Shows `visit` the field of each of `key`'s objects, and where its value lies, for as long as
-    /// that returns true.
+    /// Finds an object of `key`, and returns where its value lies unless it is a tombstone.
+    #[inline]
+    pub(super) fn find_object(
+        &self,
+        key: &[u8],
+        field: &[u8],
+    ) -> Result<Option<Option<ValuePlace>>> {
+        if let Some((own, value)) = &self.compact {
+            return Ok(
+                (field.is_empty() && self.bytes[own.clone()] == *key).then_some(Some(*value))
+            );
+        }
+        let Some((mut at, _)) = self.find_key(key)? else { return Ok(None) };
+        // How much of `field` the last object's had, which was lower. So is any that shares more with that.
+        let mut matched = 0;
+        while let Some(Entry::Object { shared, suffix, value }) = self.take(&mut at)? {
+            if shared <= matched {
+                let (own, wanted) = (&self.bytes[suffix], &field[shared..]);
+                let same = shared_prefix(own, wanted);
+                match own.get(same).cmp(&wanted.get(same)) {
+                    Ordering::Less => matched = shared + same,
+                    Ordering::Equal => return Ok(Some(value)),
+                    Ordering::Greater => break,
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Shows `visit` the field of each of `key`'s objects, and where its value lies.
     pub(super) fn each_object(
         &self,
         key: &[u8],
-        mut visit: impl FnMut(&[u8], Option<ValuePlace>) -> bool,
+        mut visit: impl FnMut(&[u8], Option<ValuePlace>),
     ) -> Result<()> {
         let Some((mut at, _)) = self.find_key(key)? else { return Ok(()) };
         // Not a `Vec`: an empty one points at no memory, and `memcmp` is many times slower on that.
@@ -310,9 +340,7 @@ impl Record {
         while let Some(Entry::Object { shared, suffix, value }) = self.take(&mut at)? {
             field.truncate(shared);
             field.extend_from_slice(&self.bytes[suffix]);
-            if !visit(&field, value) {
-                break;
-            }
+            visit(&field, value);
         }
         Ok(())
     }

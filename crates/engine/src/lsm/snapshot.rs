@@ -26,7 +26,7 @@ fn within(partition: usize, hashes: &Range<u64>) -> Option<Range<u64>> {
 
 impl<'a> TreeSnapshot<'a> {
     pub(super) fn new(tree: &'a Tree, hashes: Range<u64>) -> Self {
-        let hold = |number| within(number, &hashes).map(|_| tree.partitions[number].load_full());
+        let hold = |number| within(number, &hashes).map(|_| tree.partition(number));
         Self { partitions: std::array::from_fn(hold), tree }
     }
 
@@ -53,13 +53,8 @@ impl<'a> TreeSnapshot<'a> {
 impl Snapshot for TreeSnapshot<'_> {
     fn read(&self, lookup: &Lookup) -> Result<Found> {
         let partition = self.partitions[partition_of(lookup.key().hash, PARTITIONS)].as_ref();
-        let runs = &partition.expect("only what it covers is read").runs;
-        let found = search::answer(
-            (runs, &self.tree.hasher),
-            lookup,
-            self.tree.tuning.scan_blocks,
-            OnMiss::Wait,
-        )?;
+        let partition = partition.expect("only what it covers is read");
+        let found = search::answer(self.tree, partition, lookup, OnMiss::Wait)?;
         Ok(found.expect("a search that waits does not give up"))
     }
 

@@ -5,9 +5,11 @@
 //! *doorkeeper* as in TinyLFU, and the object enters the table if it is missed again before that
 //! note is overwritten. A pass over cold data therefore pushes nothing out.
 //!
-//! The same rule serves writers. What a writer misses it mostly goes on to replace, and that write
-//! enters the table by itself, so there is no second miss.
+//! What a writer misses it mostly goes on to replace, and caching that would be wasted. But it may also
+//! read a hot key that it never writes. So a [sample](is_writers_turn) of the misses that were
+//! [resolved](super::resolved) for writers go by the same rule, and the others are not noted.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use abreast_view::prefetch::Intent;
@@ -27,6 +29,14 @@ pub(crate) enum Need {
     /// A request is about to read it, or it is an empty range, which takes next to no room and may
     /// have cost the engine many tombstones.
     Pressing,
+}
+
+/// True for one call in 16, in no pattern that a client's requests could fall in step with.
+#[inline]
+pub(super) fn is_writers_turn() -> bool {
+    thread_local!(static PHASE: Cell<u32> = const { Cell::new(0) });
+    PHASE.set(PHASE.get().wrapping_add(0x9e37_79b9));
+    PHASE.get() >> 28 == 0
 }
 
 /// A direct-mapped table with one byte of each missed object's hash. It takes no lock, since a race
@@ -50,6 +60,13 @@ impl Doorkeeper {
     #[inline]
     pub(crate) fn prefetch(&self, tag: Tag, field: &[u8], burst: &mut Burst) {
         burst.add(self.locate(tag, field).0, Intent::Write);
+    }
+
+    /// Whether the object's next miss will admit it.
+    #[inline]
+    pub(crate) fn knows(&self, tag: Tag, field: &[u8]) -> bool {
+        let (slot, mark) = self.locate(tag, field);
+        slot.load(Relaxed) == mark
     }
 
     /// Notes that an object was wanted, and says whether it has been noted before, of late.

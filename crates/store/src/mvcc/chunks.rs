@@ -248,6 +248,20 @@ impl Chunks {
         burst.add_bytes(chunk, size_of::<Chunk>(), Intent::Write);
     }
 
+    /// Prefetches the open chunk of [`Kind::Kept`], and not its versions.
+    #[inline]
+    pub(crate) fn prefetch_kept(&self, burst: &mut Burst) {
+        let open = self.rest.get(self.open[Kind::Kept as usize] as usize);
+        open.inspect(|chunk| burst.add(*chunk, Intent::Write));
+    }
+
+    /// Once that has arrived, prefetches where its next version will go.
+    #[inline]
+    pub(crate) fn prefetch_end_of_kept(&self, payload: usize, burst: &mut Burst) {
+        let open = self.rest.get(self.open[Kind::Kept as usize] as usize);
+        open.inspect(|chunk| chunk.buffer.prefetch_end(payload, burst));
+    }
+
     /// Prefetches where a version with `payload` bytes of key and value will go.
     #[inline(always)]
     pub(crate) fn prefetch_end(&self, payload: usize, burst: &mut Burst) {

@@ -63,6 +63,12 @@ impl<'a> LockFree<'a> {
         self.search((shard, tag), |_| true).map(|(.., version)| version)
     }
 
+    /// Whether the table is known to have no version of a key's header.
+    #[inline]
+    pub(crate) fn lacks(&self, key: Key<'_>) -> bool {
+        !self.memory.is_in_transaction(key.shard()) && self.likely(key.shard(), key.tag()).is_none()
+    }
+
     /// A key's header at a published `position`, unless it takes the lock to tell. The caller must
     /// check afterwards that no checkpoint has passed that position.
     #[inline(always)]

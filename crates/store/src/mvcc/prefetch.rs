@@ -1,7 +1,7 @@
 //! Group prefetching: fetching what a connection's next requests will need, before they run.
 //!
 //! First the objects are fetched from the MVCC table, all together. Those that it turns out to lack
-//! are then passed to the engine, so that their lookups wait for memory together as well.
+//! are then looked up in the engine, together as well, and the answers are [kept](resolved) for the requests.
 //! Headers are found without locks, and members under their shards' read locks.
 
 use std::cell::Cell;
@@ -13,6 +13,7 @@ use abreast_view::{HEADER, HashedKey};
 use arrayvec::ArrayVec;
 
 use crate::Shared;
+use crate::cache::resolved;
 use crate::expiry::{self, IndexShard};
 use crate::key::{Key, Tag, shard_of};
 use crate::mvcc::burst::Burst;
@@ -29,6 +30,8 @@ const MOST_OBJECTS: usize = 64;
 const USUAL_PAYLOAD: usize = 96;
 /// Room for that many keys and fields of the usual size.
 const NAME_BYTES: usize = 64 * MOST_OBJECTS;
+/// A request that misses more than this is too much work for a client's thread anyway.
+const MOST_LOOKUPS: usize = 2 * MOST_OBJECTS;
 
 /// One object to fetch.
 struct Object {
@@ -68,6 +71,8 @@ pub struct GroupPrefetch<'a> {
     last_collection: (u64, bool),
     /// Whether the last key that was added will be written.
     last_is_written: bool,
+    /// How many objects the engine has been asked for.
+    lookups: Cell<usize>,
 }
 
 impl<'a> GroupPrefetch<'a> {
@@ -82,6 +87,7 @@ impl<'a> GroupPrefetch<'a> {
             names: ArrayVec::new(),
             last_collection: (0, false),
             last_is_written: false,
+            lookups: 0.into(),
         }
     }
 
@@ -198,8 +204,10 @@ impl<'a> GroupPrefetch<'a> {
             if let Some(version) = version {
                 version.prefetch_value();
             } else if memory.filters[shard].may_hold(Tag::of(object.hash)) {
-                memory.prefetch_rest(shard, burst);
-                missing.extend(self.name_of(object).map(|(key, field)| (key.into(), field)));
+                // A block's commands often name a key more than once.
+                let is_new = missing.iter().rev().take(4).all(|(it, _)| it.hash != object.hash);
+                let name = self.name_of(object).filter(|_| is_new);
+                missing.extend(name.map(|(key, field)| (key.into(), field)));
             }
             if *intent == Intent::Write
                 && let Some(shard) = memory.try_read(shard)
@@ -221,7 +229,7 @@ impl<'a> GroupPrefetch<'a> {
                 self.fetch_apart(members, &mut missing);
             }
         }
-        if !missing.is_empty() {
+        if !missing.is_empty() && self.lookups.get() < MOST_LOOKUPS {
             self.ask_engine(&missing);
         }
     }
@@ -257,7 +265,33 @@ impl<'a> GroupPrefetch<'a> {
             .iter()
             .for_each(|(key, field)| doorkeeper.prefetch(Tag::of(key.hash), field, &mut burst));
         burst.issue();
-        self.store.engine.load().iter().for_each(|engine| engine.prefetch(missing));
+        self.lookups.update(|count| count + missing.len());
+        resolved::resolve(self.store, missing);
+        self.prefetch_for_fills(missing, &mut burst);
+    }
+
+    /// Fetches the places of the headers that readers are about to put into the table.
+    fn prefetch_for_fills(&self, missing: &Missing<'_>, burst: &mut Burst) {
+        let Shared { memory, doorkeeper, .. } = self.store;
+        let is_only_read = |hash| {
+            self.headers.iter().any(|(it, intent)| it.hash == hash && *intent == Intent::Read)
+        };
+        let admitted = missing.iter().filter(|(key, field)| {
+            field.is_empty() && doorkeeper.knows(Tag::of(key.hash), field) && is_only_read(key.hash)
+        });
+        let shards: List<_> = admitted.map(|(key, _)| shard_of(key.hash)).collect();
+        for &shard in &shards {
+            memory.prefetch_for_writer(shard, burst);
+            memory.prefetch_rest(shard, burst);
+        }
+        burst.issue();
+        let shards: List<_> = shards.iter().filter_map(|shard| memory.try_read(*shard)).collect();
+        shards.iter().for_each(|shard| shard.headers.chunks().prefetch_kept(burst));
+        burst.issue();
+        for shard in shards {
+            shard.headers.chunks().prefetch_end_of_kept(2 * USUAL_PAYLOAD, burst);
+        }
+        burst.issue();
     }
 
     fn name_of(&self, object: &Object) -> Option<(Key<'_>, &[u8])> {

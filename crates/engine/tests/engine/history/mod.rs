@@ -317,7 +317,10 @@ impl<'a> Process<'a> {
             Target::Object(field) => Some((lookup.key(), &field[..])),
             Target::Members { .. } => None,
         });
-        self.engine.prefetch(&Vec::from_iter(objects));
+        self.engine.try_read_group(&Vec::from_iter(objects), &mut |key, field, value| {
+            let lookup = Lookup::new(key, Target::Object(field.into()));
+            map.check_answer(&lookup, &Found::Object(value.map(Vec::from)));
+        });
         for (lookup, found) in lookups.iter().zip(answers(self.engine, &lookups)) {
             map.check_answer(lookup, &found);
         }
