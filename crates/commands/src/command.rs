@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::failure::{Failure, Outcome, arity_text};
 use crate::flags::{Flags, Permission};
 use crate::key_spec::KeySpec;
+use crate::key_usage::Counting;
 use crate::layout::{Hint, Key, stored_key};
 use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use crate::notifications::run_and_notify;
@@ -240,7 +241,12 @@ impl Command {
             reply.error(KEY_TOO_LONG);
             return Ok(None);
         }
-        key_usage::begin(self);
+        key_usage::count(match self.access {
+            // Walking all the keys, as `SCAN` does, is not a use of them.
+            _ if self.needs_whole_keyspace() => Counting::Nothing,
+            Access::Read => Counting::UsesAndHits,
+            _ => Counting::Uses,
+        });
         let start = reply.mark();
         let catalog = view.catalog()?;
         let space = catalog.space(args.context().database);

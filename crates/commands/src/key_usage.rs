@@ -7,23 +7,32 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use crate::command::{Access, Command};
-
-/// One lookup in this many is sampled, on average.
-const SAMPLE_EVERY: u32 = 32;
+/// One lookup in this many is sampled, on average. A sample costs two misses of the CPU's cache.
+const SAMPLE_EVERY: u32 = 128;
 
 /// Two rows, each indexed by 16 bits of a key's hash. A race may lose a sample.
 static SKETCH: [[AtomicU32; 1 << 16]; 2] = [const { [const { AtomicU32::new(0) }; 1 << 16] }; 2];
 
 thread_local! {
     static OWN: Tally = const {
-        Tally { running: Cell::new(None), lookups: Cell::new(Lookups::NONE), until_sample: Cell::new(SAMPLE_EVERY) }
+        Tally {
+            counting: Cell::new(Counting::Nothing),
+            lookups: Cell::new(Lookups::NONE),
+            until_sample: Cell::new(SAMPLE_EVERY),
+        }
     };
 }
 
+/// What the running command's lookups count towards.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Counting {
+    Nothing,
+    Uses,
+    UsesAndHits,
+}
+
 struct Tally {
-    /// The access of the running command, if its lookups count.
-    running: Cell<Option<Access>>,
+    counting: Cell<Counting>,
     lookups: Cell<Lookups>,
     until_sample: Cell<u32>,
 }
@@ -46,7 +55,7 @@ impl Lookups {
 /// This thread's lookups since the last call.
 #[inline]
 pub fn take_lookups() -> Lookups {
-    stop_counting();
+    count(Counting::Nothing);
     OWN.with(|own| own.lookups.replace(Lookups::NONE))
 }
 
@@ -59,23 +68,19 @@ pub fn halve_frequencies() {
     }
 }
 
-/// `command` is about to run. One that walks all the keys, as `SCAN` does, is not a use of them.
+/// Holds for this thread's lookups from now on.
 #[inline]
-pub(crate) fn begin(command: &Command) {
-    OWN.with(|own| own.running.set((!command.needs_whole_keyspace()).then_some(command.access)));
-}
-
-/// The running command only inspects its key.
-#[inline]
-pub(crate) fn stop_counting() {
-    OWN.with(|own| own.running.set(None));
+pub(crate) fn count(counting: Counting) {
+    OWN.with(|own| own.counting.set(counting));
 }
 
 #[inline(always)]
 pub(crate) fn note_lookup(hash: u64, is_found: bool) {
     OWN.with(|own| {
-        let Some(access) = own.running.get() else { return };
-        if access == Access::Read {
+        if own.counting.get() == Counting::Nothing {
+            return;
+        }
+        if own.counting.get() == Counting::UsesAndHits {
             let mut lookups = own.lookups.get();
             lookups.hits += u64::from(is_found);
             lookups.misses += u64::from(!is_found);

@@ -111,7 +111,7 @@ fn only_an_administrator_sees_others_requests_and_nobody_sees_a_password() {
     let careless = "AUTH sesame-d; AUTH sesame-x; HELLO 2 AUTH ann sesame-a; AT 0 0 AUTH sesame-d; \
         AUHT sesame-d; sesame-d; CONFIG SET requirepass sesame-x; ACL SETUSER eve >sesame-x; \
         MULTI; CONFIG SET masterauth sesame-x; EXEC; SENTINEL SET abreast auth-pass sesame-x; \
-        MIGRATE h 1 k 0 1 AUTH sesame-x; SET private 1";
+        ONCE c 1 AUTH sesame-d; MIGRATE h 1 k 0 1 AUTH sesame-x; SET private 1";
     codes(&mut client, careless);
     let mut shown = admin.ask("SLOWLOG GET -1").to_string();
     assert!(shown.contains("[SET private 1]") && shown.contains("[HELLO (redacted)]"), "{shown}");

@@ -159,6 +159,13 @@ const SYNTAX: &str = "
     command: LIST FILTERBY PATTERN|ACLCAT g
     cluster: INFO|KEYSLOT|NODES|REPLICAS|SHARDS|SLOTS [ k ]
     config: GET ( g )
+    object: ENCODING|FREQ|IDLETIME|REFCOUNT k
+    memory: USAGE k [ SAMPLES i ]
+    memory: STATS|DOCTOR
+    slowlog: GET|LEN|RESET [ i ]
+    latency: HISTOGRAM|HISTORY|LATEST|RESET [ ( c ) ]
+    acl: CAT|GENPASS|GETUSER|LIST|WHOAMI [ x ]
+    acl: DRYRUN default c [ ( x ) ]
     hello: [ 2|3|3|4 ( SETNAME x ) ]
     info: [ ( all|memory|replication|clients ) ]
     subscribe ssubscribe unsubscribe sunsubscribe: news|albums [ ( k ) ]

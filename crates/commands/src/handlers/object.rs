@@ -6,7 +6,7 @@ use abreast_view::View;
 use super::answer;
 use crate::args::integer;
 use crate::failure::{Outcome, SYNTAX, error};
-use crate::key_usage;
+use crate::key_usage::{self, Counting};
 use crate::layout::Entry;
 use crate::request::Args;
 
@@ -20,7 +20,7 @@ fn inspect(
     reply: &mut Reply,
     describe: impl FnOnce(Entry, &mut dyn View, &mut Reply) -> Outcome,
 ) -> Outcome {
-    key_usage::stop_counting();
+    key_usage::count(Counting::Nothing);
     let entry = Entry::load(view, args.key(2))?;
     if !entry.exists() {
         reply.null();

@@ -30,6 +30,7 @@ const COMMANDS: &[Command] = &[
 #[rustfmt::skip]
 const PUBSUB: &[Command] = &[
     server("pubsub|channels", -2, ListChannels(Channels), "Lists the channels that have subscribers."),
+    server("pubsub|help", 2, Help, "Lists the subcommands."),
     server("pubsub|numpat", 2, CountPatterns, "Counts the patterns that have subscribers."),
     server("pubsub|numsub", -2, CountSubscribers(Channels), "Counts each channel's subscribers."),
     server("pubsub|shardchannels", -2, ListChannels(Shards), "Lists the shard channels that have subscribers."),

@@ -39,11 +39,11 @@ fn a_keys_usage_and_encoding_follow_its_contents() {
 fn frequencies_rank_keys_by_use_and_asking_is_no_use() {
     let mut local = Local::default();
     local.line("mset often 1 seldom 1");
-    for round in 0..100_000 {
+    for round in 0..400_000 {
         local.line(if round % 8 == 0 { "incr seldom" } else { "get often" });
     }
-    (0..50_000).for_each(|_| _ = local.line("object freq seldom"));
+    (0..100_000).for_each(|_| _ = local.line("object freq seldom"));
     // Each bound is over six standard deviations away.
-    assert!((75_000..100_000).contains(&number(&mut local, "object freq often")));
-    assert!((8000..17_000).contains(&number(&mut local, "object freq seldom")));
+    assert!((300_000..400_000).contains(&number(&mut local, "object freq often")));
+    assert!((32_000..68_000).contains(&number(&mut local, "object freq seldom")));
 }

@@ -4,6 +4,7 @@ pub(crate) mod input;
 pub(crate) mod latency;
 pub(crate) mod mailbox;
 pub(crate) mod memory;
+pub(crate) mod monitor;
 pub(crate) mod output;
 pub(crate) mod plan;
 pub(crate) mod registry;
@@ -20,10 +21,10 @@ use abreast_resp::Protocol;
 use abreast_security::{DEFAULT_USER, Role};
 
 use crate::Server;
+use crate::client::monitor::Monitor;
 use crate::client::registry::Entry;
 use crate::commands::sentinel::Port;
 use crate::pubsub::subscriptions::Subscriptions;
-use crate::stats::monitor::Monitor;
 use crate::tracking::commands::Tracker;
 
 /// The longest name that a connection can make the node remember.

@@ -352,6 +352,17 @@ mod tests {
     }
 
     #[test]
+    fn a_silenced_reply_holds_later_ones_back_and_never_becomes_an_error() {
+        let mut output = Output::default();
+        held(&mut output, 1, 10);
+        output.silence(0);
+        held(&mut output, 2, 10);
+        assert_eq!(output.ready(), b"");
+        output.give_up();
+        assert_eq!(output.ready(), b"-UNCERTAIN\r\n");
+    }
+
+    #[test]
     fn giving_up_hides_only_what_was_not_committed() {
         let mut output = Output::default();
         held(&mut output, 1, 10);

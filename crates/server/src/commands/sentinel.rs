@@ -25,6 +25,14 @@ use crate::pubsub::Broker;
 
 /// Stands for the primary's address until a node has heard of one.
 const NOWHERE: &str = "?:0";
+const HELP: [&str; 6] = [
+    "SENTINEL GET-MASTER-ADDR-BY-NAME name: Gives the primary's address.",
+    "SENTINEL MASTER name: Describes the primary.",
+    "SENTINEL MASTERS: The same, in a list.",
+    "SENTINEL MYID: Names this node.",
+    "SENTINEL REPLICAS name: Describes the backups.",
+    "SENTINEL SENTINELS name: Describes the other nodes as Sentinels.",
+];
 /// For how long after a primary's loss questions wait. Clients often give a Sentinel one second.
 const ELECTION_WAIT: Duration = Duration::from_millis(900);
 /// A member that lags less than this has a primary, or has only just lost it.
@@ -184,6 +192,10 @@ pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Re
         (b"sentinels", [name]) if is_ours(name) => describe_sentinels(status, port, reply),
         (b"master" | b"replicas" | b"slaves" | b"sentinels", [_]) => {
             reply.error("ERR No such master with that name");
+        }
+        (b"help", []) => {
+            reply.array(HELP.len());
+            HELP.iter().for_each(|line| reply.simple(line));
         }
         (b"myid", []) => reply.bulk(&status.name),
         _ => unknown_subcommand(args, reply),

@@ -12,6 +12,7 @@ use abreast_store::IoMode;
 use super::{Handled, Multi, QUICK_ARGS, QUICK_BYTES, ReplyMode, Session};
 use crate::client::Client;
 use crate::client::memory;
+use crate::client::monitor::Monitor;
 use crate::client::request::Request;
 use crate::commands::{admin, auth, config, sentinel};
 use crate::exec::Job;
@@ -20,7 +21,6 @@ use crate::exec::runner::{
     Load, Pause, QUICK_CPU, RequestFlags, Runner, limit_work, wait_or_refuse,
 };
 use crate::scripting::ScriptRequest;
-use crate::stats::monitor::Monitor;
 use crate::{errors, key_changes};
 
 impl Session {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use abreast_commands::{Command, Database, Flags};
 
 use super::{Handled, Multi, Session};
+use crate::client::monitor;
 use crate::client::request::Request;
 use crate::exec::runner::Pause;
 use crate::stats::attempt::{self, Caller, Inner};
@@ -14,7 +15,7 @@ use crate::stats::counters::{self, Event};
 use crate::stats::error_codes::{error_in, is_refusal};
 use crate::stats::quote::{Clip, quoted, shown};
 use crate::stats::slow_log::{self, SlowRequest};
-use crate::stats::{monitor, spikes};
+use crate::stats::spikes;
 
 /// Times a connection's requests. The reading that ends one request begins the next.
 ///

@@ -26,6 +26,9 @@ impl Session {
             _ => return self.error(errors::SYNTAX),
         };
         // This is the only reply that can tell the client whether its writes were saved.
+        if self.client.position.is_none() {
+            return self.error(errors::UNCERTAIN);
+        }
         let offset = self.output.end();
         self.reply().ok();
         self.share_last_fate(offset);

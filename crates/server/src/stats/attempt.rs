@@ -5,12 +5,12 @@
 //! gives the reply, and the session [takes](take_kept) them when it reports the request.
 
 use std::cell::RefCell;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use abreast_commands::{Command, Database, Flags, key_usage};
 
 use super::counters::{self, Event};
 use super::error_codes::{error_in, number_of};
-use super::monitor;
 use super::quote::{Clip, quoted, shown};
 
 /// The commands of one block or script are shown to monitors up to this size.
@@ -19,6 +19,9 @@ const MAX_SHOWN_BYTES: usize = 1 << 20;
 const LINE_BYTES: usize = 128;
 /// And they get at most this many lines in the node's log.
 const MAX_LOGGED: usize = 32;
+
+/// Whether any connection has sent `MONITOR`.
+pub(crate) static IS_MONITORED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static CURRENT: RefCell<Notes> = const { RefCell::new(Notes::NONE) };
@@ -127,7 +130,7 @@ pub(crate) fn note_call<'a, W: ExactSizeIterator<Item = &'a [u8]>>(
         if let Some(error) = error.filter(|_| caller == Caller::Block) {
             inner.add_error(error);
         }
-        if monitor::is_on() || command.has(Flags::LOGGED) {
+        if IS_MONITORED.load(Relaxed) || command.has(Flags::LOGGED) {
             let quote = |clip| quoted(&shown(command, error.is_some(), words(), clip));
             show(inner, (caller, database), command, error.is_some(), &quote);
         }
@@ -145,7 +148,7 @@ fn show(
     if command.has(Flags::LOGGED) && !has_failed && inner.logged.len() < MAX_LOGGED {
         inner.logged.push(Shown { caller, database, quoted: quote(Clip::SHORT) });
     }
-    if monitor::is_on() && inner.shown_bytes < MAX_SHOWN_BYTES {
+    if IS_MONITORED.load(Relaxed) && inner.shown_bytes < MAX_SHOWN_BYTES {
         let quoted = quote(Clip::LONG);
         inner.shown_bytes += LINE_BYTES + quoted.len();
         // A script in a block is noted after the commands that it has called, and shown before them.

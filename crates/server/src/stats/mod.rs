@@ -10,7 +10,6 @@ pub(crate) mod attempt;
 pub(crate) mod counters;
 pub(crate) mod error_codes;
 pub(crate) mod histogram;
-pub(crate) mod monitor;
 pub(crate) mod process;
 pub(crate) mod quote;
 pub(crate) mod slow_log;

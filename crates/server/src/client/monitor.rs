@@ -3,7 +3,7 @@
 //! No request waits for a monitor. One that falls too far behind is disconnected, as in Redis.
 
 use std::fmt::Display;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -12,13 +12,12 @@ use parking_lot::RwLock;
 
 use crate::client::mailbox::{Backlog, Push, PushKind};
 use crate::client::registry::Entry;
+use crate::stats::attempt::IS_MONITORED;
 
 /// The most memory that unsent lines may take, for all monitors together.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
 
 static MONITORS: RwLock<Vec<Arc<Entry>>> = RwLock::new(Vec::new());
-/// Whether there are any. Every request looks, so it is kept outside the lock.
-static IS_ON: AtomicBool = AtomicBool::new(false);
 static BACKLOG: LazyLock<Backlog> = LazyLock::new(Backlog::default);
 
 /// A connection is a monitor for as long as it has this.
@@ -28,7 +27,7 @@ impl Monitor {
     pub(crate) fn start(entry: &Arc<Entry>) -> Self {
         let mut monitors = MONITORS.write();
         monitors.push(Arc::clone(entry));
-        IS_ON.store(true, Relaxed);
+        IS_MONITORED.store(true, Relaxed);
         Self(entry.id)
     }
 }
@@ -37,13 +36,13 @@ impl Drop for Monitor {
     fn drop(&mut self) {
         let mut monitors = MONITORS.write();
         monitors.retain(|entry| entry.id != self.0);
-        IS_ON.store(!monitors.is_empty(), Relaxed);
+        IS_MONITORED.store(!monitors.is_empty(), Relaxed);
     }
 }
 
 #[inline]
 pub(crate) fn is_on() -> bool {
-    IS_ON.load(Relaxed)
+    IS_MONITORED.load(Relaxed)
 }
 
 /// The line for a `quoted` command, in Redis's format.
