@@ -30,6 +30,6 @@ for unit in "${units[@]}"; do
         $(($(grep -c '^\[err\]' "$log") - unsupported))
 done
 echo
-grep -h '^UNSUPPORTED' ./*.log | sort | uniq -c | sort -rn
+grep -ah '^UNSUPPORTED' ./*.log | sort | uniq -c | sort -rn || true
 echo
-grep -h -A1 '^\[err\]' ./*.log | awk '/^\[err\]/ { name = $0; getline; if (!/^UNSUPPORTED/) print name "\n    " substr($0, 1, 300) }'
+grep -ah -A1 '^\[err\]' ./*.log | awk '/^\[err\]/ { name = $0; getline; if (!/^UNSUPPORTED/) print name "\n    " substr($0, 1, 300) }'
