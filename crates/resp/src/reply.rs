@@ -161,6 +161,17 @@ impl<'a> Reply<'a> {
         }
     }
 
+    /// A string of `len` zeros, for the caller to fill in. None if there is no room for it.
+    pub fn bulk_of_zeros(&mut self, len: usize) -> Option<&mut [u8]> {
+        self.make_room(MAX_NUMBER_LINE_BYTES + len + 2).then(|| {
+            self.put_number(b'$', len as u64);
+            let start = self.out.len();
+            self.out.resize(start + len, 0);
+            self.out.extend_from_slice(b"\r\n");
+            &mut self.out[start..start + len]
+        })
+    }
+
     /// Any bytes, or null.
     #[inline]
     pub fn bulk_or_null(&mut self, bytes: Option<impl AsRef<[u8]>>) {

@@ -2,7 +2,6 @@
 //! `OP` says which operation a command is.
 
 use std::hash::{BuildHasher, RandomState};
-use std::ops::RangeInclusive;
 
 use abreast_budget::Charge;
 use abreast_resp::Reply;
@@ -12,15 +11,15 @@ use hashbrown::HashTable;
 use super::{Shown, answer};
 use crate::args::{self, Rest, at_least, float, integer, key_count, keyword, value};
 use crate::failure::{Outcome, SYNTAX, error, formatted};
-use crate::layout::{Entry, Key, Kind, Map, Rows, Score};
+use crate::layout::{Batch, Entry, Key, Kind, Map, Rows, Score};
 use crate::request::Args;
 
 pub(crate) const UNION: u8 = 0;
 pub(crate) const INTER: u8 = 1;
 pub(crate) const DIFF: u8 = 2;
 
-/// A source is read this many members at a time: few at first, in case a `LIMIT` is soon met.
-const STEP: RangeInclusive<usize> = 16..=256;
+/// A source is read this many members at a time, or at first fewer if a `LIMIT` may soon be met.
+const STEP: usize = 256;
 
 /// A difference reads a source once, rather than look each member up in it, if the first source is
 /// this many times larger. Otherwise many small sources would each cost as much as the first.
@@ -38,27 +37,29 @@ impl Source<'_> {
         self.weight * if value.is_empty() { 1.0 } else { Score::decode(value).value() }
     }
 
-    /// Gives `each` the rows in turn, with the view free for other reads, until it says no more.
-    fn each(
+    /// Gives `each` the rows in batches, with the view free for other reads, until it says no more.
+    fn each_batch(
         &self,
         view: &mut dyn View,
-        mut each: impl FnMut(&mut dyn View, &[u8], f64) -> Outcome<bool>,
+        mut each: impl FnMut(&mut dyn View, &Batch) -> Outcome<bool>,
     ) -> Outcome {
         let (mut cursor, mut step) = (0, self.first_step);
         loop {
-            let rows = Rows::collect(|visit| {
-                self.map.scan(view, cursor, step, visit).map(|next| cursor = next.into())
-            })?;
-            for (member, value) in rows.iter() {
-                if !each(view, member, or_zero(self.weigh(value)))? {
-                    return Ok(());
-                }
-            }
-            if cursor == 0 {
+            let batch = self.map.batch(view, cursor, step)?;
+            if !each(view, &batch)? || batch.next == 0 {
                 return Ok(());
             }
-            step = (4 * step).min(*STEP.end());
+            (cursor, step) = (batch.next, (4 * step).min(STEP));
         }
+    }
+
+    /// Gives `each` every member and its weighed score.
+    fn each(&self, view: &mut dyn View, mut each: impl FnMut(&[u8], f64) -> Outcome) -> Outcome {
+        self.each_batch(view, |_, batch| {
+            let mut rows = batch.rows.iter();
+            rows.try_for_each(|(member, value)| each(member, or_zero(self.weigh(value))))
+                .and(Ok(true))
+        })
     }
 }
 
@@ -136,7 +137,7 @@ impl<'k> Query<'k> {
             let entry = Entry::load(view, key)?;
             let kind = if entry.kind == Kind::Set { Kind::Set } else { kind };
             let map = Map::from_entry(entry, kind)?;
-            sources.push(Source { map, weight: 1.0, first_step: *STEP.start() });
+            sources.push(Source { map, weight: 1.0, first_step: STEP });
         }
         let aggregate = |a, b| or_zero(a + b);
         let has_scores = kind == Kind::SortedSet;
@@ -197,26 +198,47 @@ impl<'k> Query<'k> {
     fn count_intersection(mut self, view: &mut dyn View) -> Outcome<usize> {
         self.sources.sort_by_key(|source| source.map.len());
         if self.limit > 0 {
-            self.sources[0].first_step = self.limit.min(*STEP.end());
+            self.sources[0].first_step = self.limit.min(STEP);
         }
         let mut count = 0;
-        self.sources[0].each(view, |view, member, _| {
-            for other in &self.sources[1..] {
-                abreast_budget::step()?;
-                if !other.map.contains(view, member)? {
-                    return Ok(true);
-                }
-            }
-            count += 1;
-            Ok(count != self.limit)
+        let limit = if self.limit == 0 { usize::MAX } else { self.limit };
+        self.sources[0].each_batch(view, |view, batch| {
+            count +=
+                self.survivors(view, batch, Vec::from_iter(0..batch.rows.len()), |_, _| {})?.len();
+            Ok(count < limit)
         })?;
-        Ok(count)
+        Ok(count.min(limit))
+    }
+
+    /// Those of these `places` in a batch of the first source whose members are in all the others, or for
+    /// a difference in none. `add_score` is shown each place with the weighed score that another has for it.
+    fn survivors(
+        &self,
+        view: &mut dyn View,
+        batch: &Batch,
+        mut places: Vec<usize>,
+        mut add_score: impl FnMut(usize, f64),
+    ) -> Outcome<Vec<usize>> {
+        let mut is_found = vec![false; batch.rows.len()];
+        for other in &self.sources[1..] {
+            abreast_budget::step()?;
+            other.map.join(view, batch, &places, |place, value| {
+                is_found[place] = true;
+                add_score(place, other.weigh(value));
+            })?;
+            places
+                .retain(|place| std::mem::take(&mut is_found[*place]) == (self.operation == INTER));
+            if places.is_empty() {
+                break;
+            }
+        }
+        Ok(places)
     }
 
     fn union(&mut self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
         let (mut members, mut scores) = (Distinct::default(), Vec::new());
         for source in &self.sources {
-            source.each(view, |_, member, score| {
+            source.each(view, |member, score| {
                 match (members.place_of(member), self.has_scores) {
                     (Some(place), true) => scores[place] = (self.aggregate)(scores[place], score),
                     (Some(_), false) => {}
@@ -227,7 +249,7 @@ impl<'k> Query<'k> {
                         scores.push(score);
                     }
                 }
-                Ok(true)
+                Ok(())
             })?;
         }
         Ok((members.rows, scores))
@@ -237,27 +259,27 @@ impl<'k> Query<'k> {
     fn filter_first(&mut self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
         let (mut members, mut scores) = (Rows::default(), Vec::new());
         let excluded = self.take_small_subtrahends(view)?;
-        self.sources[0].each(view, |view, member, mut score| {
-            if excluded.place_of(member).is_some() {
-                return Ok(true);
-            }
-            for other in &self.sources[1..] {
-                // A packed source is searched without the view, which would otherwise do this.
-                abreast_budget::step()?;
-                let weigh = |value: Option<&[u8]>| value.map(|value| other.weigh(value));
-                match (other.map.get(view, member, weigh)?, self.operation) {
-                    (Some(weighed), INTER) => score = (self.aggregate)(score, weighed),
-                    (None, DIFF) => {}
-                    _ => return Ok(true),
+        let mut charge = std::mem::take(&mut self.charge);
+        self.sources[0].each_batch(view, |view, batch| {
+            let rows = &batch.rows;
+            let is_left = |place: &usize| {
+                excluded.rows.len() == 0 || excluded.place_of(rows.get(*place).0).is_none()
+            };
+            let places = Vec::from_iter((0..rows.len()).filter(is_left));
+            let mut sums =
+                Vec::from_iter(rows.iter().map(|row| or_zero(self.sources[0].weigh(row.1))));
+            let add_score =
+                |place: usize, score| sums[place] = (self.aggregate)(sums[place], score);
+            for place in self.survivors(view, batch, places, add_score)? {
+                members.push(rows.get(place).0, &[])?;
+                if self.has_scores {
+                    charge.reserve(&mut scores, 1)?;
+                    scores.push(sums[place]);
                 }
-            }
-            members.push(member, &[])?;
-            if self.has_scores {
-                self.charge.reserve(&mut scores, 1)?;
-                scores.push(score);
             }
             Ok(true)
         })?;
+        self.charge = charge;
         Ok((members, scores))
     }
 
@@ -268,11 +290,8 @@ impl<'k> Query<'k> {
             self.operation == DIFF && source.map.len() * MUCH_LARGER < first_len
         };
         for source in self.sources.extract_if(1.., is_small) {
-            source.each(view, |_, member, _| {
-                if members.place_of(member).is_none() {
-                    members.add(member)?;
-                }
-                Ok(true)
+            source.each(view, |member, _| {
+                if members.place_of(member).is_none() { members.add(member) } else { Ok(()) }
             })?;
         }
         Ok(members)

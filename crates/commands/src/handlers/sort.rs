@@ -12,7 +12,7 @@ use super::answer;
 use crate::args::{Rest, before_nul, float, integer, keyword, value};
 use crate::failure::{Outcome, SYNTAX, WRONG_TYPE, error};
 use crate::key_spec::KeyPlaces;
-use crate::layout::{Entry, Head, Interval, Key, Kind, List, Map, Rows, Selection, read_string};
+use crate::layout::{Entry, Head, Interval, Key, Kind, List, Map, Rows, Selection};
 use crate::limits::MAX_KEY_BYTES;
 use crate::request::Args;
 
@@ -78,7 +78,12 @@ impl<'a> Pattern<'a> {
         let (key, mut taken) = (Key::new(&name, args.context()), None);
         view.declare(key.hashed())?;
         match field {
-            None => _ = read_string(view, key, |value| taken = Some(take(value)))?,
+            None => {
+                let entry = Entry::load(view, key)?;
+                if entry.exists() && entry.kind == Kind::String {
+                    taken = Some(entry.read_string(view, 0..entry.string_len(), take)?);
+                }
+            }
             Some(field) if Head::load(view, key.clone())?.kind() == Some(Kind::Hash) => {
                 let hash = (key, Kind::Hash);
                 Map::look_up(view, hash, &[field], |value| taken = value.map(&mut take))?;

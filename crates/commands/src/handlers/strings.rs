@@ -10,7 +10,7 @@ use crate::failure::{
     Failure, NOT_A_FLOAT, NOT_AN_INTEGER, OVERFLOW, Outcome, SYNTAX, WRONG_TYPE, arity, error,
 };
 use crate::float::{Extended, MAX_TEXT_BYTES};
-use crate::layout::{Entry, Head, Key, Kind, read_string};
+use crate::layout::{Entry, Head, Key, Kind, reply_string};
 use crate::limits::MAX_STRING_BYTES;
 use crate::request::Args;
 
@@ -29,7 +29,7 @@ fn show(view: &mut dyn View, entry: &Entry, reply: &mut Reply) -> Outcome {
         reply.null();
         return Ok(());
     }
-    entry.read_string(view, 0..entry.string_len(), |value| reply.bulk(value))
+    entry.reply_string(view, 0..entry.string_len(), reply)
 }
 
 /// A string as a number, or `None` if it is not one. An absent key is zero.
@@ -178,7 +178,7 @@ fn set_all<'a>(view: &mut dyn View, pairs: impl Iterator<Item = (Key<'a>, &'a [u
 }
 
 pub(crate) fn get(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-    match read_string(view, args.key(1), |value| reply.bulk(value))? {
+    match reply_string(view, args.key(1), reply)? {
         Some(Kind::String) => {}
         Some(_) => return Err(WRONG_TYPE),
         None => reply.null(),
@@ -189,7 +189,7 @@ pub(crate) fn get(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcom
 pub(crate) fn mget(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     reply.array(args.len() - 1);
     for key in args.keys(1..args.len()) {
-        if read_string(view, key, |value| reply.bulk(value))? != Some(Kind::String) {
+        if reply_string(view, key, reply)? != Some(Kind::String) {
             reply.null();
         }
     }
@@ -237,7 +237,7 @@ pub(crate) fn getrange(view: &mut dyn View, args: &Args, reply: &mut Reply) -> O
     // Unlike in a list, a stop before the first byte means the first byte.
     let backwards = stop < start && start < 0;
     let range = if backwards { 0..0 } else { args::span(start, stop.max(-(len as i64)), len) };
-    entry.read_string(view, range, |bytes| reply.bulk(bytes))
+    entry.reply_string(view, range, reply)
 }
 
 pub(crate) fn append(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {

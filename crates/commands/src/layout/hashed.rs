@@ -21,6 +21,7 @@ use std::ops::Bound::{Excluded, Included};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
+use abreast_budget::Charge;
 use abreast_view::{Direction, HashSecret, HashedKey, Interrupted, View};
 
 use super::Rows;
@@ -117,6 +118,40 @@ impl Hashed {
             })?;
         }
         Ok(joined?)
+    }
+
+    /// The same for about `count` rows. Returns the hash of the next, or 0 at the end.
+    pub(super) fn scan_page(
+        &self,
+        view: &mut dyn View,
+        key: HashedKey<'_>,
+        (hashes, count): (Range<u32>, usize),
+        mut visit: impl FnMut(u32, &[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<u32, Interrupted> {
+        let (mut seen, mut last, mut next) = (0, 0, 0);
+        self.scan(view, key, hashes, |hash, member, value| {
+            if seen >= count && hash != last {
+                next = hash;
+                return Break(());
+            }
+            (seen, last) = (seen + 1, hash);
+            visit(hash, member, value)
+        })?;
+        Ok(next)
+    }
+
+    /// Writes distinct `rows` to a new map, in the order of their fields.
+    pub(super) fn put_all(&self, view: &mut dyn View, key: HashedKey<'_>, rows: &Rows) -> Outcome {
+        let (mut order, mut charge, secret) = (Vec::new(), Charge::default(), *view.hash_secret());
+        charge.reserve(&mut order, rows.len())?;
+        order.extend(rows.members().map(|member| hash_of(&secret, member)).zip(0_u32..));
+        order.sort_unstable_by_key(|(hash, _)| *hash);
+        for (hash, place) in order {
+            abreast_budget::step()?;
+            let row = rows.get(place as usize);
+            put_row(view, key, &value_field(self.generation, hash, row.0), row);
+        }
+        Ok(())
     }
 
     /// Deletes a member that is present, which leaves `len` of them.

@@ -1,7 +1,7 @@
 //! Hashes, sets and sorted sets, which are all maps from members to values. A set's values are
 //! empty, and a sorted set's are [`Score`]s.
 
-use std::ops::ControlFlow::{Break, Continue};
+use std::ops::ControlFlow::Continue;
 use std::ops::Range;
 
 use abreast_view::{Direction, Interrupted, View, Visitor};
@@ -15,7 +15,7 @@ use super::packed::{self, Packed};
 use super::{Entry, Kind, Rows, Score};
 use super::{Key, details};
 use crate::failure::{MEMBER_TOO_LONG, Outcome};
-use crate::limits::sizes;
+use crate::limits::{HASH_PACKING, PACKING, sizes};
 
 /// A sorted set of this many chunks is worth a clear before it is built.
 const MANY_CHUNKS: usize = 16;
@@ -163,7 +163,16 @@ impl<'k> Map<'k> {
         {
             view.erase_members(self.collection.entry.key.hashed());
         }
-        rows.iter().try_for_each(|(member, value)| self.add_absent(view, member, value))?;
+        if rows.len() <= usize::from(HASH_PACKING.members.max(PACKING.members)) {
+            rows.iter().try_for_each(|(member, value)| self.add_absent(view, member, value))?;
+            return self.save(view);
+        }
+        let Collection { entry, len, changed, .. } = &mut self.collection;
+        (entry.spilled, *len, *changed) = (true, rows.len(), true);
+        self.hashed.put_all(view, entry.key.hashed(), rows)?;
+        for (member, score) in rows.iter().take_while(|_| entry.kind == Kind::SortedSet) {
+            self.order.insert(view, entry.key.hashed(), &sort_key(Score::decode(score), member))?;
+        }
         self.save(view)
     }
 
@@ -333,22 +342,9 @@ impl<'k> Map<'k> {
             rows.walk(Direction::Forward, |row| visit(row.member, row.value));
             return Ok(0);
         }
-        let (mut seen, mut last, mut next) = (0, 0, 0);
-        let from = cursor.min(HASH_END.into()) as u32;
-        self.hashed.scan(
-            view,
-            self.collection.entry.key.hashed(),
-            from..HASH_END,
-            |hash, member, value| {
-                if seen >= count && hash != last {
-                    next = hash;
-                    return Break(());
-                }
-                (seen, last) = (seen + 1, hash);
-                visit(member, value)
-            },
-        )?;
-        Ok(next)
+        let hashes = cursor.min(HASH_END.into()) as u32..HASH_END;
+        let key = self.collection.entry.key.hashed();
+        self.hashed.scan_page(view, key, (hashes, count), |_, member, value| visit(member, value))
     }
 
     fn add_absent(&mut self, view: &mut dyn View, member: &[u8], value: &[u8]) -> Outcome {

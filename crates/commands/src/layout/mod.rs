@@ -31,7 +31,7 @@
 //! | to | use | the header's body is |
 //! | --- | --- | --- |
 //! | learn a type, a length or a deadline; delete or overwrite | [`Head`] | not read |
-//! | read a string, some members of a map, or all of them | [`read_string`], [`Map::look_up`], [`Map::list`] | borrowed from the store |
+//! | read a string, some members of a map, or all of them | [`reply_string`], [`Map::look_up`], [`Map::list`] | borrowed from the store |
 //! | do anything else | [`Entry`], [`Map`], [`List`] | copied once, into a buffer that is reused |
 //!
 //! [`Map`] and [`List`] hide the difference between packed and spilled from the handlers.
@@ -48,6 +48,7 @@ mod field;
 mod hashed;
 mod header;
 mod hints;
+mod join;
 mod key;
 mod list;
 mod long_members;
@@ -68,6 +69,7 @@ mod string;
 pub(crate) use header::{Entry, Head, Kind};
 pub use header::{deadline, delete_stored, likely_deadline};
 pub(crate) use hints::Hint;
+pub(crate) use join::Batch;
 pub use key::{Key, key_name, name_in_write, stored_key};
 pub(crate) use key::{alias_of, is_alias};
 pub(crate) use list::List;
@@ -76,4 +78,4 @@ pub use rdb::export_key;
 pub(crate) use rows::Rows;
 pub(crate) use score::Score;
 pub(crate) use sorted::{Interval, LexEdge, Selection};
-pub(crate) use string::read_string;
+pub(crate) use string::reply_string;

@@ -24,6 +24,7 @@ use std::ops::Range;
 
 use abreast_budget::Charge;
 use abreast_log::varint;
+use abreast_resp::Reply;
 use abreast_view::{Direction, View};
 
 use super::number::sortable;
@@ -35,19 +36,19 @@ use crate::limits::{MAX_KEY_BYTES, MAX_STRING_BYTES, sizes};
 /// if such a string is written at once, it stays in its header.
 const LONGEST_SPILL: usize = MAX_STRING_BYTES - 2 * MAX_KEY_BYTES;
 
-/// Shows `take` a key's whole string, if it holds one. Returns the key's kind, if it exists.
+/// Replies with a key's whole string, if it holds one. Returns the key's kind, if it exists.
 #[inline]
-pub(crate) fn read_string(
+pub(crate) fn reply_string(
     view: &mut dyn View,
     key: Key<'_>,
-    mut take: impl FnMut(&[u8]),
+    reply: &mut Reply,
 ) -> Outcome<Option<Kind>> {
     let mut entry = Entry::absent(key);
-    if entry.lend(view, Kind::String, &mut take)? {
+    if entry.lend(view, Kind::String, |value| reply.bulk(value))? {
         return Ok(Some(Kind::String));
     }
     if entry.exists() && entry.kind == Kind::String {
-        entry.read_string(view, 0..entry.string_len(), take)?;
+        entry.reply_string(view, 0..entry.string_len(), reply)?;
     }
     Ok(entry.exists().then_some(entry.kind))
 }
@@ -91,10 +92,31 @@ impl Entry<'_> {
         let mut charge = Charge::default();
         charge.add(range.len())?;
         let mut bytes = vec![0; range.len()];
-        self.each_piece(view, range.clone(), |start, piece| {
-            copy_overlap((start, piece), (range.start, &mut bytes));
-        })?;
+        self.copy_pieces(view, range.start, &mut bytes)?;
         Ok(take(&bytes))
+    }
+
+    /// Replies with those bytes. A long string's pieces are copied only once.
+    #[inline]
+    pub(crate) fn reply_string(
+        &self,
+        view: &mut dyn View,
+        range: Range<usize>,
+        reply: &mut Reply,
+    ) -> Outcome {
+        if !self.spilled {
+            reply.bulk(&self.body[range]);
+        } else if let Some(bytes) = reply.bulk_of_zeros(range.len()) {
+            self.copy_pieces(view, range.start, bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Fills `bytes` with those of a spilled string from `offset` on.
+    fn copy_pieces(&self, view: &mut dyn View, offset: usize, bytes: &mut [u8]) -> Outcome {
+        self.each_piece(view, offset..offset + bytes.len(), |start, piece| {
+            copy_overlap((start, piece), (offset, bytes));
+        })
     }
 
     /// Shows `visit` the bytes in `range` in order, until it breaks off with a result. Each part

@@ -65,6 +65,10 @@ impl KeyWrites {
     /// The place of `field` among the members, or the place where it would be.
     #[inline]
     fn search(&self, record: &RecordBuilder, field: &[u8]) -> Result<usize, usize> {
+        // A collection that is built whole is written in order.
+        if self.members.len() > 4 && record[self.members[self.members.len() - 1].0] < *field {
+            return Err(self.members.len());
+        }
         self.members.binary_search_by(|(other, _)| record[*other].cmp(field))
     }
 }

@@ -92,9 +92,16 @@ impl Subtree {
                 counts = value.to_vec();
                 return Break(());
             }
-            while let Some(start) = varint::take_bytes(&mut value) {
-                let id = varint::take(&mut value).expect(WHOLE);
-                children.push(Self { id, ..Self::gap(start, self.height - 1) });
+            while let Some(len) = varint::take(&mut value) {
+                // Filled in where it lies, and with a copy of a fixed size, it takes half the time.
+                children.push(Self { height: self.height - 1, ..Self::default() });
+                let (child, len) = (children.last_mut().expect("it was just added"), len as usize);
+                child.start = match value.first_chunk() {
+                    Some(inline) if len <= inline.len() => SmallVec::from_buf_and_len(*inline, len),
+                    _ => SmallVec::from_slice(&value[..len]),
+                };
+                value = &value[len..];
+                child.id = varint::take(&mut value).expect(WHOLE);
             }
             Continue(())
         })?;
