@@ -11,7 +11,7 @@ use crate::key_spec::KeySpec;
 use crate::key_usage::Counting;
 use crate::layout::{Hint, Key, stored_key};
 use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
-use crate::notifications::run_and_notify;
+use crate::notifications::{note_misses, run_and_notify};
 use crate::request::{Args, keep_hash};
 use crate::server_command::{ScriptCommand, ServerCommand};
 use crate::{absent, key_usage};
@@ -93,6 +93,19 @@ impl Command {
     #[inline]
     pub fn may_write(&self) -> bool {
         self.access == Access::Write || self.script().is_some()
+    }
+
+    /// Whether this request for it is a write.
+    #[inline]
+    pub fn writes(&self, args: &Args<'_>) -> bool {
+        self.access == Access::Write && (!self.has(Flags::MAY_STORE) || self.names_second_key(args))
+    }
+
+    #[cold]
+    fn names_second_key(&self, args: &Args<'_>) -> bool {
+        let mut keys = 0;
+        self.key_names(args, |_, _| keys += 1);
+        keys > 1
     }
 
     /// The least that a user must be permitted in order to run it.
@@ -313,6 +326,9 @@ impl Command {
             true => run_and_notify((self, handler), view, args, reply),
             false => handler(view, args, reply),
         };
+        if self.access == Access::Read && outcome.is_ok() {
+            note_misses(self, view, args)?;
+        }
         if !matches!(outcome, Err(Failure::Interrupted(_))) {
             view.save_counts()?;
         }

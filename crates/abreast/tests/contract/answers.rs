@@ -186,3 +186,14 @@ fn a_primary_that_is_told_to_stop_sends_its_last_replies() {
         assert!(replies > COUNT as u64 * 100_011, "{replies} bytes");
     });
 }
+
+#[test]
+fn a_sort_or_a_search_that_stores_nothing_is_a_read() {
+    let cluster = Cluster::start(2);
+    let (mut primary, mut backup) = (cluster.connect_primary(), cluster.connect_backup());
+    primary.pipeline(&["RPUSH l a b", "MSET wa 2 wb 1", "GEOADD g 13 52 here"]);
+    for (request, reply) in [("SORT l BY w*", "[b a]"), ("GEORADIUS g 13 52 1 km", "[here]")] {
+        assert_eq!(crate::after(&mut primary, &mut backup, request), reply);
+        assert_eq!(backup.ask(&format!("{request} STORE l")).code(), "READONLY");
+    }
+}

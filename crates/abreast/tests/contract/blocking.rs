@@ -44,6 +44,16 @@ fn waiters_are_served_in_order_of_arrival_and_each_by_one_record() {
 }
 
 #[test]
+fn a_push_is_answered_only_once_the_pops_that_it_led_to_can_be_read() {
+    let cluster = Cluster::start(2);
+    let moves: [String; 40] = std::array::from_fn(|n| format!("BRPOPLPUSH q{n} q{} 0", n + 1));
+    let _waiters = blocked(&cluster, moves.each_ref().map(String::as_str));
+    let mut writer = cluster.connect_primary();
+    assert_eq!(writer.ask("RPUSH q0 job"), "1");
+    assert_eq!(writer.ask("LRANGE q40 0 -1"), "[job]");
+}
+
+#[test]
 fn of_keys_that_are_filled_together_a_waiter_gets_the_one_that_it_named_first() {
     let cluster = Cluster::start(2);
     let mut waiters = blocked(&cluster, ["BLPOP high low 0"; 3]);

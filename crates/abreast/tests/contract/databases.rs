@@ -148,3 +148,40 @@ fn counts_stay_exact_while_writers_race_with_swaps() {
     }
     cluster.admin("verify", &[]).success();
 }
+
+#[test]
+fn writes_that_race_with_flushes_and_swaps_take_effect_in_the_order_of_their_positions() {
+    let cluster = Cluster::start(2);
+    assert_eq!(cluster.connect_primary().pipeline(&["SELECT 9", "SET other 1"]), "[OK OK]");
+    let clients = [(0, "INCR n"), (0, "INCR m"), (1, "INCR n"), (1, "INCR m")];
+    let clients = [clients, [(0, "FLUSHDB"), (1, "FLUSHDB"), (0, "SWAPDB 0 1"), (0, "INCR n")]];
+    let run = |(database, request): (usize, &'static str)| {
+        let mut client = cluster.connect_primary();
+        client.ask(&format!("SELECT {database}"));
+        let wrapped =
+            vec![format!("AT 0 0 {request}"); if request.contains("INCR") { 40 } else { 2 }];
+        let replies = (0..150).flat_map(|_| client.pipeline(&wrapped).list().to_vec());
+        Vec::from_iter(
+            replies.map(|it| (it.list()[0].int(), database, request, it.list()[1].to_string())),
+        )
+    };
+    let mut history = std::thread::scope(|scope| {
+        let threads =
+            Vec::from_iter(clients.concat().into_iter().map(|it| scope.spawn(move || run(it))));
+        Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
+    });
+    // A flush that had nothing to do has the position of the write before it.
+    history.sort_by_key(|&(position, _, request, _)| (position, request == "FLUSHDB"));
+    let mut counters = [[0; 2]; 2];
+    for (position, database, request, reply) in history {
+        match request {
+            "FLUSHDB" => counters[database] = [0; 2],
+            "SWAPDB 0 1" => counters.reverse(),
+            _ => {
+                let counter = &mut counters[database][usize::from(request == "INCR m")];
+                *counter += 1;
+                assert_eq!(reply, counter.to_string(), "{request} in {database} at {position}");
+            }
+        }
+    }
+}

@@ -36,13 +36,32 @@ fn a_backup_hears_of_writes_and_expiries_and_the_setting_outlasts_a_flush_and_a_
     }
     writer.pipeline(&["CONFIG SET notify-keyspace-events Kh", "RPUSH q a", "HSET h f v"]);
     assert_eq!(next(&mut listener), "__keyspace@0__:h hset");
-    for refused in
-        ["notify-keyspace-events KEm", "notify-keyspace-events ?", "maxmemory 1", "a b c"]
-    {
+    for refused in ["notify-keyspace-events ?", "maxmemory 1", "a b c"] {
         assert_eq!(writer.ask(&format!("CONFIG SET {refused}")).code(), "ERR");
     }
     assert_eq!(
         cluster.connect_backup().ask("CONFIG SET notify-keyspace-events K").code(),
         "READONLY"
     );
+}
+
+#[test]
+fn a_node_tells_its_subscribers_once_of_each_key_that_a_read_has_missed() {
+    let cluster = Cluster::start(2);
+    let mut writer = cluster.connect_primary();
+    writer.pipeline(&["CONFIG SET notify-keyspace-events Em", "SET there 1"]);
+    assert_eq!(writer.ask("CONFIG GET notify*"), "[notify-keyspace-events Em]");
+    for connect in [Cluster::connect_backup, Cluster::connect_primary] {
+        let (mut listener, mut reader) = (connect(&cluster), connect(&cluster));
+        listener.ask("PSUBSCRIBE __key*");
+        assert_eq!(crate::after(&mut writer, &mut reader, "EXISTS a there b"), "1");
+        // The primary starts this script twice, and a backup refuses it.
+        let script = "EVAL redis.call('get','c')return(redis.call('set','new',1)) 0";
+        let has_run = reader.pipeline(&[script, "SELECT 2", "LLEN there"]).list()[0] == "OK";
+        for (database, key) in [(0, "a"), (0, "b"), (0, "c"), (2, "there")] {
+            if has_run || key != "c" {
+                assert_eq!(next(&mut listener), format!("__keyevent@{database}__:keymiss {key}"));
+            }
+        }
+    }
 }

@@ -32,12 +32,19 @@ bitflags::bitflags! {
         const MODULE = 1 << 11;
         /// Of keys that are created.
         const NEW = 1 << 12;
+        /// Of reads of keys that do not exist.
+        const KEY_MISS = 1 << 13;
     }
 }
 
 /// In the order in which Redis shows them.
-const LETTERS: [(u8, Classes); 14] = [
-    (b'A', Classes::all().difference(Classes::CHANNELS).difference(Classes::NEW)),
+const LETTERS: [(u8, Classes); 15] = [
+    (
+        b'A',
+        Classes::all()
+            .difference(Classes::CHANNELS)
+            .difference(Classes::NEW.union(Classes::KEY_MISS)),
+    ),
     (b'g', Classes::GENERIC),
     (b'$', Classes::STRING),
     (b'l', Classes::LIST),
@@ -51,6 +58,7 @@ const LETTERS: [(u8, Classes); 14] = [
     (b'n', Classes::NEW),
     (b'K', Classes::KEYSPACE),
     (b'E', Classes::KEYEVENT),
+    (b'm', Classes::KEY_MISS),
 ];
 
 impl Classes {
@@ -61,9 +69,6 @@ impl Classes {
         letters.iter().try_fold(Self::empty(), |classes, letter| {
             match LETTERS.iter().find(|(known, _)| known == letter) {
                 Some((_, class)) => Ok(classes | *class),
-                None if *letter == b'm' => {
-                    Err("Key-miss events are not supported, since reads are not logged.")
-                }
                 None => Err("Invalid event class character. Use 'Ag$lshzxeKEtmdn'."),
             }
         })

@@ -5,6 +5,7 @@
 //! the same record as the writes, so every node's subscribers get them once the writes are committed.
 
 mod classes;
+mod misses;
 mod observer;
 mod rules;
 
@@ -13,6 +14,8 @@ use abreast_resp::Reply;
 use abreast_view::{Annotation, Database, HashedKey, Interrupted, Space, View};
 
 pub use self::classes::Classes;
+pub use self::misses::KeyMiss;
+pub(crate) use self::misses::note_misses;
 use self::observer::Observer;
 use crate::command::{Command, Handler};
 use crate::events::{MAX_CHANNEL_BYTES, Message, NOTIFIED};

@@ -2,6 +2,7 @@
 
 use super::{Group, STORES, read, write};
 use crate::command::Command;
+use crate::flags::Flags;
 use crate::handlers::geo::search::{self, MEMBER, POINT};
 use crate::handlers::geo::{self, radius_keys};
 use crate::key_spec::{KeySpec, ONE, TWO};
@@ -19,9 +20,9 @@ const COMMANDS: &[Command] = &[
     read("geodist", -4, ONE, geo::geodist, "Gives the distance between two members.").at(Member(2)),
     read("geohash", -2, ONE, geo::geohash, "Gives members' geohashes."),
     read("geopos", -2, ONE, geo::geopos, "Gives members' longitudes and latitudes."),
-    write("georadius", -6, RADIUS_KEYS, search::radius::<POINT>, "Lists or stores the members near a point.").costs(STORES),
+    write("georadius", -6, RADIUS_KEYS, search::radius::<POINT>, "Lists or stores the members near a point.").costs(STORES).with(Flags::MAY_STORE),
     read("georadius_ro", -6, ONE, search::radius_ro::<POINT>, "Lists the members near a point."),
-    write("georadiusbymember", -5, BY_MEMBER_KEYS, search::radius::<MEMBER>, "Lists or stores the members near a member.").costs(STORES),
+    write("georadiusbymember", -5, BY_MEMBER_KEYS, search::radius::<MEMBER>, "Lists or stores the members near a member.").costs(STORES).with(Flags::MAY_STORE),
     read("georadiusbymember_ro", -5, ONE, search::radius_ro::<MEMBER>, "Lists the members near a member."),
     read("geosearch", -7, ONE, search::geosearch, "Lists the members in a circle or a box."),
     write("geosearchstore", -8, TWO, search::geosearchstore, "Stores the members in a circle or a box.").costs(STORES),

@@ -17,8 +17,7 @@ const FLUSHES: &str =
 const COPIES: &str = "Writes every member again, and must fit in one record.";
 const RENAMES: &str = "Not constant: it copies every member, at 2 to 5 s for a million, and must fit in one \
     record and in the memory budget. To swap in a large key, keep its name in a small one.";
-const SORTS: &str =
-    "Locks the keys that `BY` and `GET` lead to. What `STORE` writes must fit in one record.";
+const SORTS: &str = "With `STORE` or in a block, it locks the keys that `BY` and `GET` lead to. What it stores must fit in one record.";
 
 const SORT_KEYS: KeySpec = KeySpec::Found { find: sort::key_places, has_first: true };
 
@@ -44,7 +43,7 @@ const COMMANDS: &[Command] = &[
     write("rename", 3, TWO, keys::rename, "Renames a key.").costs(RENAMES),
     write("renamenx", 3, TWO, keys::renamenx, "Renames a key, if the new name is free.").costs(RENAMES),
     read("scan", -2, WHOLE, scans::scan, "Lists some keys, from a cursor.").costs(MEETS_DELETED),
-    write("sort", -2, SORT_KEYS, sort::sort, "Sorts a list, a set or a sorted set. ALPHA compares bytes, whatever the locale.").costs(SORTS).with(Flags::FINDS_KEYS),
+    write("sort", -2, SORT_KEYS, sort::sort, "Sorts a list, a set or a sorted set. ALPHA compares bytes, whatever the locale.").costs(SORTS).with(Flags::MAY_STORE).with(Flags::FINDS_KEYS),
     read("sort_ro", -2, ONE, sort::sort_ro, "The same, without STORE.").with(Flags::FINDS_KEYS),
     write("swapdb", 3, WHOLE, databases::swapdb, "Exchanges two databases.").costs("One small record.").with(Flags::ADMIN).with(Flags::FINDS_KEYS).with(Flags::LOGGED),
     read("touch", -2, ALL, keys::exists, "The same as EXISTS."),

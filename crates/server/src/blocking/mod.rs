@@ -190,19 +190,29 @@ impl Blocked {
         self.queues.lock()
     }
 
-    /// Runs the commands that wait for what was `written`, as far as `attempts` last.
-    pub(crate) fn serve(&self, server: &Server, written: &Written, attempts: &mut usize) {
-        let mut queues = self.lock();
+    /// Runs the commands that wait for what was `written`, as far as `attempts` last. Returns the position of
+    /// the last that was served.
+    pub(crate) fn serve(
+        &self,
+        server: &Server,
+        written: &Written,
+        attempts: &mut usize,
+    ) -> Option<Position> {
+        let (mut queues, mut last) = (self.lock(), None);
         queues.note(written);
         while let Some((request, turn)) = queues.claim_next(*attempts > 0) {
             *attempts = attempts.saturating_sub(request.words.len().div_ceil(WORDS_AN_ATTEMPT));
             let id = request.entry.id;
             match MutexGuard::unlocked(&mut queues, || request.attempt(server, turn.place)) {
-                Attempted::Served(served) => queues.end_turn_served(id, served),
+                Attempted::Served(served) => {
+                    last = Some(served.position);
+                    queues.end_turn_served(id, served);
+                }
                 Attempted::InVain(position) => queues.end_turn(id, turn, position),
                 Attempted::NeedsItsConnection => queues.hand_over(id),
             }
         }
+        last
     }
 
     /// Fails every blocked command if the node has been cut off for long. Call it a few times a second.

@@ -116,6 +116,13 @@ impl Output {
         is_refusal
     }
 
+    /// If the last reply that is held waits for the position `own`, has it wait for `later` too.
+    pub(crate) fn prolong_hold(&mut self, own: Position, later: Position) {
+        if let Some(hold) = self.holds.back_mut().filter(|hold| hold.position == own) {
+            hold.position = own.max(later);
+        }
+    }
+
     /// Keeps back the reply at `offset`, the last one, until `position` is committed.
     pub(crate) fn hold(&mut self, offset: usize, position: Position, otherwise: &'static str) {
         let gate = self.unhurried.take().map_or(offset, |from| from.max(self.sent).max(self.base));

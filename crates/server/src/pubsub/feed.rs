@@ -55,24 +55,42 @@ async fn follow(server: &Server, mut cursor: LogCursor) -> LogGap {
     let mut delay = Delay::default();
     loop {
         let readable = server.node.service().map(|service| service.store.readable().position);
-        let batches = match cursor.next().await {
+        let batches = tokio::select! {
+            batches = cursor.next() => batches,
+            () = server.broker.has_misses.notified() => {
+                let misses = std::mem::take(&mut *server.broker.misses.lock());
+                for miss in misses {
+                    miss.notification().messages(|it| deliver(server, it, Position::MAX, &mut delay));
+                    wait_for_room(server, &mut delay).await;
+                }
+                continue;
+            }
+        };
+        let batches = match batches {
             Ok(batches) => batches,
             Err(gap) => return gap,
         };
         delay.note_read(batches.last().map(|batch| batch.end().position) >= readable);
         for (position, event) in batches.iter().flat_map(|batch| batch.events()) {
-            let mut deliver = |message: Message<'_>| {
-                server.broker.deliver(message, Some((position, &mut delay.matches)));
-                delay.add_matches(server);
-            };
+            let mut deliver = |message: Message<'_>| deliver(server, message, position, &mut delay);
             Message::decode(event).into_iter().for_each(&mut deliver);
             Notification::decode(event).into_iter().for_each(|it| it.messages(&mut deliver));
-            while disconnect_if_full(server) {
-                let began = Instant::now();
-                tokio::time::sleep(BACKLOG_POLL).await;
-                delay.add_wait(server, began.elapsed());
-            }
+            wait_for_room(server, &mut delay).await;
         }
+    }
+}
+
+fn deliver(server: &Server, message: Message<'_>, position: Position, delay: &mut Delay) {
+    server.broker.deliver(message, Some((position, &mut delay.matches)));
+    delay.add_matches(server);
+}
+
+/// As [`make_room`], and it adds the wait to the `delay`.
+async fn wait_for_room(server: &Server, delay: &mut Delay) {
+    while disconnect_if_full(server) {
+        let began = Instant::now();
+        tokio::time::sleep(BACKLOG_POLL).await;
+        delay.add_wait(server, began.elapsed());
     }
 }
 

@@ -14,15 +14,18 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use abreast_budget::OverBudget;
-use abreast_commands::{Glob, KeptGlob, Message, Subscription};
+use abreast_commands::{Glob, KeptGlob, KeyMiss, Message, Subscription};
 use abreast_log::Position;
 use bytes::Bytes;
-use parking_lot::RwLock;
-use tokio::sync::watch;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, watch};
 
 use self::delay::MatchCosts;
 use crate::client::mailbox::{Backlog, Push};
 use crate::client::registry::Entry;
+
+/// Beyond this many that the feed has yet to deliver, `keymiss` events are dropped.
+const MOST_WAITING_MISSES: usize = 8192;
 
 /// One connection's subscription to one name.
 pub(crate) struct Listener {
@@ -87,6 +90,9 @@ pub(crate) struct Broker {
     /// How many listeners are owed the log's messages. It changes under the lock of `topics`.
     log_listeners: watch::Sender<usize>,
     pub(crate) backlog: Backlog,
+    /// For the feed to deliver, since trying patterns may take too long for a thread that serves clients.
+    misses: Mutex<Vec<KeyMiss>>,
+    has_misses: Notify,
 }
 
 impl Broker {
@@ -185,6 +191,16 @@ impl Broker {
             }
         };
         self.matching(message, costs, deliver).expect("no request is running");
+    }
+
+    /// Has this node's subscribers told of reads that found no key.
+    #[cold]
+    pub(crate) fn add_misses(&self, mut misses: Vec<KeyMiss>) {
+        let mut waiting = self.misses.lock();
+        if *self.log_listeners.borrow() > 0 && waiting.len() < MOST_WAITING_MISSES {
+            waiting.append(&mut misses);
+            self.has_misses.notify_one();
+        }
     }
 
     /// How many connections listen to `name`.

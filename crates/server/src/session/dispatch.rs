@@ -3,8 +3,8 @@
 
 use abreast_budget::OverBudget;
 use abreast_commands::{
-    Access, ClientCommand, Command, Flags, ServerCommand, unknown_command, unknown_subcommand,
-    wrong_arity,
+    Access, ClientCommand, Command, Flags, KeyMiss, ServerCommand, unknown_command,
+    unknown_subcommand, wrong_arity,
 };
 use abreast_log::Position;
 use abreast_store::IoMode;
@@ -256,8 +256,14 @@ impl Session {
         if self.client.tracker.is_some() && position.is_some() {
             self.client.server.tracking.note_answer();
         }
-        if let Some(service) = &self.service {
-            key_changes::pass_on(&self.client.server, service);
+        if let Some(misses) = KeyMiss::take_all().filter(|_| position.is_some()) {
+            self.client.server.broker.add_misses(misses);
+        }
+        if let Some(service) = &self.service
+            && let Some(served) = key_changes::pass_on(&self.client.server, service)
+        {
+            // Whoever has the reply to a push then finds the element gone, as in Redis.
+            position.inspect(|own| self.output.prolong_hold(*own, served));
         }
     }
 

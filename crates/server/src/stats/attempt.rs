@@ -7,7 +7,7 @@
 use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use abreast_commands::{Command, Database, Flags, key_usage};
+use abreast_commands::{Command, Database, Flags, KeyMiss, key_usage};
 
 use super::counters::{self, Event};
 use super::error_codes::{error_in, number_of};
@@ -104,6 +104,7 @@ impl Inner {
 #[inline]
 pub(crate) fn begin() {
     key_usage::take_lookups();
+    KeyMiss::take_all();
     CURRENT.with_borrow_mut(|notes| {
         if notes.kept.is_none() {
             notes.inner.clear();
