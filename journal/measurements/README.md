@@ -18,4 +18,5 @@
 - [What the simulator found](simulator.md)
 - [What holds up the slowest 1% of writes](slowest-requests.md)
 - [What is left in the storage path](storage-path-what-is-left.md)
+- [Two billion objects on the LSM engine](two-billion-objects.md)
 - [Outside checks of zones and queues, and of the rewritten main path](zone-and-queue-checks.md)
