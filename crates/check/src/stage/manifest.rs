@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-const MAGIC: &[u8] = b"abrlsm-5";
+const MAGIC: &[u8] = b"abrlsm-6";
 const CHECKSUM_BYTES: usize = 8;
 const PARTITIONS: usize = 32;
 /// A run's entry has two random 64-bit numbers, so it takes at least this much.
@@ -22,6 +22,7 @@ pub(super) fn runs_in_pool(manifest: &[u8]) -> Option<Vec<Vec<Range<u64>>>> {
     for _ in dictionaries {
         let _words = input.bytes()?;
     }
+    let _templates = input.list(|input| input.list(template).and(input.list(template)))?;
     // The others have files of their own.
     runs.retain(|pieces| !pieces.is_empty());
     input.0.is_empty().then_some(runs)
@@ -30,6 +31,11 @@ pub(super) fn runs_in_pool(manifest: &[u8]) -> Option<Vec<Vec<Range<u64>>>> {
 fn symbol(input: &mut Postcard) -> Option<()> {
     let (_bytes, _length) = (input.number()?, input.number()?);
     Some(())
+}
+
+fn template(input: &mut Postcard) -> Option<()> {
+    let (_bytes, _length) = (input.0.split_off(..16)?, input.number()?);
+    input.list(|input| input.0.split_off_first()).map(|_tail| ())
 }
 
 fn run(input: &mut Postcard, extent_bytes: u64) -> Option<Vec<Range<u64>>> {

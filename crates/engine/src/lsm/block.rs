@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 pub(super) use self::builder::BlockBuilder;
 use super::codec::{Compressed, Frame, Method};
 use super::record::{Record, malformed};
-use super::symbols::SymbolTable;
+use super::table::Table;
 use crate::{Hasher, Key, Result};
 
 /// A first byte below this is all the head of the commonest kind of record.
@@ -90,7 +90,7 @@ impl<'a> StoredRecord<'a> {
     #[inline(always)]
     fn try_take(rest: &mut &'a [u8]) -> Option<Self> {
         let (is_common, mut body) = take_body(rest)?;
-        let (mut shape, mut method, mut size) = (Shape::ShortHeader, Method::Symbols, body.len());
+        let (mut shape, mut method, mut size) = (Shape::ShortHeader, Method::Table, body.len());
         if !is_common {
             let kind = Method::split(u64::from(*body.split_off_first()?));
             (method, shape) = (kind.0, Shape::numbered(kind.1)?);
@@ -105,7 +105,7 @@ impl<'a> StoredRecord<'a> {
     fn put(self, out: &mut Vec<u8>) {
         let Self { shape, entries: Compressed { method, data }, long_values } = self;
         let is_short = shape == Shape::ShortHeader;
-        if is_short && method == Method::Symbols && data.len() < COMMON_SIZES.into() {
+        if is_short && method == Method::Table && data.len() < COMMON_SIZES.into() {
             out.push(data.len() as u8);
             return out.extend_from_slice(data);
         }
@@ -141,7 +141,7 @@ impl<'a> StoredRecord<'a> {
 pub(super) struct RecordSearch<'a> {
     pub(super) key: Key<'a>,
     pub(super) hasher: &'a Hasher,
-    pub(super) table: Option<&'a SymbolTable>,
+    pub(super) table: Option<&'a Table>,
     /// The hashes of the block's keys lie between these.
     pub(super) hashes: [u64; 2],
 }

@@ -1,6 +1,6 @@
 //! The dictionaries that blocks are compressed with, and their training.
 //!
-//! A dictionary is two [symbol tables](super::symbols) that were trained on a sample of earlier blocks:
+//! A dictionary is two [tables](super::table) that were trained on a sample of earlier blocks:
 //! one for their entries, and one for their long values, which have little in common with those.
 //! It also has a [vocabulary](super::words), for long values that are text.
 //! Each run names the dictionary that it was written with, and compaction moves its data to the newest,
@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::codec::{Encoder, Tables};
-use super::symbols::{self, Symbol, SymbolTable};
+use super::symbols::{self, Symbol};
+use super::table::Table;
+use super::templates::Template;
 use super::words::{self, Vocabulary};
 
 /// One sampled piece in this many is not trained on, but judges the result.
@@ -21,6 +23,11 @@ const HOLD_OUT_EVERY: usize = 5;
 /// New tables must make their part this many percent smaller. Merges then have to encode that part
 /// again, where they would have copied it, and each table in use takes a share of the processor's cache.
 const LEAST_GAIN_PERCENT: usize = 6;
+/// The same for a store that is no longer new. A table always gains about a tenth on the data of its own
+/// time, by the leading bytes of timestamps and ids, and that gain is soon lost.
+const LEAST_LATER_GAIN_PERCENT: usize = 15;
+/// Symbols are slower than templates, so they must make a part this many percent smaller.
+const SYMBOLS_HANDICAP_PERCENT: usize = 8;
 /// With one piece in this many sampled, training costs a small part of what encoding does.
 const CHEAP_STRIDE: u64 = 256;
 const MOST_STRIDE: u64 = 16 << 10;
@@ -37,28 +44,41 @@ pub(super) enum Part {
 
 /// The symbols of each [`Part`].
 pub(super) type Symbols = [Vec<Symbol>; 2];
+/// Likewise, its templates.
+pub(super) type Templates = [Vec<Template>; 2];
 
 pub(super) struct Dictionary {
-    /// The hash of its symbols and its words.
+    /// The hash of its tables and its words.
     pub(super) id: u64,
     /// The same, of only what compresses long values. It is not stored.
     pub(super) values_id: u64,
-    tables: [Box<SymbolTable>; 2],
-    vocabulary: Vocabulary,
+    tables: [Arc<Table>; 2],
+    vocabulary: Arc<Vocabulary>,
 }
 
 impl Dictionary {
-    pub(super) fn new(symbols: Symbols, vocabulary: Vocabulary) -> Arc<Self> {
-        let hash = |symbols: Result<Vec<u8>, _>| {
-            xxh3_64(&[symbols.expect("it is plain data"), vocabulary.to_bytes()].concat())
+    pub(super) fn new(tables: [Arc<Table>; 2], vocabulary: Arc<Vocabulary>) -> Arc<Self> {
+        let hash = |tables: &[Arc<Table>]| {
+            let mut bytes = Vec::new();
+            for table in tables {
+                match table.templates() {
+                    [] => postcard::to_io(&table.symbols(), &mut bytes),
+                    templates => postcard::to_io(templates, &mut bytes),
+                }
+                .expect("it is plain data");
+            }
+            xxh3_64(&[bytes, vocabulary.to_bytes()].concat())
         };
-        let id = hash(postcard::to_stdvec(&symbols));
-        let values_id = hash(postcard::to_stdvec(&symbols[Part::LongValues as usize]));
-        Arc::new(Self { id, values_id, tables: symbols.map(SymbolTable::new), vocabulary })
+        let (id, values_id) = (hash(&tables), hash(&tables[Part::LongValues as usize..]));
+        Arc::new(Self { id, values_id, tables, vocabulary })
     }
 
     pub(super) fn symbols(&self) -> Symbols {
-        self.tables.each_ref().map(|table| table.symbols().collect())
+        self.tables.each_ref().map(|table| table.symbols())
+    }
+
+    pub(super) fn templates(&self) -> Templates {
+        self.tables.each_ref().map(|table| table.templates().to_vec())
     }
 
     pub(super) fn words(&self) -> Vec<u8> {
@@ -71,7 +91,7 @@ impl Dictionary {
 pub(super) fn tables(dictionary: Option<&Dictionary>, part: Part) -> Tables<'_> {
     let Some(Dictionary { tables, vocabulary, .. }) = dictionary else { return Tables::default() };
     let has_words = matches!(part, Part::LongValues) && !vocabulary.is_empty();
-    Tables { symbols: Some(&tables[part as usize]), words: has_words.then_some(vocabulary) }
+    Tables { table: Some(&tables[part as usize]), words: has_words.then_some(vocabulary) }
 }
 
 /// Samples what checkpoints compress, and makes a dictionary whenever it has enough.
@@ -90,6 +110,8 @@ pub(super) struct Sample {
     /// Other long values, for the vocabulary.
     texts: Vec<Vec<u8>>,
     text_bytes: usize,
+    /// Whether the store had outgrown the first, quick trainings.
+    is_late: bool,
 }
 
 impl Trainer {
@@ -114,7 +136,7 @@ impl Trainer {
     fn restart_with_at_least(&self, least_stride: u64, disk_bytes: u64) {
         let stride = 4 * disk_bytes / self.sample_bytes as u64;
         self.stride.store(stride.clamp(least_stride, MOST_STRIDE), Relaxed);
-        *self.sample.lock() = Sample::default();
+        *self.sample.lock() = Sample { is_late: stride > CHEAP_STRIDE, ..Sample::default() };
     }
 
     /// `random` decides whether the pieces are taken.
@@ -166,35 +188,43 @@ fn fill<'a>(
 /// A dictionary for data like `sample`, if that does clearly better than `current` on pieces that it
 /// was not trained on. It keeps the tables of a part for which it does not.
 pub(super) fn train(sample: &Sample, current: Option<&Dictionary>) -> Option<Arc<Dictionary>> {
-    let vocabulary = Vocabulary::train(sample.texts.iter().map(Vec::as_slice));
+    let vocabulary = Arc::new(Vocabulary::train(sample.texts.iter().map(Vec::as_slice)));
     let [entries, mut long_values] = sample.pieces.each_ref().map(|pieces| {
         Vec::from_iter(pieces.chunks(HOLD_OUT_EVERY).flat_map(|chunk| &chunk[1..]).cloned())
     });
-    // The symbols get only what the words leave.
+    // The table gets only what the words leave.
     let (mut codes, mut literals) = (Vec::new(), Vec::new());
     for value in &mut long_values {
         if vocabulary.encode(value, &mut codes, &mut literals) {
             value.clone_from(&literals);
         }
     }
-    let symbols = [entries, long_values].map(|pieces| {
-        SymbolTable::train(&Vec::from_iter(pieces.iter().map(Vec::as_slice))).symbols().collect()
+    let [entries, long_values] = [entries, long_values].map(|pieces| {
+        Table::train(&Vec::from_iter(pieces.iter().map(Vec::as_slice))).map(Arc::new)
     });
-    let new = Dictionary::new(symbols, vocabulary);
-    let is_better = [Part::Entries, Part::LongValues].map(|part| {
-        let [before, after] = [current, Some(&*new)].map(|dictionary| {
-            let (mut encoder, mut out) = (Encoder::default(), Vec::new());
-            for piece in sample.pieces[part as usize].iter().step_by(HOLD_OUT_EVERY) {
-                encoder.compress(piece, tables(dictionary, part), &mut out);
-            }
-            out.len()
-        });
-        after * 100 < before * (100 - LEAST_GAIN_PERCENT)
+    let of_one_kind = |tables: (_, _)| Dictionary::new(tables.into(), Arc::clone(&vocabulary));
+    let trained = Vec::from_iter(entries.into_iter().zip(long_values).map(of_one_kind));
+
+    let least_gain = if sample.is_late { LEAST_LATER_GAIN_PERCENT } else { LEAST_GAIN_PERCENT };
+    let better = [Part::Entries, Part::LongValues].map(|part| {
+        let costs = trained.iter().map(|new| (cost(sample, Some(new), part), &**new));
+        let (least, best) = costs.min_by_key(|(cost, _)| *cost).expect("some were trained");
+        (least * 100 < cost(sample, current, part) * (100 - least_gain), best)
     });
     let [for_entries, for_values] =
-        is_better.map(|is_better| current.filter(|_| !is_better).unwrap_or(&new));
-    is_better.contains(&true).then(|| {
-        let ([entries, _], [_, long_values]) = (for_entries.symbols(), for_values.symbols());
-        Dictionary::new([entries, long_values], for_values.vocabulary.clone())
+        better.map(|(is_better, best)| current.filter(|_| !is_better).unwrap_or(best));
+    better.iter().any(|(is_better, _)| *is_better).then(|| {
+        let ([entries, _], [_, long_values]) = (&for_entries.tables, &for_values.tables);
+        Dictionary::new([entries, long_values].map(Arc::clone), Arc::clone(&for_values.vocabulary))
     })
+}
+
+/// The stored size of the pieces of one `part` that were not trained on, weighted by the table's speed.
+fn cost(sample: &Sample, dictionary: Option<&Dictionary>, part: Part) -> usize {
+    let (tables, mut encoder, mut out) = (tables(dictionary, part), Encoder::default(), Vec::new());
+    for piece in sample.pieces[part as usize].iter().step_by(HOLD_OUT_EVERY) {
+        encoder.compress(piece, tables, &mut out);
+    }
+    let is_slow = matches!(tables.table, Some(Table::Symbols(_)));
+    out.len() * (100 + if is_slow { SYMBOLS_HANDICAP_PERCENT } else { 0 })
 }

@@ -11,18 +11,19 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::PARTITIONS;
-use super::dictionary::{Dictionary, Symbols};
+use super::dictionary::{Dictionary, Symbols, Templates};
 use super::partition::Partition;
 use super::pool::{Extent, ranges_of};
 use super::run::{Descriptor, Run};
+use super::table::Table;
 use super::words::Vocabulary;
 use crate::{Error, Result};
 
 pub(super) const FILE: &str = "manifest";
 /// The file starts with this, and then the checksum of the rest. The number is the format's version.
-const MAGIC: &[u8; 8] = b"abrlsm-5";
-/// That of format 7, which has no vocabularies.
-const OLD_MAGIC: &[u8; 8] = b"abrlsm-4";
+const MAGIC: &[u8; 8] = b"abrlsm-6";
+/// Earlier versions end sooner: 5 has no templates, and 4, which is of format 7, no vocabularies.
+const OLD_MAGICS: [&[u8; 8]; 2] = [b"abrlsm-5", b"abrlsm-4"];
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Manifest {
@@ -37,6 +38,9 @@ pub(super) struct Manifest {
     /// Each dictionary's words. They follow all the rest, each list after its length.
     #[serde(skip)]
     pub(super) vocabularies: Vec<Vec<u8>>,
+    /// Each dictionary's templates, which follow those.
+    #[serde(skip)]
+    pub(super) templates: Vec<Templates>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +69,7 @@ impl Manifest {
             extent_bytes,
             dictionaries: dictionaries.values().map(|it| it.symbols()).collect(),
             vocabularies: dictionaries.values().map(|it| it.words()).collect(),
+            templates: dictionaries.values().map(|it| it.templates()).collect(),
             newest_dictionary: newest.map(|it| it.id),
             partitions: std::array::from_fn(|at| partitions[at].runs.iter().map(entry).collect()),
         }
@@ -75,19 +80,30 @@ impl Manifest {
             return Err(Error::corrupt("its manifest is missing"));
         }
         let bytes = vfs.read(&dir.join(FILE))?;
-        let rest = bytes.strip_prefix(MAGIC).or(bytes.strip_prefix(OLD_MAGIC));
+        let rest =
+            OLD_MAGICS.into_iter().chain([MAGIC]).find_map(|magic| bytes.strip_prefix(magic));
         let (_, body) = (rest.and_then(<[u8]>::split_first_chunk))
             .filter(|(checksum, body)| u64::from_le_bytes(**checksum) == xxh3_64(body))
             .ok_or_else(|| Error::corrupt("its manifest fails its checksum"))?;
-        let (manifest, mut rest) = postcard::take_from_bytes(body).map_err(Error::corrupt)?;
+        let (manifest, mut rest) =
+            postcard::take_from_bytes::<Self>(body).map_err(Error::corrupt)?;
         let lists = std::iter::from_fn(|| varint::take_bytes(&mut rest));
-        Ok(Self { vocabularies: lists.map(<[u8]>::to_vec).collect(), ..manifest })
+        let vocabularies = lists.take(manifest.dictionaries.len()).map(<[u8]>::to_vec).collect();
+        let templates = match rest {
+            [] => Vec::new(),
+            _ => postcard::from_bytes(rest).map_err(Error::corrupt)?,
+        };
+        Ok(Self { vocabularies, templates, ..manifest })
     }
 
     pub(super) fn open_dictionaries(&self) -> Vec<Arc<Dictionary>> {
         let open = |(at, symbols): (usize, &Symbols)| {
             let words = self.vocabularies.get(at).map_or(&[][..], Vec::as_slice);
-            Dictionary::new(symbols.clone(), Vocabulary::from_bytes(words))
+            let tables = std::array::from_fn(|part| {
+                let templates = self.templates.get(at).map_or(&[][..], |both| &both[part]);
+                Arc::new(Table::new(&symbols[part], templates))
+            });
+            Dictionary::new(tables, Vocabulary::from_bytes(words).into())
         };
         self.dictionaries.iter().enumerate().map(open).collect()
     }
@@ -95,6 +111,7 @@ impl Manifest {
     pub(super) fn encode(&self) -> Vec<u8> {
         let mut body = postcard::to_stdvec(self).expect("it is plain data");
         self.vocabularies.iter().for_each(|words| varint::put_bytes(&mut body, words));
+        postcard::to_io(&self.templates, &mut body).expect("it is plain data");
         [MAGIC, &xxh3_64(&body).to_le_bytes(), &body[..]].concat()
     }
 

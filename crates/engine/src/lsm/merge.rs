@@ -123,7 +123,7 @@ impl<'a> Cursor<'a> {
         if rest.is_empty() {
             return Ok(false);
         }
-        self.record.load(StoredRecord::take(&mut rest)?, self.run.tables(Part::Entries).symbols)?;
+        self.record.load(StoredRecord::take(&mut rest)?, self.run.tables(Part::Entries).table)?;
         (self.next, self.place) = (Offsets::default(), self.place.end..self.block_end - rest.len());
         Ok(true)
     }
@@ -160,7 +160,7 @@ impl<'a> Cursor<'a> {
         let (first, rest) = StoredRecord::first_of(frame)?;
         let all = if let Frame::Block(records) = frame { records } else { rest };
         self.place = self.block_end - all.len()..self.block_end - rest.len();
-        self.record.load(first, self.run.tables(Part::Entries).symbols)?;
+        self.record.load(first, self.run.tables(Part::Entries).table)?;
         self.long_field_bytes = self.record.cut_long_field()?;
         Ok(true)
     }

@@ -136,7 +136,7 @@ fn growth(run: &Run, new: Option<&Dictionary>) -> Result<i64> {
         let others =
             std::iter::from_fn(|| (!rest.is_empty()).then(|| StoredRecord::take(&mut rest)));
         for stored in [Ok(first)].into_iter().chain(others) {
-            record.load(stored?, run.tables(Part::Entries).symbols)?;
+            record.load(stored?, run.tables(Part::Entries).table)?;
             total += growth_of(Part::Entries, record.entries());
             let at = &mut Offsets::default();
             while let Some(entry) = record.take(at)? {

@@ -28,7 +28,7 @@ use super::block::{Shape, StoredRecord};
 use super::bulk::{LONG_FIELD_BYTES, Turn, turn_to_read};
 use super::codec::{Compressed, Method};
 use super::index::shared_prefix;
-use super::symbols::SymbolTable;
+use super::table::Table;
 use crate::{Error, Result};
 
 const KEY: u64 = 0;
@@ -131,9 +131,9 @@ impl Record {
 
     /// Becomes `stored`, whose entries were compressed with `table`.
     #[inline]
-    pub(super) fn load(&mut self, stored: StoredRecord, table: Option<&SymbolTable>) -> Result<()> {
+    pub(super) fn load(&mut self, stored: StoredRecord, table: Option<&Table>) -> Result<()> {
         self.clear();
-        if let (Method::Symbols, Some(table)) = (stored.entries.method, table) {
+        if let (Method::Table, Some(table)) = (stored.entries.method, table) {
             table.decode(stored.entries.data, &mut self.bytes);
         } else {
             if self.turn.is_none() {

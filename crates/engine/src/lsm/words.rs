@@ -3,7 +3,7 @@
 //! A *word* is the bytes up to and including the next space, but at most 16, so a longer one is a stem
 //! and an ending. The *vocabulary* lists the words that a sample of the data has most often, and a text
 //! is stored as their ranks. What is not in it goes to the *literals*, up to the next space, and the
-//! caller compresses those with [symbols](super::symbols).
+//! caller compresses those with a [table](super::table).
 //!
 //! ```text
 //! text       the │photo │of │Zugspitze │is │lovely
@@ -99,7 +99,6 @@ fn literal_len(bytes: &[u8]) -> usize {
     memchr::memchr(SPACE, bytes).unwrap_or(bytes.len())
 }
 
-#[derive(Clone)]
 pub(super) struct Vocabulary {
     /// By rank. Those below the first are no words, since something follows their space.
     words: Vec<Word>,
@@ -196,12 +195,16 @@ impl Vocabulary {
         let mut bits = BitWriter::new(codes, 3 * (text.len() + 1));
         let (mut next, mut encoded) = (0, 0);
         while next <= text.len() {
-            // Each word with its likely rank, and its end.
+            // Each word with its slot, which becomes its likely rank, and its end.
             let mut found = ArrayVec::<(Word, usize, usize), STAGE_WORDS>::new();
             while next <= text.len() && !found.is_full() {
                 let (word, len) = Word::at(text, next);
                 next += len;
-                found.push((word, self.ranks[self.first_slot(word)].into(), next));
+                found.push((word, self.first_slot(word), next));
+            }
+            // Misses overlap only in a loop that is short enough for many turns to be in flight.
+            for (_, slot, _) in &mut found {
+                *slot = self.ranks[*slot].into();
             }
             for (word, rank, _) in &mut found {
                 *rank = select_unpredictable(self.words[*rank] == *word, *rank, LITERAL);

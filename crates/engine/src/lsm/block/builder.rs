@@ -5,7 +5,7 @@ use crate::Result;
 use crate::lsm::bulk::LONG_FIELD_BYTES;
 use crate::lsm::codec::{Compressed, Encoder};
 use crate::lsm::record::{Draft, Record};
-use crate::lsm::symbols::SymbolTable;
+use crate::lsm::table::Table;
 
 /// A block that is being filled. Its records are either *drafted*, or *copied* from another run.
 #[derive(Default)]
@@ -88,7 +88,7 @@ impl BlockBuilder {
     }
 
     /// Makes the last record a list of entries, if it is compact, since its key turns out to have members.
-    pub(in crate::lsm) fn reopen(&mut self, table: Option<&SymbolTable>) -> Result<()> {
+    pub(in crate::lsm) fn reopen(&mut self, table: Option<&Table>) -> Result<()> {
         let mut record = Record::default();
         if let Some(start) = self.last_copied {
             record.load(StoredRecord::take(&mut &self.copied[start..])?, table)?;
@@ -127,7 +127,7 @@ impl BlockBuilder {
     pub(in crate::lsm) fn drain_into(
         &mut self,
         encoder: &mut Encoder,
-        table: Option<&SymbolTable>,
+        table: Option<&Table>,
         out: &mut Vec<u8>,
     ) {
         self.starts.push(self.next_start());
