@@ -1,4 +1,6 @@
 //! Loads the old store, in large transactions over a few blocking connections.
+//!
+//! Each album is loaded by one connection, since transactions on the same keys would run one at a time.
 
 use std::net::SocketAddr;
 use std::thread;
@@ -12,7 +14,7 @@ use super::control::{Control, Value};
 use super::judge::is_retriable;
 use crate::workload::{Chunk, Dataset};
 
-const CONNECTIONS: usize = 12;
+const CONNECTIONS: usize = 24;
 /// A transaction takes chunks until it has this many members.
 const TRANSACTION_MEMBERS: u64 = 1000;
 /// How long a transaction may wait, or go on being refused. Later checks rely on every member, so
@@ -26,22 +28,21 @@ pub(super) fn load(
     credentials: Option<&Credentials>,
     data: &Dataset,
 ) -> Result<u64> {
-    let chunks = Mutex::new(data.bulk_load());
-    let next_transaction = || {
-        let (mut chunks, mut taken, mut members) = (chunks.lock(), Vec::new(), 0);
-        while members < TRANSACTION_MEMBERS
-            && let Some(chunk) = chunks.next()
-        {
-            members += chunk.members();
-            taken.push(chunk);
-        }
-        (members > 0).then_some((taken, members))
+    let chunks = Mutex::new(data.bulk_load().peekable());
+    let next_albums = || {
+        let mut chunks = chunks.lock();
+        let mut taken = next_transaction(&mut *chunks)?;
+        let album = taken.last()?.album();
+        taken.extend(std::iter::from_fn(|| chunks.next_if(|chunk| chunk.album() == album)));
+        Some(taken.into_iter())
     };
     let send_all = || -> Result<u64> {
         let (mut control, mut loaded) = (Control::open(primary, credentials, PATIENCE)?, 0);
-        while let Some((chunks, members)) = next_transaction() {
-            send(&mut control, &chunks, data)?;
-            loaded += members;
+        while let Some(mut albums) = next_albums() {
+            while let Some(chunks) = next_transaction(&mut albums) {
+                send(&mut control, &chunks, data)?;
+                loaded += chunks.iter().map(Chunk::members).sum::<u64>();
+            }
         }
         Ok(loaded)
     };
@@ -49,6 +50,17 @@ pub(super) fn load(
         let senders: Vec<_> = (0..CONNECTIONS).map(|_| scope.spawn(send_all)).collect();
         senders.into_iter().map(|sender| sender.join().expect("it does not panic")).sum()
     })
+}
+
+fn next_transaction(chunks: &mut impl Iterator<Item = Chunk>) -> Option<Vec<Chunk>> {
+    let (mut taken, mut members) = (Vec::new(), 0);
+    while members < TRANSACTION_MEMBERS
+        && let Some(chunk) = chunks.next()
+    {
+        members += chunk.members();
+        taken.push(chunk);
+    }
+    (members > 0).then_some(taken)
 }
 
 /// Commits `chunks` in one transaction, and checks that all their members were new.

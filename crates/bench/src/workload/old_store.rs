@@ -137,6 +137,11 @@ pub struct Chunk {
 }
 
 impl Chunk {
+    /// The album that it adds to.
+    pub fn album(&self) -> u32 {
+        self.album
+    }
+
     /// How many members it adds.
     pub fn members(&self) -> u64 {
         self.indexes.end - self.indexes.start
