@@ -12,30 +12,6 @@ set -euo pipefail
 source "$(dirname "$0")/bench-common.sh"
 (($# > 0)) || set -- --ceiling --warmup 10 --seconds 20
 
-start() {
-  # shellcheck disable=SC2086 # The options are meant to be split.
-  (
-    [[ -z ${cgroup:-} ]] || echo "$BASHPID" >"$cgroup/cgroup.procs"
-    exec "$abreast" up --dir "$dir/data" --port "$port" --backups "$backups" \
-      -- --memory "$1" ${NODE_OPTIONS:-}
-  ) >>"$dir/server.log" 2>&1 &
-  cluster=$!
-  servers+=("$cluster")
-}
-
-# Makes the cgroup for the next start, and drops the files from the page cache so that it pays for them.
-limit_memory() {
-  local limit=memory.max
-  cgroup=/sys/fs/cgroup/abreast-bench.$$
-  if [[ -d /sys/fs/cgroup/memory ]]; then
-    cgroup=/sys/fs/cgroup/memory/abreast-bench.$$ limit=memory.limit_in_bytes
-  fi
-  mkdir "$cgroup"
-  trap 'clean_up; rmdir "$cgroup"' EXIT
-  echo "$1" >"$cgroup/$limit"
-  find "$dir/data" -type f -exec dd if={} iflag=nocache count=0 status=none \;
-}
-
 # The CPU seconds of each kind of thread in a process, the largest first.
 print_threads() {
   sed -E 's/^[0-9]+ \(([a-z]*).*\) /\1 /' "/proc/$1"/task/*/stat 2>/dev/null |
@@ -44,7 +20,7 @@ print_threads() {
     sort -rnk2 | paste -sd ' ' || true
 }
 
-start 4GiB
+start_cluster --memory 4GiB
 # The load remembers what it wrote, so it has to wait through the restart.
 pause="touch '$dir/preloaded'; while [ -e '$dir/preloaded' ]; do sleep 0.1; done"
 (
@@ -62,7 +38,7 @@ done
 kill "$cluster"
 wait "$cluster" || true
 [[ -z ${TOTAL_MEMORY:-} ]] || limit_memory "$TOTAL_MEMORY"
-start "${MEMORY:-1GiB}"
+start_cluster --memory "${MEMORY:-1GiB}"
 rm "$dir/preloaded"
 wait "$load" || status=$?
 

@@ -25,6 +25,15 @@ clean_up() {
 trap clean_up EXIT
 trap 'exit 130' INT TERM
 
+# Starts Abreast with these node options, and sets $cluster to the parent of its nodes.
+start_cluster() {
+  # shellcheck disable=SC2086 # The options are meant to be split.
+  "$abreast" up --dir "$dir/data" --port "$port" --backups "$backups" \
+    -- "$@" ${NODE_OPTIONS:-} >>"$dir/server.log" 2>&1 &
+  cluster=$!
+  servers+=("$cluster")
+}
+
 # Starts Valkey at Abreast's durability: a primary on port $1, and its replicas on the next ones.
 start_valkey() {
   if [[ -z ${VALKEY:-} ]]; then

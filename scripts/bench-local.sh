@@ -10,14 +10,10 @@
 set -euo pipefail
 source "$(dirname "$0")/bench-common.sh"
 
-# shellcheck disable=SC2086 # The options are meant to be split.
-"$abreast" up --dir "$dir/data" --port "$port" --backups "$backups" \
-  ${NODE_OPTIONS:+-- $NODE_OPTIONS} >"$dir/server.log" 2>&1 &
-servers+=($!)
-
+start_cluster
 run_load "$@"
 if ! "$abreast" verify "127.0.0.1:$port"; then
   status=1
 fi
 # shellcheck disable=SC2046 # One argument for each process.
-finish $(pgrep -P "${servers[0]}")
+finish $(pgrep -P "$cluster")

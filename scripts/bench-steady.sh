@@ -17,10 +17,7 @@ set -euo pipefail
 source "$(dirname "$0")/bench-common.sh"
 albums=${ALBUMS:-1200000} churn=${CHURN:-50}
 
-# shellcheck disable=SC2086 # The options are meant to be split.
-"$abreast" up --dir "$dir/data" --port "$port" --backups "$backups" \
-  -- --memory "${MEMORY:-1GiB}" ${NODE_OPTIONS:-} >"$dir/server.log" 2>&1 &
-servers+=($!)
+start_cluster --memory "${MEMORY:-1GiB}"
 steady=("$root/scripts/steady.py" "$port" $((backups + 1)))
 "${steady[@]}" watch "${EVERY:-60}" &
 servers+=($!)
@@ -30,4 +27,4 @@ run_load --albums "$albums" --churn "$churn" --session-share 0.1 --preload "${PR
 "$abreast" verify "127.0.0.1:$port" || status=1
 "${steady[@]}" empty || status=1
 # shellcheck disable=SC2046 # One argument for each process.
-finish $(pgrep -P "${servers[0]}")
+finish $(pgrep -P "$cluster")

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""The parts of bench-steady.sh that talk to the nodes, which must be on this machine.
+"""The parts of bench-steady.sh and bench-large.sh that talk to the nodes, which must be on this machine.
 
   steady.py PORT NODES watch SECONDS   prints a line for each node, every so many seconds
   steady.py PORT NODES empty           deletes every key, and times how soon the disk space is back
+  steady.py PORT NODES wait            times how soon each node answers a read
 
 The nodes' ports are PORT and the next ones. Sizes are in MiB. "store" is the disk that the engine
 holds, "runs" is that without the spare extents, and "live" is the engine's estimate of what is not
@@ -143,12 +144,30 @@ def empty(ports):
         time.sleep(1)
 
 
+def serves(port: int) -> bool:
+    with suppress(OSError), connect(port) as connection:
+        return ask(connection, command(b"EXISTS", b"any")).startswith(b":")
+    return False
+
+
+def wait(ports: range) -> None:
+    began = time.monotonic()
+    for port in ports:
+        while not serves(port):
+            if time.monotonic() - began > PATIENCE_SECONDS:
+                sys.exit(f"the node on port {port} does not serve")
+            time.sleep(0.05)
+        print(f"the node on port {port} served after {time.monotonic() - began:.1f} s", flush=True)
+
+
 def main():
     match sys.argv[1:]:
         case [port, nodes, "watch", period]:
             watch(range(int(port), int(port) + int(nodes)), int(period))
         case [port, nodes, "empty"]:
             empty(range(int(port), int(port) + int(nodes)))
+        case [port, nodes, "wait"]:
+            wait(range(int(port), int(port) + int(nodes)))
         case _:
             sys.exit(__doc__)
 
