@@ -21,8 +21,7 @@ run_load --old-store "${MEMBERS:-1350000000}" --reads-per-write 0.9334 --backup-
 
 nodes=$(pgrep -P "$cluster")
 # shellcheck disable=SC2086 # One argument for each process.
-kill -KILL "$cluster" $nodes
-wait "$cluster" 2>/dev/null || true
+{ kill -KILL "$cluster" $nodes && wait "$cluster"; } 2>/dev/null || true
 for pid in $nodes; do
   while (($(ps -o nlwp= -p "$pid" || echo 0) > 1)); do sleep 0.1; done
 done

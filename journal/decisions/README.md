@@ -97,6 +97,7 @@
 - [Each backup is waited for out of a credit](straggler-credit.md)
 - [How a stream is stored](streams.md)
 - [Two fault tests that had been eased](strict-tests.md)
+- [Templates for keys, ids and counters](templates.md)
 - [Tests that failed now and then](tests-that-raced.md)
 - [Three workers at one claim](three-workers-at-one-claim.md)
 - [The receiver of a copy checks it against the operator's verdict](verdicts.md)
