@@ -109,6 +109,7 @@ pub(super) fn read(data: &Dataset, read: &Read, replies: &mut Scanner<'_>) -> Re
         Read::Gone(..) => return count(replies).map(|keys| Found::all_if(keys == 0)),
         Read::NotLiked(_) => ensure(!flag(replies)?, "a like that was never made is there"),
         Read::Texts(ref ids) => {
+            data.prefetch_comments(ids);
             ensure(array(replies)? == ids.len(), SHAPE)?;
             ids.iter().try_for_each(|&id| {
                 ensure(text(data, id, replies)?, "a comment is listed but has no text")
@@ -149,7 +150,7 @@ pub(super) fn term<'a>(replies: &mut Scanner<'a>) -> Result<Option<&'a str>, Wro
 fn text(data: &Dataset, id: u64, replies: &mut Scanner<'_>) -> Result<bool, Wrong> {
     match token(replies)? {
         Token::Nil => Ok(false),
-        Token::Bulk(text) if *text == *data.comment(id) => Ok(true),
+        Token::Bulk(text) if data.is_comment(id, text) => Ok(true),
         _ => Err("a comment has the wrong text"),
     }
 }

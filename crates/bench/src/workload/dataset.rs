@@ -3,6 +3,7 @@
 use std::num::NonZeroU64;
 
 use super::MAX_LANES;
+use super::fingerprints::Fingerprints;
 use super::old_store::{Chunk, Sizes};
 use super::text::{Text, Vocabulary};
 
@@ -95,6 +96,7 @@ pub struct Dataset {
     /// How many of the users own pictures. Their counters are never deleted.
     owners: u64,
     vocabulary: Vocabulary,
+    fingerprints: Fingerprints,
     pub(super) old: Sizes,
 }
 
@@ -111,7 +113,8 @@ impl Dataset {
         let life = shape.churn.map_or(u64::MAX, |churn| u64::from(churn) * u64::from(shape.albums));
         let owners = (life / WRITES_AN_OWNER).clamp(1, shape.users.into());
         assert!(shape.old_members.max(shape.viral_members) <= Shape::MAX_MEMBERS);
-        let mut data = Self { shape, owners, vocabulary: Vocabulary::new(), old: Sizes::default() };
+        let (vocabulary, fingerprints) = (Vocabulary::new(), Fingerprints::new());
+        let mut data = Self { shape, owners, vocabulary, fingerprints, old: Sizes::default() };
         data.old = Sizes::new(&data.shape, data.viral_album(0));
         data
     }
@@ -128,7 +131,19 @@ impl Dataset {
 
     /// The text of a comment.
     pub fn comment(&self, id: u64) -> Text {
-        self.vocabulary.text(mix(id))
+        let text = self.vocabulary.text(mix(id));
+        self.fingerprints.insert(id, &text);
+        text
+    }
+
+    /// Whether `text` is that of a comment.
+    pub fn is_comment(&self, id: u64, text: &[u8]) -> bool {
+        self.fingerprints.contains(id, text) || *text == *self.comment(id)
+    }
+
+    /// Makes [`is_comment`](Self::is_comment) quicker for these `ids`, if it follows soon.
+    pub fn prefetch_comments(&self, ids: &[u64]) {
+        ids.iter().for_each(|&id| self.fingerprints.prefetch(id));
     }
 
     /// The caption of one version of a picture.
@@ -148,6 +163,11 @@ impl Dataset {
 
     pub(super) fn id(serial: u64, lane: u32, album: u32) -> u64 {
         serial * Self::ID_STEP + u64::from(lane) * SHARDS + u64::from(album) % SHARDS
+    }
+
+    /// What [`id`](Self::id) was given.
+    pub(super) fn serial_and_lane(id: u64) -> (u64, u32) {
+        (id / Self::ID_STEP, (id % Self::ID_STEP / SHARDS) as u32)
     }
 
     /// With churn, the id of the `nth` item in an album.
