@@ -35,6 +35,7 @@ mod account;
 mod cpu;
 mod crowding;
 mod eviction;
+pub mod priority;
 mod queue;
 mod tracker;
 

@@ -19,6 +19,8 @@ const SMOOTHING: Duration = Duration::from_secs(1);
 const MOST_CREDIT: Duration = Duration::from_millis(20);
 /// How long background work leaves the disk to the log after one slow sync.
 const YIELD: Duration = Duration::from_millis(50);
+/// Bytes a second: about 30,000 writes of the photo workload.
+const BUSY_LOG_RATE: f64 = 8e6;
 
 /// What one kind of background work has yet to do.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +61,11 @@ impl Governor {
             self.log_rate += (rate - self.log_rate) * seconds / (seconds + SMOOTHING.as_secs_f64());
             self.noted = (now, total_bytes);
         }
+    }
+
+    /// Whether there is enough background work for it to be in the way of clients.
+    pub(crate) fn is_log_busy(&self) -> bool {
+        self.log_rate >= BUSY_LOG_RATE
     }
 
     /// Clients wait for the log's syncs, and nobody waits for background work.

@@ -191,6 +191,9 @@ impl Shared {
         const LONGEST_SLEEP: Duration = Duration::from_millis(100);
         let mut delay = self.delay(&mut bucket.lock(), backlog, bytes);
         let waits = delay >= SHORTEST_SLEEP;
+        if backlog.slack_bytes > 0 && self.governor.lock().is_log_busy() {
+            abreast_budget::priority::lower();
+        }
         while delay >= SHORTEST_SLEEP {
             self.pause(delay.min(LONGEST_SLEEP))?;
             delay = delay.saturating_sub(LONGEST_SLEEP);
