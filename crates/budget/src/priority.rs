@@ -39,7 +39,8 @@ static WATCHDOG: LazyLock<Option<Thread>> = LazyLock::new(|| {
             && set_class(THIS_THREAD, SCHED_OTHER)
     };
     let is_permitted = thread::Builder::new().spawn(round_trip).ok()?.join().ok()?;
-    let watchdog = is_permitted.then(|| thread::Builder::new().name("priority".into()).spawn(watch));
+    let watchdog =
+        is_permitted.then(|| thread::Builder::new().name("priority".into()).spawn(watch));
     Some(watchdog?.ok()?.thread().clone())
 });
 

@@ -109,7 +109,7 @@ pub(super) fn read(data: &Dataset, read: &Read, replies: &mut Scanner<'_>) -> Re
         Read::Gone(..) => return count(replies).map(|keys| Found::all_if(keys == 0)),
         Read::NotLiked(_) => ensure(!flag(replies)?, "a like that was never made is there"),
         Read::Texts(ref ids) => {
-            data.prefetch_comments(ids);
+            data.prefetch_texts(ids);
             ensure(array(replies)? == ids.len(), SHAPE)?;
             ids.iter().try_for_each(|&id| {
                 ensure(text(data, id, replies)?, "a comment is listed but has no text")
@@ -173,7 +173,7 @@ fn picture(data: &Dataset, confirmed: Picture, replies: &mut Scanner<'_>) -> Res
     let version = version.ok_or(SHAPE)?;
     let right = album == Some(confirmed.album.into())
         && owner == Some(data.owner(confirmed.id))
-        && caption == Some(&data.caption(confirmed.id, version));
+        && caption.is_some_and(|caption| data.is_caption(confirmed.id, version, caption));
     ensure(right, "a picture has the wrong contents")?;
     Ok(if version < confirmed.version {
         Found::Lacks(confirmed.version - version)

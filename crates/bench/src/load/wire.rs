@@ -2,30 +2,54 @@
 //!
 //! It shares no code with the server, whose answers it is there to doubt.
 
+/// The longest line that gives a length.
+const MAX_HEADER: usize = 13;
+
 /// Appends a command.
 #[inline]
 pub(crate) fn encode(out: &mut Vec<u8>, command: &[&[u8]]) {
-    header(out, b'*', command.len());
+    let start = out.len();
+    let most: usize = command.iter().map(|argument| MAX_HEADER + argument.len() + 2).sum();
+    out.resize(start + MAX_HEADER + most, 0);
+    let mut rest = header(&mut out[start..], b'*', command.len());
     for argument in command {
-        header(out, b'$', argument.len());
-        out.extend_from_slice(argument);
-        out.extend_from_slice(b"\r\n");
+        rest = put(put_short(header(rest, b'$', argument.len()), argument), b"\r\n");
+    }
+    let unused = rest.len();
+    out.truncate(out.len() - unused);
+}
+
+/// Copies `bytes` to the front of `room`, and returns the rest of that.
+#[inline(always)]
+fn put<'a>(room: &'a mut [u8], bytes: &[u8]) -> &'a mut [u8] {
+    let (front, rest) = room.split_at_mut(bytes.len());
+    front.copy_from_slice(bytes);
+    rest
+}
+
+/// The same for bytes that are mostly few. Two copies of a fixed size cost less than a call.
+#[inline(always)]
+fn put_short<'a>(room: &'a mut [u8], bytes: &[u8]) -> &'a mut [u8] {
+    #[inline(always)]
+    fn both_ends<'a, const N: usize>(room: &'a mut [u8], bytes: &[u8]) -> &'a mut [u8] {
+        put(room, &bytes[..N]);
+        put(&mut room[bytes.len() - N..], &bytes[bytes.len() - N..])
+    }
+    match bytes.len() {
+        4..8 => both_ends::<4>(room, bytes),
+        8..16 => both_ends::<8>(room, bytes),
+        16..=32 => both_ends::<16>(room, bytes),
+        _ => put(room, bytes),
     }
 }
 
 #[inline(always)]
-fn header(out: &mut Vec<u8>, kind: u8, length: usize) {
+fn header(room: &mut [u8], kind: u8, length: usize) -> &mut [u8] {
     let digit = |value: usize| b'0' + value as u8;
     match length {
-        0..10 => out.extend_from_slice(&[kind, digit(length), b'\r', b'\n']),
-        10..100 => {
-            out.extend_from_slice(&[kind, digit(length / 10), digit(length % 10), b'\r', b'\n']);
-        }
-        _ => {
-            out.push(kind);
-            out.extend_from_slice(itoa::Buffer::new().format(length).as_bytes());
-            out.extend_from_slice(b"\r\n");
-        }
+        0..10 => put(room, &[kind, digit(length), b'\r', b'\n']),
+        10..100 => put(room, &[kind, digit(length / 10), digit(length % 10), b'\r', b'\n']),
+        _ => put(put(put(room, &[kind]), itoa::Buffer::new().format(length).as_bytes()), b"\r\n"),
     }
 }
 

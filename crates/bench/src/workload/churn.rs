@@ -23,12 +23,12 @@ use std::sync::Arc;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use rand_distr::Zipf;
 
 #[cfg(doc)]
 use super::Shape;
 use super::dataset::ITEMS_AN_ALBUM;
 use super::requests::{Deleted, Item, Purge};
+use super::zipf::Zipf;
 use super::{Dataset, Like, Memory, PAGE, Picture, Read, Receipt, Write, draw_album};
 
 /// While something waits to be deleted, deletions take this share of the writes. That is more than
@@ -76,7 +76,7 @@ impl Album {
 pub(super) struct Churn {
     data: Arc<Dataset>,
     rng: SmallRng,
-    ranks: Zipf<f64>,
+    ranks: Zipf,
     lane: u32,
     lanes: u32,
     /// The number of the album in each slot.
@@ -97,7 +97,7 @@ impl Churn {
     pub(super) fn new(
         data: Arc<Dataset>,
         rng: SmallRng,
-        ranks: Zipf<f64>,
+        ranks: Zipf,
         (lane, lanes): (u32, u32),
     ) -> Self {
         let slots = data.shape().albums.div_ceil(lanes);

@@ -6,6 +6,7 @@ use super::MAX_LANES;
 use super::fingerprints::Fingerprints;
 use super::old_store::{Chunk, Sizes};
 use super::text::{Text, Vocabulary};
+use super::word::Word;
 
 /// A prime above any count of users or albums. Stepping by it visits each of them once.
 pub(super) const STRIDE: u64 = 2_654_435_761;
@@ -93,6 +94,7 @@ impl Default for Shape {
 /// The users, albums and texts of one run.
 pub struct Dataset {
     shape: Shape,
+    pub(super) prefix: Word,
     /// How many of the users own pictures. Their counters are never deleted.
     owners: u64,
     vocabulary: Vocabulary,
@@ -114,7 +116,9 @@ impl Dataset {
         let owners = (life / WRITES_AN_OWNER).clamp(1, shape.users.into());
         assert!(shape.old_members.max(shape.viral_members) <= Shape::MAX_MEMBERS);
         let (vocabulary, fingerprints) = (Vocabulary::new(), Fingerprints::new());
-        let mut data = Self { shape, owners, vocabulary, fingerprints, old: Sizes::default() };
+        let prefix = Word::new(&shape.prefix);
+        let mut data =
+            Self { shape, prefix, owners, vocabulary, fingerprints, old: Sizes::default() };
         data.old = Sizes::new(&data.shape, data.viral_album(0));
         data
     }
@@ -131,24 +135,38 @@ impl Dataset {
 
     /// The text of a comment.
     pub fn comment(&self, id: u64) -> Text {
-        let text = self.vocabulary.text(mix(id));
-        self.fingerprints.insert(id, &text);
-        text
+        self.text(id, mix(id))
     }
 
     /// Whether `text` is that of a comment.
     pub fn is_comment(&self, id: u64, text: &[u8]) -> bool {
-        self.fingerprints.contains(id, text) || *text == *self.comment(id)
-    }
-
-    /// Makes [`is_comment`](Self::is_comment) quicker for these `ids`, if it follows soon.
-    pub fn prefetch_comments(&self, ids: &[u64]) {
-        ids.iter().for_each(|&id| self.fingerprints.prefetch(id));
+        self.is_text(id, mix(id), text)
     }
 
     /// The caption of one version of a picture.
     pub fn caption(&self, id: u64, version: u32) -> Text {
-        self.vocabulary.text(mix(mix(id) ^ u64::from(version)))
+        self.text(id, caption_seed(id, version))
+    }
+
+    /// Whether `text` is the caption of one version of a picture.
+    pub fn is_caption(&self, id: u64, version: u32, text: &[u8]) -> bool {
+        self.is_text(id, caption_seed(id, version), text)
+    }
+
+    /// Speeds up checking the texts of the comments or pictures with these `ids`, if that follows soon.
+    pub fn prefetch_texts(&self, ids: &[u64]) {
+        ids.iter().for_each(|&id| self.fingerprints.prefetch(id));
+    }
+
+    fn text(&self, id: u64, seed: u64) -> Text {
+        let text = self.vocabulary.text(seed);
+        self.fingerprints.insert(id, seed, &text);
+        text
+    }
+
+    #[inline]
+    fn is_text(&self, id: u64, seed: u64, text: &[u8]) -> bool {
+        self.fingerprints.contains(id, seed, text) || *text == *self.text(id, seed)
     }
 
     /// The user who uploaded a picture.
@@ -204,6 +222,10 @@ impl Dataset {
     pub(super) fn lurker(&self, chance: u64) -> u64 {
         chance % (u64::from(self.shape.users) / LURKERS) * LURKERS
     }
+}
+
+fn caption_seed(id: u64, version: u32) -> u64 {
+    mix(mix(id) ^ u64::from(version))
 }
 
 /// SplitMix64's hash.

@@ -1,4 +1,4 @@
-//! Hashes of the comments' texts, so that checking a text seldom means making it again.
+//! Hashes of comments and captions, so that checking a text seldom means making it again.
 //!
 //! A page of comments has twenty texts, and making one costs several times what hashing it does.
 //! This is only a cache: a text that it does not know is made, and compared byte by byte.
@@ -9,14 +9,14 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use abreast_view::prefetch::prefetch;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::dataset::{Dataset, mix};
+use super::dataset::Dataset;
 
-/// Room for ten minutes of the main job, in 512 MiB. After that, new comments replace the oldest.
+/// Room for ten minutes of the main job, in 512 MiB. After that, new ids replace the oldest.
 const SLOT_BITS: u32 = 27;
 /// So many slots are allocated together, when the first of them is used.
 const CHUNK: usize = 1 << 15;
 
-/// One hash for each comment, shared by all lanes.
+/// One hash for each comment or picture, shared by all lanes.
 pub(super) struct Fingerprints(Box<[OnceLock<Box<[AtomicU32]>>]>);
 
 impl Fingerprints {
@@ -24,14 +24,14 @@ impl Fingerprints {
         Self((0..(1 << SLOT_BITS) / CHUNK).map(|_| OnceLock::new()).collect())
     }
 
-    /// Notes that `text` is the right one for comment `id`.
-    pub(super) fn insert(&self, id: u64, text: &[u8]) {
-        self.slot(id).store(fingerprint(id, text), Relaxed);
+    /// Notes that `text` is what `seed` makes. It replaces the last text of `id`.
+    pub(super) fn insert(&self, id: u64, seed: u64, text: &[u8]) {
+        self.slot(id).store(fingerprint(seed, text), Relaxed);
     }
 
-    /// Whether `text` has been inserted for `id`. Any other text passes once in 2^32 times.
-    pub(super) fn contains(&self, id: u64, text: &[u8]) -> bool {
-        self.slot(id).load(Relaxed) == fingerprint(id, text)
+    /// Whether `text` has been inserted for `id` and `seed`. Any other text passes once in 2^32 times.
+    pub(super) fn contains(&self, id: u64, seed: u64, text: &[u8]) -> bool {
+        self.slot(id).load(Relaxed) == fingerprint(seed, text)
     }
 
     pub(super) fn prefetch(&self, id: u64) {
@@ -51,8 +51,8 @@ impl Fingerprints {
 
 /// Never 0, which an unused slot holds.
 #[inline]
-fn fingerprint(id: u64, text: &[u8]) -> u32 {
-    ((xxh3_64(text) ^ mix(id)) as u32).max(1)
+fn fingerprint(seed: u64, text: &[u8]) -> u32 {
+    ((xxh3_64(text) ^ seed) as u32).max(1)
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::dataset::{SHARDS, STRIDE, mix};
-use super::requests::Word;
+use super::word::Word;
 use super::{Commands, Dataset, Like, Memory, Read, Receipt, Shape, Write};
 
 /// The receipt that stands for the whole bulk load.

@@ -1,6 +1,7 @@
 //! The workload's writes and reads, and the Redis commands that they are made of.
 
 use super::Dataset;
+use super::word::Word;
 
 /// How many comments a page holds.
 pub const PAGE: usize = 20;
@@ -18,6 +19,7 @@ pub trait Commands {
 }
 
 impl<F: FnMut(&[&[u8]])> Commands for F {
+    #[inline(always)]
     fn push(&mut self, command: &[&[u8]]) {
         self(command);
     }
@@ -245,33 +247,60 @@ impl Write {
     /// Gives the commands that go between `MULTI` and `EXEC`.
     pub fn commands(&self, data: &Dataset, now_ms: u64, out: &mut impl Commands) {
         let now = Word::number(now_ms);
-        let key = |kind, id: u64, part| Word::key(data, kind, id, part);
         match *self {
             Self::Like(Like { album, user }) => {
                 let album = album.into();
-                out.push(&[b"SADD", &key("album:", album, ":likes"), &Word::number(user)]);
-                out.push(&[b"HINCRBY", &key("album:", album, ""), b"likes", b"1"]);
-                out.push(&[b"ZADD", &key("user:", user, ":likes"), &now, &Word::number(album)]);
+                out.push(&[
+                    b"SADD",
+                    &Word::key(data, "album:", album, ":likes"),
+                    &Word::number(user),
+                ]);
+                out.push(&[b"HINCRBY", &Word::key(data, "album:", album, ""), b"likes", b"1"]);
+                out.push(&[
+                    b"ZADD",
+                    &Word::key(data, "user:", user, ":likes"),
+                    &now,
+                    &Word::number(album),
+                ]);
             }
             Self::Unlike(Like { album, user }) => {
                 let album = album.into();
-                out.push(&[b"SREM", &key("album:", album, ":likes"), &Word::number(user)]);
-                out.push(&[b"HINCRBY", &key("album:", album, ""), b"likes", b"-1"]);
-                out.push(&[b"ZREM", &key("user:", user, ":likes"), &Word::number(album)]);
+                out.push(&[
+                    b"SREM",
+                    &Word::key(data, "album:", album, ":likes"),
+                    &Word::number(user),
+                ]);
+                out.push(&[b"HINCRBY", &Word::key(data, "album:", album, ""), b"likes", b"-1"]);
+                out.push(&[
+                    b"ZREM",
+                    &Word::key(data, "user:", user, ":likes"),
+                    &Word::number(album),
+                ]);
             }
             Self::Comment { album, id } => {
                 let album = album.into();
-                out.push(&[b"SET", &key("comment:", id, ""), &data.comment(id)]);
-                out.push(&[b"ZADD", &key("album:", album, ":comments"), &now, &Word::number(id)]);
-                out.push(&[b"HINCRBY", &key("album:", album, ""), b"comments", b"1"]);
+                out.push(&[b"SET", &Word::key(data, "comment:", id, ""), &data.comment(id)]);
+                out.push(&[
+                    b"ZADD",
+                    &Word::key(data, "album:", album, ":comments"),
+                    &now,
+                    &Word::number(id),
+                ]);
+                out.push(&[b"HINCRBY", &Word::key(data, "album:", album, ""), b"comments", b"1"]);
             }
             Self::Upload(picture) => upload(data, picture, &now, out),
             Self::Edit(Picture { id, album, version }, _) => {
-                let (row, caption) = (key("picture:", id, ""), data.caption(id, version));
+                let (row, caption) =
+                    (Word::key(data, "picture:", id, ""), data.caption(id, version));
                 let version = Word::number(version.into());
                 out.push(&[b"HSET", &row, b"version", &version, b"caption", &caption]);
-                out.push(&[b"HSET", &key("album:", album.into(), ""), b"edited", &now]);
-                out.push(&[b"HINCRBY", &key("user:", data.owner(id), ""), b"edits", b"1"]);
+                out.push(&[b"HSET", &Word::key(data, "album:", album.into(), ""), b"edited", &now]);
+                out.push(&[
+                    b"HINCRBY",
+                    &Word::key(data, "user:", data.owner(id), ""),
+                    b"edits",
+                    b"1",
+                ]);
             }
             Self::Delete(picture) => delete(data, picture, out),
             Self::Import(first) => first.import().for_each(|it| upload(data, it, &now, out)),
@@ -282,16 +311,34 @@ impl Write {
             }
             Self::Purge(purge) => purge.commands(data, out),
             Self::UnlikeOld(Like { album, user }) => {
-                out.push(&[b"SREM", &key("album:", album.into(), ":likes"), &Word::number(user)]);
-                out.push(&[b"HINCRBY", &key("album:", album.into(), ""), b"likes", b"-1"]);
+                out.push(&[
+                    b"SREM",
+                    &Word::key(data, "album:", album.into(), ":likes"),
+                    &Word::number(user),
+                ]);
+                out.push(&[
+                    b"HINCRBY",
+                    &Word::key(data, "album:", album.into(), ""),
+                    b"likes",
+                    b"-1",
+                ]);
             }
             Self::DeleteOld { album, id } => {
-                out.push(&[b"ZREM", &key("album:", album.into(), ":pictures"), &Word::number(id)]);
-                out.push(&[b"HINCRBY", &key("album:", album.into(), ""), b"pictures", b"-1"]);
+                out.push(&[
+                    b"ZREM",
+                    &Word::key(data, "album:", album.into(), ":pictures"),
+                    &Word::number(id),
+                ]);
+                out.push(&[
+                    b"HINCRBY",
+                    &Word::key(data, "album:", album.into(), ""),
+                    b"pictures",
+                    b"-1",
+                ]);
             }
             Self::Session(id) => {
                 let (state, life) = (data.caption(id, 1), Word::number(SESSION_SECONDS));
-                out.push(&[b"SET", &key("session:", id, ""), &state, b"EX", &life]);
+                out.push(&[b"SET", &Word::key(data, "session:", id, ""), &state, b"EX", &life]);
             }
         }
     }
@@ -403,6 +450,7 @@ impl Read {
         let last = |count: usize| Word::number(count as u64 - 1);
         match *self {
             Self::Picture(Picture { id, .. }, _) => {
+                data.prefetch_texts(&[id]);
                 out.push(&[b"HGETALL", &Word::key(data, "picture:", id, "")]);
             }
             Self::Liked(like, _) | Self::NotLiked(like) | Self::Unliked(like, _) => {
@@ -430,47 +478,5 @@ impl Read {
             }
             Self::Gone(deleted, _) => deleted.command(b"EXISTS", data, out),
         }
-    }
-}
-
-/// A key or a number, spelled out on the stack.
-pub(super) struct Word {
-    /// Has room for the longest prefix, kind, number and part.
-    bytes: [u8; 56],
-    length: usize,
-}
-
-impl Word {
-    const EMPTY: Self = Self { bytes: [0; 56], length: 0 };
-
-    #[inline]
-    pub(super) fn number(number: u64) -> Self {
-        let mut word = Self::EMPTY;
-        word.append(itoa::Buffer::new().format(number));
-        word
-    }
-
-    #[inline]
-    pub(super) fn key(data: &Dataset, kind: &str, id: u64, part: &str) -> Self {
-        let mut word = Self::EMPTY;
-        word.append(&data.shape().prefix);
-        word.append(kind);
-        word.append(itoa::Buffer::new().format(id));
-        word.append(part);
-        word
-    }
-
-    #[inline]
-    fn append(&mut self, text: &str) {
-        self.bytes[self.length..][..text.len()].copy_from_slice(text.as_bytes());
-        self.length += text.len();
-    }
-}
-
-impl std::ops::Deref for Word {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        &self.bytes[..self.length]
     }
 }
