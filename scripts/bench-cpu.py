@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Runs `scripts/bench-local.sh ARGS…`, and prints what each kind of thread spent on a write, with its reads.
+It also prints what writes waited for, in the whole run and in its worst seconds.
 
 With `--redis` first, it runs `scripts/bench-redis.sh` instead. It takes those scripts' variables, and:
 
@@ -10,12 +11,15 @@ import os
 import re
 import subprocess
 import sys
+import tempfile
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
-# A line of the load's `--timeline` begins with its second and that second's writes.
-TIMELINE_ROW = re.compile(r" *(-?\d+) +(\d+) +\d+ +\d+ ")
+from slow_seconds import Recorder
+
+# A line of the load's `--timeline` begins with its second, that second's writes, and how many were slow.
+TIMELINE_ROW = re.compile(r" *(-?\d+) +(\d+) +(\d+) +\d+ ")
 # Threads that spend less than this many microseconds a write are only added up.
 LEAST_SHOWN = 0.05
 
@@ -45,6 +49,12 @@ def name_processes(root: int) -> dict[int, str]:
     return {pid: f"node {number}" for number, pid in enumerate(servers)} | loads
 
 
+def metrics_url(pid: int) -> str | None:
+    """None if the process is not a node."""
+    address = re.search("--http-listen\0([^\0]+)", read(Path(f"/proc/{pid}/cmdline")))
+    return f"http://{address[1]}/metrics" if address else None
+
+
 def sample(pids: list[int]) -> Usage:
     tasks = [(pid, task) for pid in pids for task in Path(f"/proc/{pid}/task").glob("*")]
     return {
@@ -70,17 +80,21 @@ def main() -> int:
     before: Usage = {}
     spent: Counter[tuple[int, str]] = Counter()
     writes = 0
+    recorder = None
     with subprocess.Popen([script, *arguments, "--timeline"], stdout=subprocess.PIPE, text=True) as run:
         for line in run.stdout or ():
             if row := TIMELINE_ROW.match(line):
                 names = names or name_processes(run.pid)
+                recorder = recorder or Recorder(Path(tempfile.gettempdir()), metrics_url(next(iter(names))))
+                recorder.end_second(*map(int, row.groups()))
                 now = sample(list(names))
                 if before and first <= int(row[1]) < end:
                     writes += int(row[2])
                     for (pid, task, thread), time in now.items():
                         spent[pid, thread.rstrip("-_0123456789")] += max(0, time - before.get((pid, task, thread), 0))
                 before = now
-            elif line.startswith("{") and writes:
+            elif line.startswith("{") and writes and recorder:
+                recorder.print_summary()
                 print_costs(names, spent, writes)
             if "--timeline" in sys.argv or not (row or line.lstrip().startswith("second ")):
                 print(line, end="", flush=True)
