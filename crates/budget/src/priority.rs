@@ -117,3 +117,43 @@ fn set_class(thread: pid_t, class: c_int) -> bool {
     // SAFETY: the parameters are plain integers, and are only read during the call.
     unsafe { libc::sched_setscheduler(thread, class, &std::mem::zeroed()) == 0 }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_lowered() -> bool {
+        class_of(THIS_THREAD) == SCHED_IDLE
+    }
+
+    /// Says whether this thread was lowered to begin with.
+    fn wait_until_raised() -> bool {
+        let was_lowered = is_lowered();
+        while is_lowered() {
+            thread::sleep(Duration::from_millis(1));
+        }
+        was_lowered
+    }
+
+    /// The watchdog may come at any moment, so each state is tried for until it has been seen.
+    #[test]
+    fn no_thread_stays_lowered_or_is_lowered_under_a_lock() {
+        lower();
+        if WATCHDOG.is_none() {
+            return assert!(!is_lowered(), "it could never come back");
+        }
+        let scenes: [fn() -> bool; 3] = [
+            wait_until_raised,
+            || thread::spawn(wait_until_raised).join().unwrap(),
+            || {
+                assert!(!without_lowering(is_lowered));
+                is_lowered()
+            },
+        ];
+        for was_seen in scenes {
+            while !was_seen() {
+                lower();
+            }
+        }
+    }
+}
