@@ -12,7 +12,7 @@ use mio::net::TcpStream;
 
 use super::clock::{Clock, Nanos};
 use super::ledger::Owed;
-use super::once::Ticket;
+use super::once::{Client, Ticket};
 use super::wire::{self, Replies, Scanner, Stop};
 use crate::workload::{Dataset, Read, Receipt, Write};
 
@@ -70,6 +70,8 @@ pub(super) enum Broken {
 
 pub(super) struct Connection {
     pub(super) socket: TcpStream,
+    /// With `--once`, it numbers the writes that have no ticket yet.
+    pub(super) client: Option<Client>,
     /// How many greetings the server has yet to accept. Until then it is sent no requests.
     greetings: usize,
     opened: Nanos,
@@ -100,6 +102,7 @@ impl Connection {
         greetings.iter().for_each(|greeting| wire::encode(&mut outbox, greeting));
         Self {
             socket,
+            client: None,
             greetings: greetings.len(),
             opened: now,
             released: outbox.len(),
@@ -129,13 +132,18 @@ impl Connection {
     /// Since when the server has owed an answer.
     pub(super) fn owed_since(&self) -> Option<Nanos> {
         if self.greetings == 0 {
-            self.pending.front().map(|(first, _)| first.due)
+            // Under `ONCE`, old writes would otherwise get each new connection closed and be sent again.
+            let earliest = if self.client.is_some() { self.opened } else { 0 };
+            self.pending.front().map(|(first, _)| first.due.max(earliest))
         } else {
             Some(self.opened)
         }
     }
 
-    pub(super) fn push(&mut self, pending: Pending, data: &Dataset, now_ms: u64) {
+    pub(super) fn push(&mut self, mut pending: Pending, data: &Dataset, now_ms: u64) {
+        if let Request::Write { ticket: ticket @ None, .. } = &mut pending.request {
+            *ticket = self.client.as_mut().map(Client::next_ticket);
+        }
         let mut replies = 0;
         let mut out = |command: &[&[u8]]| {
             wire::encode(&mut self.outbox, command);

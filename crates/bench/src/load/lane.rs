@@ -23,7 +23,6 @@ use super::connection::{Pending, Request};
 use super::judge::Judge;
 use super::ledger::Owed;
 use super::links::{Links, PoolId, TIMEOUT};
-use super::once::Clients;
 use super::plan::Plan;
 use super::probes::PROBES_PER_SECOND;
 use super::stats::Stats;
@@ -55,8 +54,6 @@ pub(super) struct Lane<'a> {
     links: Links<'a>,
     judge: Judge<'a>,
     rng: SmallRng,
-    /// With `--once`.
-    clients: Option<Clients>,
     /// None in a closed loop.
     arrivals: Option<Arrivals>,
     /// How many requests a closed loop keeps in flight.
@@ -93,10 +90,8 @@ impl<'a> Lane<'a> {
         let busy = rate.map_or(window > args.pipeline as usize, |rate| rate > BUSY_RATE);
         let mut judge = Judge::new(workload, topology.abreast, !args.ids_only);
         judge.retries = (args.retry || args.once).then(VecDeque::new);
-        let connections = args.connections.div_ceil(lanes) as usize;
         Ok(Self {
-            links: Links::new(args, topology, connections)?,
-            clients: args.once.then(|| Clients::new(connections)),
+            links: Links::new(args, topology, args.connections.div_ceil(lanes) as usize)?,
             judge,
             arrivals: rate.map(|rate| Arrivals::new(rate, args.burst, rng.random())),
             rng,
@@ -275,8 +270,7 @@ impl<'a> Lane<'a> {
                 (self.next_probe, with_position) = (due + self.probe_interval, true);
             }
             with_position |= self.place_every_write;
-            let ticket = self.clients.as_mut().map(Clients::next_ticket);
-            (routes.writes, Request::Write { write, probed, ticket })
+            (routes.writes, Request::Write { write, probed, ticket: None })
         } else {
             let pool = if !routes.backups.is_empty() && self.rng.random_bool(self.backup_share) {
                 routes.backups[self.rng.random_range(0..routes.backups.len())]

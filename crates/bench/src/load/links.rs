@@ -16,6 +16,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use super::args::Args;
 use super::clock::{Clock, Nanos, SECOND};
 use super::connection::{Answer, Broken, Connection, Pending};
+use super::once::Client;
 use super::topology::Topology;
 use crate::workload::Dataset;
 
@@ -149,7 +150,9 @@ impl<'a> Links<'a> {
         let max_delay = self.args.max_delay_ms.map(|ms| ms.to_string());
         greetings
             .extend(max_delay.iter().map(|ms| vec![&b"CLIENT"[..], b"MAX-DELAY", ms.as_bytes()]));
-        Ok(Connection::new(socket, &greetings, wait, now))
+        let mut connection = Connection::new(socket, &greetings, wait, now);
+        connection.client = self.args.once.then(Client::new);
+        Ok(connection)
     }
 
     fn close(

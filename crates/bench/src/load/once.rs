@@ -4,7 +4,6 @@
 //! The usual checks then show that it has counted once. A like, comment or upload that ran twice would
 //! reply that its member was already there, and would leave a counter above its collection's size.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// How many of a client's latest numbers the server remembers.
@@ -25,45 +24,31 @@ impl Ticket {
     }
 }
 
-struct Client {
-    /// Each of its tickets shares this.
+/// Numbers one connection's writes.
+pub(super) struct Client {
+    /// The tickets of each half of a window share one copy of the name, which thereby counts them.
     name: Arc<String>,
+    name_of_last_half: Arc<String>,
     last: u64,
-    /// No write up to this number will be sent again.
-    settled: u64,
 }
 
 impl Client {
-    fn new() -> Self {
-        Self { name: format!("{:016x}", rand::random::<u64>()).into(), last: 0, settled: 0 }
+    pub(super) fn new() -> Self {
+        let name = format!("{:016x}", rand::random::<u64>()).into();
+        Self { name, name_of_last_half: Arc::default(), last: 0 }
     }
 
-    /// Whether one more number would leave all its unanswered writes in the window.
-    fn has_room(&mut self) -> bool {
-        if Arc::strong_count(&self.name) == 1 {
-            self.settled = self.last;
-        }
-        self.last - self.settled < WINDOW
-    }
-}
-
-/// One thread's clients, which take turns. Another is added whenever one has no room.
-pub(super) struct Clients(VecDeque<Client>);
-
-impl Clients {
-    pub(super) fn new(count: usize) -> Self {
-        Self(std::iter::repeat_with(Client::new).take(count).collect())
-    }
-
+    /// It takes a new name rather than let an unanswered write fall out of the window.
     pub(super) fn next_ticket(&mut self) -> Ticket {
-        self.0.rotate_left(1);
-        if !self.0[0].has_room() {
-            self.0.rotate_left(1);
-            self.0.push_front(Client::new());
+        if self.last.is_multiple_of(WINDOW / 2) {
+            if Arc::strong_count(&self.name_of_last_half) > 1 {
+                *self = Self::new();
+            }
+            let copy = Arc::new(self.name.to_string());
+            self.name_of_last_half = std::mem::replace(&mut self.name, copy);
         }
-        let client = &mut self.0[0];
-        client.last += 1;
-        Ticket { client: Arc::clone(&client.name), number: client.last }
+        self.last += 1;
+        Ticket { client: Arc::clone(&self.name), number: self.last }
     }
 }
 
@@ -75,12 +60,13 @@ mod tests {
 
     #[test]
     fn tickets_differ_and_an_unanswered_one_stays_in_its_window() {
-        let (mut clients, mut seen) = (Clients::new(2), HashSet::new());
-        let unanswered = clients.next_ticket();
+        let (mut numbering, mut seen) = (Client::new(), HashSet::new());
+        let unanswered = numbering.next_ticket();
         for _ in 0..5 * WINDOW {
-            let Ticket { client, number } = clients.next_ticket();
+            let Ticket { client, number } = numbering.next_ticket();
             assert!(client != unanswered.client || number < unanswered.number + WINDOW);
             assert!(seen.insert((client.to_string(), number)));
         }
+        assert!(numbering.last > 4 * WINDOW, "it changes its name only when it must");
     }
 }

@@ -4,14 +4,13 @@
 //! The store fetches all that together. One at a time, waiting for memory would be most of what the
 //! requests cost, and much of it with a hot key locked.
 
-use abreast_commands::{Access, Context, Flags, Key, Permission, ServerCommand, likely_deadline};
+use abreast_commands::{Access, Context, Flags, Key, ServerCommand, likely_deadline};
 use abreast_store::GroupPrefetch;
 
 use crate::client::Client;
 use crate::client::input::Input;
 use crate::client::request::Request;
 use crate::exec::jobs::Queue;
-use crate::once::Ticket;
 
 /// A group ends here even inside a block, so that a connection's list of them stays small.
 const MAX_GROUP: usize = 64;
@@ -91,13 +90,8 @@ fn add(
         match id {
             ServerCommand::Multi => return Some(Edge::Opens),
             ServerCommand::Exec | ServerCommand::Discard => return Some(Edge::Ends),
-            ServerCommand::At if request.count() <= MAX_ARGS => request = request.inside(id)?,
-            ServerCommand::Once if request.count() <= MAX_ARGS => {
-                let inner = request.inside(id)?;
-                if context.permission >= Permission::Write {
-                    Ticket::of(&request, client).ok()?.prefetch(prefetch);
-                }
-                request = inner;
+            ServerCommand::At | ServerCommand::Once if request.count() <= MAX_ARGS => {
+                request = request.inside(id)?
             }
             _ => {
                 return request

@@ -28,7 +28,7 @@ use super::Ticket;
 /// How many of a client's latest numbers are remembered.
 const WINDOW: u64 = 1024;
 /// A larger group makes fewer objects, but logs each reply more often.
-const GROUP: u64 = 8;
+const GROUP: u64 = 4;
 /// A longer reply is an object of its own.
 const MAX_SHORT_REPLY: usize = 48;
 const RESP3: u8 = 0x80;

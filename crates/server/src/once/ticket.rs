@@ -3,7 +3,6 @@
 use std::num::NonZeroU64;
 
 use abreast_resp::parse_integer;
-use abreast_store::GroupPrefetch;
 use abreast_view::{HashSecret, HashedKey, OnceTable};
 
 use super::history::ClientId;
@@ -46,9 +45,5 @@ impl Ticket {
     /// The key that has its client's objects.
     pub(super) fn table(&self) -> HashedKey<'_> {
         HashedKey::with_known_hash(self.table.key(), self.table_hash)
-    }
-
-    pub(crate) fn prefetch(&self, prefetch: &mut GroupPrefetch<'_>) {
-        prefetch.add_member(self.table(), &self.client.head_field());
     }
 }
