@@ -23,7 +23,7 @@ use abreast_store::Versioned;
 use abreast_view::{ByName, Direction, HashedKey, Interrupted, ONCE_IN_USE, OnceTable, View};
 use arrayvec::ArrayVec;
 
-use super::Ticket;
+use super::ticket::{ClientId, Ticket};
 
 /// How many of a client's latest numbers are remembered.
 const WINDOW: u64 = 1024;
@@ -46,10 +46,6 @@ const LONG_REPLY: u8 = 2;
 const IN_USE: &[u8] = b"u";
 
 const WHOLE: &str = "a client's stored objects are whole";
-
-/// A hash of a client's name and its user's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct ClientId(pub(super) [u8; 10]);
 
 impl ClientId {
     pub(super) fn head_field(self) -> [u8; 11] {

@@ -9,7 +9,8 @@ use abreast_resp::{Protocol, Reply};
 use abreast_store::{IoMode, LockSet, Store, Versioned};
 use abreast_view::{HashedKey, Interrupted, OnceTable};
 
-use super::history::{self, ClientId};
+use super::history;
+use super::ticket::ClientId;
 use crate::Server;
 use crate::exec::admission::Admission;
 use crate::exec::expiry::wait_for_admission;

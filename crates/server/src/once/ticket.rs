@@ -5,13 +5,16 @@ use std::num::NonZeroU64;
 use abreast_resp::parse_integer;
 use abreast_view::{HashSecret, HashedKey, OnceTable};
 
-use super::history::ClientId;
 use crate::client::Client;
 use crate::client::request::Request;
 
 const MAX_NAME_BYTES: usize = 64;
 const NAME_TOO_LONG: &str = "ERR the client of ONCE has at most 64 bytes";
 const BAD_NUMBER: &str = "ERR the number of ONCE is an integer from 1";
+
+/// A hash of a client's name and its user's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct ClientId(pub(super) [u8; 10]);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Ticket {
