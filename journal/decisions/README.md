@@ -40,6 +40,7 @@
 - [How compaction knows where the garbage is](garbage-estimate.md)
 - [Geo searches use their own cover, and LCS keeps one bit for each cell](geo-and-lcs.md)
 - [The command table and the handlers' interface](handlers-interface.md)
+- [Evicting by learned hit density](hit-density.md)
 - [A hot partition was never merged](hot-partition-starved.md)
 - [Import and export](import-and-export.md)
 - [One I/O governor](io-governor.md)

@@ -85,6 +85,7 @@ pub(crate) struct Shared {
     pub(crate) fills: report::Counter,
     pub(crate) install_steps: report::Counter,
     pub(crate) evictions: CachePadded<AtomicU64>,
+    pub(crate) densities: CachePadded<cache::density::Densities>,
     /// How many visits to shards the evictors have begun.
     pub(crate) eviction_hand: CachePadded<AtomicUsize>,
     pub(crate) hot_keys: CachePadded<txn::hot_keys::HotKeys>,

@@ -102,6 +102,7 @@ impl Store {
             fills: report::Counter::default(),
             install_steps: report::Counter::default(),
             evictions: CachePadded::default(),
+            densities: cache::density::Densities::new().into(),
             eviction_hand: CachePadded::default(),
             hot_keys: CachePadded::default(),
             expiry_bounds: expiry::LowerBounds::new(&options.hash_secret),

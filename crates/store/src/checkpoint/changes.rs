@@ -11,6 +11,7 @@ use crate::checkpoint::queue::Queue;
 use crate::integrity::digest::Digest;
 use crate::key::{Key, SHARDS};
 use crate::mvcc::burst::Burst;
+use crate::mvcc::chunks::Chunk;
 use crate::mvcc::collection::{Collection, Collections, Generation};
 use crate::mvcc::pair;
 use crate::mvcc::prefix::Prefix;
@@ -25,6 +26,10 @@ const BYTES_A_TURN: usize = 12 << 10;
 const ROOM: usize = 128 << 10;
 /// Writing one huge collection takes seconds, and must not look like a disk that has stopped.
 const OBJECTS_A_NOTE: usize = 16 << 10;
+
+/// Sorted runs lie all over their buffer, so this much of each is prefetched so many runs ahead.
+const USUAL_RUN: usize = 128;
+const RUNS_AHEAD: usize = 4;
 
 /// The part of the log that a checkpoint covers.
 #[derive(Clone, Copy)]
@@ -73,22 +78,19 @@ impl Changes {
     pub(crate) fn copy(&mut self, store: &Shared, shard: usize, span: Span) {
         let (memory, prefix) = (&store.memory, store.prefixes.current());
         // The collections stay marked, so that writers do not list them again meanwhile.
-        let (chunks, listed) = memory.take_turn(shard, span.urgent, |shard| {
+        let (chunks, in_a_turn, listed) = memory.take_turn(shard, span.urgent, |shard| {
             let chunks = shard.headers.chunks();
-            let chunks = chunks.prefetched(chunks.newer_than(span.from));
+            let (chunks, in_a_turn) =
+                (chunks.prefetched(chunks.newer_than(span.from)), chunks.in_a_turn());
             let next = Vec::with_capacity(shard.collections.listed.len());
-            (chunks, std::mem::replace(&mut shard.collections.listed, next))
+            (chunks, in_a_turn, std::mem::replace(&mut shard.collections.listed, next))
         });
-        for number in chunks {
+        for numbers in chunks.chunks(in_a_turn) {
             self.bytes.reserve(ROOM);
             memory.take_turn(shard, span.urgent, |shard| {
-                for version in shard.headers.chunks().get(number).versions() {
-                    let position = version.position();
-                    if span.saves(position, version.links().replaced) && position >= span.wiped {
-                        self.begin_run(version.key(), false);
-                        self.push(HEADER, version.value());
-                    }
-                }
+                numbers
+                    .iter()
+                    .for_each(|it| self.copy_headers(shard.headers.chunks().get(*it), span));
             });
         }
         let mut visit = Visit { listed: &listed, resume: None, unread: Vec::new() };
@@ -105,6 +107,16 @@ impl Changes {
             }
             // Freeing a large collection takes a while, and nobody should wait for it.
             visit.unread.clear();
+        }
+    }
+
+    fn copy_headers(&mut self, chunk: &Chunk, span: Span) {
+        for version in chunk.versions() {
+            let position = version.position();
+            if span.saves(position, version.links().replaced) && position >= span.wiped {
+                self.begin_run(version.hashed_key(&self.secret), false);
+                self.push(HEADER, version.value());
+            }
         }
     }
 
@@ -148,7 +160,7 @@ impl Changes {
         prefix: &Prefix,
     ) -> bool {
         let from = visit.resume.take().unwrap_or_else(|| {
-            self.begin_run(&collection.key, false);
+            self.begin_run(Key::new(&self.secret, &collection.key), false);
             Vec::new()
         });
         let pages = &mut collection.at_mut(span.to).pages;
@@ -156,7 +168,7 @@ impl Changes {
         if visit.resume.is_none() {
             let dirty = pages.root.is_untidy();
             if collection.at(span.to).since > span.from.max(span.wiped) {
-                self.begin_run(&collection.key, true);
+                self.begin_run(Key::new(&self.secret, &collection.key), true);
             }
             visit.unread.extend(collection.take_unread(prefix));
             collection.listed =
@@ -189,10 +201,9 @@ impl Changes {
         page.dirty = page.newest > span.to || !page.rows.is_plain();
     }
 
-    fn begin_run(&mut self, key: &[u8], is_clear: bool) {
+    fn begin_run(&mut self, Key { bytes, hash }: Key<'_>, is_clear: bool) {
         let start = self.bytes.len();
-        varint::put_bytes(&mut self.bytes, key);
-        let hash = Key::new(&self.secret, key).hash;
+        varint::put_bytes(&mut self.bytes, bytes);
         self.runs.push(Run { hash, is_clear, place: start..self.bytes.len() });
     }
 
@@ -213,10 +224,12 @@ impl Changes {
             (abreast_engine::Key { hash: run.hash, bytes }, rest)
         };
         // A clear has no pairs, and a header's pair starts with a zero, so they sort in that order.
-        self.runs
-            .sort_unstable_by(|a, b| a.hash.cmp(&b.hash).then_with(|| split(a).cmp(&split(b))));
-        for run in self.runs.drain(..) {
-            let (key, mut pairs) = split(&run);
+        let order = in_order(&self.runs, split);
+        for (at, run) in order.iter().enumerate() {
+            if let Some(later) = order.get(at + RUNS_AHEAD) {
+                Intent::Read.prefetch_bytes(&raw const self.bytes[later.place.start], USUAL_RUN);
+            }
+            let (key, mut pairs) = split(run);
             if run.is_clear {
                 digest.add_clear(&self.secret, key);
                 output.add(key, [Edit::ClearMembers].into_iter())?;
@@ -231,9 +244,29 @@ impl Changes {
                 .inspect(|&(field, value)| digest.add_object(&self.secret, key, field, value));
             output.add(key, objects.map(|(field, value)| Edit::Object(field, value)))?;
         }
+        self.runs.clear();
         self.bytes.clear();
         Ok(())
     }
+}
+
+/// Sorts `runs` by a `name` that begins with the hash. Plain numbers sort fastest, so each run is first
+/// sorted as the top half of what varies in its hash, with its index below that.
+fn in_order<K: Ord>(runs: &[Run], name: impl Fn(&Run) -> K) -> Vec<&Run> {
+    const INDEX: u64 = u32::MAX as u64;
+    let hashes = runs.iter().map(|run| run.hash);
+    let Some((least, most)) = hashes.clone().min().zip(hashes.clone().max()) else {
+        return Vec::new();
+    };
+    let shift = ((most - least) | 1).leading_zeros();
+    let mut numbers: Vec<_> =
+        hashes.zip(0..).map(|(hash, at)| (hash - least) << shift & !INDEX | at).collect();
+    numbers.sort_unstable();
+    let run = |number: &u64| &runs[(number & INDEX) as usize];
+    for tied in numbers.chunk_by_mut(|a, b| a & !INDEX == b & !INDEX) {
+        tied.sort_unstable_by_key(|number| name(run(number)));
+    }
+    numbers.iter().map(run).collect()
 }
 
 /// Copying marks members as clean. If the copy is lost, this undoes that for all that were written

@@ -113,7 +113,7 @@ impl<'a, P: Pace> Comparison<'a, P> {
                 (chunk.into_iter().flat_map(|chunk| chunk.versions()))
                     .filter(|it| it.value().is_some() && !it.links().is_replaced())
                     .filter(|it| it.position() <= self.checkpoint)
-                    .map(|version| self.store.memory.key(version.key()))
+                    .map(|version| version.hashed_key(&self.store.memory.secret))
                     .filter(|key| hashes.contains(&key.hash) && !self.has_matched(*key, HEADER))
                     .map(|key| Field::from_slice(key.bytes))
                     .collect()

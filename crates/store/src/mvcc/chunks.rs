@@ -12,7 +12,8 @@ use crate::mvcc::versions::{Address, Buffer, Links, MAX_CHUNKS, Stored, Version}
 /// The bounds on the size of a chunk that versions share. One that would take much of such a chunk
 /// has its own.
 const MIN_CHUNK: usize = 256;
-const MAX_CHUNK: usize = 32 << 10;
+pub(crate) const MAX_CHUNK: usize = 32 << 10;
+const MOST_IN_A_TURN: usize = 16;
 const NO_CHUNK: u32 = u32::MAX;
 
 #[derive(Debug, Default)]
@@ -33,9 +34,9 @@ impl Chunk {
         self.buffer.capacity()
     }
 
-    /// Whether it has no more room than any chunk may be left with.
-    pub(crate) fn is_full(&self) -> bool {
-        self.buffer.len() * 4 >= self.capacity() * 3
+    /// Whether `bytes` are all that it holds, and it has no more room than any chunk may be left with.
+    pub(crate) fn is_filled_by(&self, bytes: usize) -> bool {
+        bytes == self.buffer.len() && bytes * 4 >= self.capacity() * 3
     }
 
     pub(crate) fn is_kept(&self) -> bool {
@@ -239,6 +240,11 @@ impl Chunks {
         numbers.iter().for_each(|it| self.get(*it).buffer.prefetch_at(0, Intent::Read, &mut burst));
         burst.issue();
         numbers
+    }
+
+    /// How many to work on under one taking of the lock. Small ones share their waits for memory.
+    pub(crate) fn in_a_turn(&self) -> usize {
+        (MAX_CHUNK / self.usual as usize).min(MOST_IN_A_TURN)
     }
 
     /// Prefetches what changes in a version's chunk when the version is replaced.

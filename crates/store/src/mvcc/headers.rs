@@ -22,7 +22,8 @@ use abreast_view::prefetch::Intent;
 
 use crate::key::{Key, Tag, are_equal};
 use crate::mvcc::burst::Burst;
-use crate::mvcc::chunks::{Chunk, Chunks, Kind};
+use crate::mvcc::chunks::{Chunk, Chunks, Kind, MAX_CHUNK};
+use crate::mvcc::history::Stamp;
 use crate::mvcc::index::{Bucket, Buckets, Index, Place};
 use crate::mvcc::prefix::Prefix;
 use crate::mvcc::steps;
@@ -31,8 +32,8 @@ use crate::mvcc::versions::{Address, Links, Stored, Version};
 #[cfg(test)]
 mod tests;
 
-/// About how many versions a small chunk holds.
-const USUAL_VERSIONS: usize = 64;
+/// Few versions are smaller.
+const SMALL_VERSION: usize = 64;
 
 #[derive(Debug)]
 #[repr(C)]
@@ -58,21 +59,38 @@ impl Retired {
 
 /// Decides which keys stay in memory.
 pub(crate) trait Judge {
-    /// Is told of a key that it may soon be asked about.
-    fn prefetch(&self, key: Key<'_>, was_read: bool, burst: &mut Burst);
-    /// Is asked about a key that has been read, and either `is_kept` or is on probation.
-    fn keeps(&mut self, key: Key<'_>, is_kept: bool) -> bool;
+    /// Is told of a key that it will soon be asked about.
+    fn prefetch(&self, _: &Candidate<'_>, _: &mut Burst) {}
+    /// Is asked about a key's newest version. If that stays, it gives the stamp for it.
+    fn keeps(&mut self, candidate: &Candidate<'_>) -> Option<Stamp>;
+    /// Is shown each version that has been replaced.
+    fn note_replaced(&mut self, _: Stored<'_>) {}
+    /// Is told of a key whose eviction it will soon be shown.
+    fn prefetch_eviction(&self, _: Key<'_>, _: &mut Burst) {}
     /// Is shown each version that goes while it is still the one that the engine has.
     fn note_eviction(&mut self, key: Key<'_>, version: Stored<'_>);
 }
 
 /// A version in a chunk that is being cleaned, which somebody may still read.
-struct Candidate<'a> {
-    key: Key<'a>,
-    version: Stored<'a>,
+pub(crate) struct Candidate<'a> {
+    pub(crate) key: Key<'a>,
+    pub(crate) version: Stored<'a>,
+    /// Since it was last judged.
+    pub(crate) was_read: bool,
+    /// If not, it is on probation.
+    pub(crate) is_kept: bool,
     /// In the index, if it is its key's newest.
     place: Option<Place>,
-    was_read: bool,
+    /// Its next stamp, if it stays.
+    verdict: Option<Stamp>,
+}
+
+impl Candidate<'_> {
+    /// For one that stays.
+    #[inline]
+    fn next_links(&self) -> Links {
+        Links { older: None, stamp: self.verdict.expect("it stays"), ..self.version.links() }
+    }
 }
 
 /// Where among a key's versions a position falls.
@@ -248,11 +266,15 @@ impl Headers {
     ) {
         let (older, newer) = (gap.older.map(|(at, _)| at), gap.newer.map(|(at, _)| at));
         let replaced = gap.newer.map_or(Position::MAX, |(_, position)| position);
-        let links = Links { replaced, older, newer };
+        let links = Links { replaced, older, newer, hash: key.hash, stamp: Stamp::NONE };
         let (at, bits) =
             self.chunks.append(Version { key: key.bytes, value, position, links }, kind);
         if let Some(older) = older {
-            self.chunks.relink(older, |links| (links.replaced, links.newer) = (position, Some(at)));
+            let was_read = gap.place.is_some_and(|place| self.index.is_used(place));
+            self.chunks.relink(older, |links| {
+                (links.replaced, links.newer) = (position, Some(at));
+                links.stamp.note_read(was_read);
+            });
         }
         match (newer, gap.place) {
             (Some(newer), _) => self.chunks.relink(newer, |links| links.older = Some(at)),
@@ -300,77 +322,130 @@ impl Headers {
                 self.shrink_index();
                 continue;
             };
-            self.chunks.relink(at, |links| (links.replaced, links.newer) = (Position::MAX, None));
+            self.chunks
+                .relink(at, |links| (links.replaced, links.hash) = (Position::MAX, key.hash));
             self.index.set(place, self.chunks.read(at).to_bits());
         }
     }
 
-    /// Empties a chunk and retires it, unless it has a version after `checkpointed`. What is still
-    /// wanted moves to another. With a `judge`, a key is wanted only if it has been read since it was
-    /// last judged, and the judge keeps it.
+    /// Empties some chunks and retires them, but for those with a version after `checkpointed`. What is
+    /// still wanted moves to others. With a `judge`, a key is wanted only if the judge keeps it.
     pub(crate) fn clean(
         &mut self,
         secret: &HashSecret,
-        number: usize,
+        numbers: &[usize],
         checkpointed: Position,
-        mut judge: Option<&mut dyn Judge>,
+        mut judge: Option<&mut (impl Judge + ?Sized)>,
     ) {
-        let Some(chunk) = self.chunks.take(number, checkpointed) else { return };
-        // A panic must not free it while the index points into it.
-        let chunk = ManuallyDrop::new(chunk);
-        let (mut wanted, mut count) = (Vec::with_capacity(USUAL_VERSIONS), 0);
-        let mut burst = Burst::new();
-        for version in chunk.versions().inspect(|_| count += 1) {
-            if version.links().replaced > checkpointed {
-                let key = Key::new(secret, version.key());
-                match version.links().newer {
-                    Some(newer) => self.chunks.prefetch_links(newer, &mut burst),
-                    None => self.buckets().prefetch(key.tag(), Intent::Write, &mut burst),
+        // A panic must not free them while the index points into them.
+        let take =
+            |&number| Some((number, ManuallyDrop::new(self.chunks.take(number, checkpointed)?)));
+        let taken: Vec<_> = numbers.iter().filter_map(take).collect();
+        let (mut wanted, mut burst) = (Vec::with_capacity(MAX_CHUNK / SMALL_VERSION), Burst::new());
+        for (_, chunk) in &taken {
+            for version in chunk.versions() {
+                let links = version.links();
+                if let Some(judge) = judge.as_mut().filter(|_| links.is_replaced()) {
+                    judge.note_replaced(version);
                 }
-                wanted.push(Candidate { key, version, place: None, was_read: false });
+                if links.replaced > checkpointed {
+                    let (key, verdict) = (version.hashed_key(secret), Some(links.stamp));
+                    match links.newer {
+                        Some(newer) => self.chunks.prefetch_links(newer, &mut burst),
+                        None => self.buckets().prefetch(key.tag(), Intent::Write, &mut burst),
+                    }
+                    let is_kept = chunk.is_kept();
+                    wanted.push(Candidate {
+                        key,
+                        version,
+                        was_read: false,
+                        is_kept,
+                        place: None,
+                        verdict,
+                    });
+                }
             }
         }
         burst.issue();
         // No entry moves until the index is shrunk below.
         for it in wanted.iter_mut().filter(|it| !it.version.links().is_replaced()) {
-            let place = self.index.place_of(it.key.tag(), it.version.to_bits());
-            it.place = Some(place);
-            if let Some(judge) = &judge {
-                it.was_read = self.index.take_used(place);
-                judge.prefetch(it.key, it.was_read, &mut burst);
+            it.place = Some(self.index.place_of(it.key.tag(), it.version.to_bits()));
+        }
+        let is_judged = judge.map(|judge| self.evict(&mut wanted, judge)).is_some();
+        let kind_of =
+            |chunk: &Chunk| if is_judged || chunk.is_kept() { Kind::Kept } else { Kind::Saved };
+        let (mut rest, mut stay_whole) = (&wanted[..], Vec::with_capacity(taken.len()));
+        for (number, chunk) in &taken {
+            let its_own = rest.iter().take_while(|it| it.version.chunk() == *number);
+            let (count, bytes) =
+                its_own.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.version.size()));
+            let (its_own, is_whole) = (&rest[..count], chunk.is_filled_by(bytes));
+            match is_whole {
+                true => its_own.iter().for_each(|it| it.version.set_links(it.next_links())),
+                false => self.move_out(its_own, kind_of(chunk)),
             }
+            stay_whole.push(is_whole);
+            rest = &rest[count..];
         }
-        burst.issue();
-        if let Some(judge) = &mut judge {
-            wanted.retain(|&Candidate { key, version, place, was_read }| {
-                if was_read && judge.keeps(key, chunk.is_kept()) {
-                    return true;
-                }
-                // First, so that a reader who misses the entry finds the key in the filter.
-                judge.note_eviction(key, version);
-                place.inspect(|place| self.index.remove(key.tag(), *place));
-                // Hardly anybody reads as far back as one that has been replaced, and they can refill it.
-                let newer = version.links().newer;
-                newer.inspect(|newer| self.chunks.relink(*newer, |links| links.older = None));
-                false
-            });
-        }
-        let kind = if judge.is_some() || chunk.is_kept() { Kind::Kept } else { Kind::Saved };
-        if wanted.len() == count && chunk.is_full() {
-            return self.chunks.put_back(number, ManuallyDrop::into_inner(chunk), kind);
-        }
-        for Candidate { key, version: old, place, .. } in wanted {
-            let (value, position) = (old.value(), old.position());
-            let links = Links { older: None, ..old.links() };
-            let (to, bits) =
-                self.chunks.append(Version { key: key.bytes, value, position, links }, kind);
-            match links.newer {
-                Some(newer) => self.chunks.relink(newer, |links| links.older = Some(to)),
-                None => self.index.set(place.expect("it is the newest"), bits),
+        for ((number, chunk), is_whole) in taken.into_iter().zip(stay_whole) {
+            let (kind, chunk) = (kind_of(&chunk), ManuallyDrop::into_inner(chunk));
+            if is_whole {
+                self.chunks.put_back(number, chunk, kind);
+            } else {
+                self.chunks.release(number, &chunk);
+                self.retired.get_or_insert_default().chunks.push(chunk);
             }
         }
         self.shrink_index();
-        self.chunks.release(number, &chunk);
-        self.retired.get_or_insert_default().chunks.push(ManuallyDrop::into_inner(chunk));
+    }
+
+    fn move_out(&mut self, candidates: &[Candidate<'_>], kind: Kind) {
+        for it in candidates {
+            let (value, position, links) =
+                (it.version.value(), it.version.position(), it.next_links());
+            let (to, bits) =
+                self.chunks.append(Version { key: it.key.bytes, value, position, links }, kind);
+            match links.newer {
+                Some(newer) => self.chunks.relink(newer, |links| links.older = Some(to)),
+                None => self.index.set(it.place.expect("it is the newest"), bits),
+            }
+        }
+    }
+
+    /// The same with no judge: it drops only what nobody can read.
+    pub(crate) fn collect(
+        &mut self,
+        secret: &HashSecret,
+        numbers: &[usize],
+        checkpointed: Position,
+    ) {
+        self.clean(secret, numbers, checkpointed, None::<&mut dyn Judge>);
+    }
+
+    /// Unlinks the `candidates` that the judge does not keep, and leaves the others.
+    fn evict(&mut self, candidates: &mut Vec<Candidate<'_>>, judge: &mut (impl Judge + ?Sized)) {
+        let mut burst = Burst::new();
+        for it in candidates.iter_mut() {
+            it.was_read = it.place.is_some_and(|place| self.index.take_used(place));
+            judge.prefetch(it, &mut burst);
+        }
+        burst.issue();
+        for it in candidates.iter_mut() {
+            // Hardly anybody reads as far back as one that has been replaced, and they can refill it.
+            it.verdict = it.place.and_then(|_| judge.keeps(it));
+            if it.verdict.is_none() {
+                judge.prefetch_eviction(it.key, &mut burst);
+            }
+        }
+        burst.issue();
+        for Candidate { key, version, place, .. } in
+            candidates.extract_if(.., |it| it.verdict.is_none())
+        {
+            // First, so that a reader who misses the entry finds the key in the filter.
+            judge.note_eviction(key, version);
+            place.inspect(|place| self.index.remove(key.tag(), *place));
+            let newer = version.links().newer;
+            newer.inspect(|newer| self.chunks.relink(*newer, |links| links.older = None));
+        }
     }
 }

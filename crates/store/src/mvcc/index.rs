@@ -237,6 +237,11 @@ impl Index {
         (self.len + 1 < self.buckets.len()).then(|| self.resize())
     }
 
+    #[inline(always)]
+    pub(crate) fn is_used(&self, place: Place) -> bool {
+        self.buckets[place.bucket].slots[place.slot].load(Relaxed) & USED != 0
+    }
+
     /// Whether the entry has been touched since this was last asked.
     #[inline]
     pub(crate) fn take_used(&mut self, place: Place) -> bool {

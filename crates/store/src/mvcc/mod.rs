@@ -10,6 +10,7 @@ pub(crate) mod directory;
 pub(crate) mod filter;
 pub(crate) mod headers;
 pub(crate) mod heat;
+pub(crate) mod history;
 pub(crate) mod index;
 pub(crate) mod install;
 pub(crate) mod lock;

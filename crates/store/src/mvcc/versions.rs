@@ -12,9 +12,12 @@ use std::ptr::{self, NonNull};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use abreast_log::Position;
+use abreast_view::HashSecret;
 use abreast_view::prefetch::Intent;
 
+use crate::key::Key;
 use crate::mvcc::burst::Burst;
+use crate::mvcc::history::Stamp;
 use crate::mvcc::index::VALUE_BITS;
 
 const WORD: usize = 8;
@@ -22,6 +25,10 @@ const USUAL_KEY: usize = 32;
 const OFFSET_BITS: u32 = 16;
 const LINK_BITS: u32 = 40;
 const NO_LINK: u64 = (1 << LINK_BITS) - 1;
+/// The links from here on are in no chunk, and their offsets hold something else.
+const NO_CHUNK: u64 = (MAX_CHUNKS as u64) << OFFSET_BITS;
+/// In place of `newer`: the version is not replaced.
+const NEWEST: u64 = NO_CHUNK;
 /// A shard has fewer chunks than this.
 pub(crate) const MAX_CHUNKS: usize = (1 << (LINK_BITS - OFFSET_BITS)) - 1;
 /// In place of the key's length: the lengths are two `u32`s after the front.
@@ -55,15 +62,30 @@ pub(crate) struct Links {
     pub(crate) replaced: Position,
     pub(crate) older: Option<Address>,
     pub(crate) newer: Option<Address>,
+    /// The key's hash. It is stored in place of `replaced`, so it is lost when the version is replaced.
+    pub(crate) hash: u64,
+    /// It is stored in place of `older`, so only a version without that has one.
+    pub(crate) stamp: Stamp,
 }
 
 impl Links {
     /// Of a version that holds at no position, and that nothing links to.
-    pub(crate) const VOID: Self = Self { replaced: Position::ZERO, older: None, newer: None };
+    pub(crate) const VOID: Self =
+        Self { replaced: Position::ZERO, older: None, newer: None, hash: 0, stamp: Stamp::NONE };
 
     #[inline]
     pub(crate) fn is_replaced(self) -> bool {
         self.replaced != Position::MAX
+    }
+
+    /// What the [`Front`] holds of them.
+    #[inline(always)]
+    fn encode(self) -> [u64; 3] {
+        let older = self.older.map_or(NO_CHUNK | u64::from(self.stamp.0), |at| at.0 & NO_LINK);
+        match self.is_replaced() {
+            true => [self.replaced.0, older, self.newer.map_or(NO_LINK, |at| at.0 & NO_LINK)],
+            false => [self.hash, older, NEWEST],
+        }
     }
 }
 
@@ -120,11 +142,6 @@ struct Front {
     older: AtomicU64,
     /// Above the link, 8 bits of the key's length and 16 of the value's.
     newer: AtomicU64,
-}
-
-#[inline(always)]
-fn encode(link: Option<Address>) -> u64 {
-    link.map_or(NO_LINK, |address| address.0 & NO_LINK)
 }
 
 /// A version in a [`Buffer`] that lasts for `'a`.
@@ -217,18 +234,30 @@ impl<'a> Stored<'a> {
     #[inline(always)]
     pub(crate) fn links(self) -> Links {
         let Front { replaced, older, newer, .. } = self.front();
-        let link =
-            |word: &AtomicU64| Some(word.load(Relaxed) & NO_LINK).filter(|to| *to != NO_LINK);
-        let replaced = Position(replaced.load(Relaxed));
-        Links { replaced, older: link(older).map(Address), newer: link(newer).map(Address) }
+        let (older, newer) = (older.load(Relaxed) & NO_LINK, newer.load(Relaxed) & NO_LINK);
+        let (link, hash) = (|to| (to < NO_CHUNK).then_some(Address(to)), replaced.load(Relaxed));
+        Links {
+            replaced: if newer == NEWEST { Position::MAX } else { Position(hash) },
+            older: link(older),
+            newer: link(newer),
+            hash,
+            stamp: if older < NO_CHUNK { Stamp::NONE } else { Stamp(older as u16) },
+        }
+    }
+
+    /// Its key, which has to be hashed again only if the version is replaced.
+    #[inline(always)]
+    pub(crate) fn hashed_key(self, secret: &HashSecret) -> Key<'a> {
+        let (bytes, links) = (self.key(), self.links());
+        if links.is_replaced() { Key::new(secret, bytes) } else { Key { bytes, hash: links.hash } }
     }
 
     #[inline(always)]
     pub(crate) fn set_links(self, links: Links) {
-        let Front { replaced, older, newer, .. } = self.front();
-        replaced.store(links.replaced.0, Relaxed);
-        older.store(older.load(Relaxed) & !NO_LINK | encode(links.older), Relaxed);
-        newer.store(newer.load(Relaxed) & !NO_LINK | encode(links.newer), Relaxed);
+        let (front, [replaced, older, newer]) = (self.front(), links.encode());
+        front.replaced.store(replaced, Relaxed);
+        front.older.store(front.older.load(Relaxed) & !NO_LINK | older, Relaxed);
+        front.newer.store(front.newer.load(Relaxed) & !NO_LINK | newer, Relaxed);
     }
 
     /// Gives it another position and value, if the lengths agree, and says whether they did.
@@ -295,11 +324,12 @@ impl Buffer {
         assert!(self.has_room_for(lengths.size()));
         let short =
             if lengths.are_long() { LONG } else { (lengths.value << 8 | lengths.key) as u64 };
+        let [replaced, older, newer] = links.encode();
         let front = Front {
             position: position.0.into(),
-            replaced: links.replaced.0.into(),
-            older: ((number as u64) << LINK_BITS | encode(links.older)).into(),
-            newer: (short << LINK_BITS | encode(links.newer)).into(),
+            replaced: replaced.into(),
+            older: ((number as u64) << LINK_BITS | older).into(),
+            newer: (short << LINK_BITS | newer).into(),
         };
         let value = value.unwrap_or_default();
         // SAFETY: there is room, `len` is a whole number of words, and nothing points past it yet.

@@ -30,10 +30,8 @@ struct OnDisk {
 }
 
 impl Judge for OnDisk {
-    fn prefetch(&self, _: Key<'_>, _: bool, _: &mut Burst) {}
-
-    fn keeps(&mut self, _: Key<'_>, _: bool) -> bool {
-        true
+    fn keeps(&mut self, candidate: &Candidate<'_>) -> Option<Stamp> {
+        candidate.was_read.then_some(Stamp(candidate.key.hash as u16))
     }
 
     fn note_eviction(&mut self, key: Key<'_>, version: Stored<'_>) {
@@ -127,10 +125,15 @@ impl Model {
         let (checkpointed, chunks) = (self.checkpointed(), &self.headers.chunks);
         if rng.random() {
             for number in chunks.wasteful(checkpointed).collect::<Vec<_>>() {
-                self.headers.clean(&HashSecret::PUBLIC, number, checkpointed, None);
+                self.headers.collect(&HashSecret::PUBLIC, &[number], checkpointed);
             }
         } else if let Some(oldest) = oldest(chunks, checkpointed, rng.random()) {
-            self.headers.clean(&HashSecret::PUBLIC, oldest, checkpointed, Some(&mut self.on_disk));
+            self.headers.clean(
+                &HashSecret::PUBLIC,
+                &[oldest],
+                checkpointed,
+                Some(&mut self.on_disk),
+            );
         }
     }
 
@@ -175,7 +178,7 @@ impl Model {
             while let Some(oldest) = oldest(&self.headers.chunks, self.checkpointed(), kept) {
                 self.headers.clean(
                     &HashSecret::PUBLIC,
-                    oldest,
+                    &[oldest],
                     self.checkpointed(),
                     Some(&mut self.on_disk),
                 );
@@ -268,7 +271,7 @@ fn a_chunk_that_is_nearly_empty_is_not_kept_whole() {
         let on_trial = oldest(&model.headers.chunks, Position::ZERO, false).unwrap();
         model.headers.clean(
             &HashSecret::PUBLIC,
-            on_trial,
+            &[on_trial],
             Position::ZERO,
             Some(&mut model.on_disk),
         );

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use rand::prelude::*;
 
 use super::*;
-use crate::mvcc::burst::Burst;
 use crate::mvcc::filter::Filter;
-use crate::mvcc::headers::Judge;
+use crate::mvcc::headers::{Candidate, Judge};
+use crate::mvcc::history::Stamp;
 use crate::mvcc::prefix::Prefixes;
 use crate::mvcc::rows::Context;
 use crate::{IoMode, Options};
@@ -44,10 +44,8 @@ fn expected(key: usize, batch: u64) -> Option<Vec<u8>> {
 struct KeepsSome<'a>(&'a Filter);
 
 impl Judge for KeepsSome<'_> {
-    fn prefetch(&self, _: Key<'_>, _: bool, _: &mut Burst) {}
-
-    fn keeps(&mut self, _: Key<'_>, is_kept: bool) -> bool {
-        !is_kept
+    fn keeps(&mut self, candidate: &Candidate<'_>) -> Option<Stamp> {
+        (candidate.was_read && !candidate.is_kept).then_some(Stamp(candidate.key.hash as u16))
     }
 
     fn note_eviction(&mut self, key: Key<'_>, version: Stored<'_>) {
@@ -97,7 +95,7 @@ impl Scene {
         for number in numbers {
             let judge = &mut KeepsSome(&self.memory.filters[0]) as &mut dyn Judge;
             let (secret, judge) = (&self.memory.secret, rng.random_bool(0.5).then_some(judge));
-            self.memory.write(0).headers.clean(secret, number, Position(2 * batch), judge);
+            self.memory.write(0).headers.clean(secret, &[number], Position(2 * batch), judge);
         }
     }
 
