@@ -419,13 +419,15 @@ fn shorten_blocking(words: &mut [Word]) {
     let timeout = match &**name {
         b"blmpop" | b"bzmpop" => arguments.first_mut(),
         [b'b', b'l' | b'r' | b'z', ..] => arguments.last_mut(),
-        b"xread" | b"xreadgroup" => arguments.iter_mut().skip_while(|it| ***it != *b"BLOCK").nth(1),
+        b"changes" | b"xread" | b"xreadgroup" => {
+            arguments.iter_mut().skip_while(|it| ***it != *b"BLOCK").nth(1)
+        }
         _ => None,
     };
     let seconds = |word: &Word| str::from_utf8(word).ok()?.parse::<f64>().ok();
     if let Some(timeout) = timeout.filter(|it| seconds(it).is_some_and(|it| -1.0 < it && it < 1e20))
     {
-        *timeout = word(if name.starts_with(b"x") { "1" } else { "0.001" });
+        *timeout = word(if name.starts_with(b"b") { "0.001" } else { "1" });
     }
 }
 

@@ -103,6 +103,7 @@ const SYNTAX: &str = "
     xrange xrevrange: k -|+|(1 -|+ [ COUNT i ]
     xrange xrevrange: k e e [ COUNT i ]
     xsetid: k e [ ENTRIESADDED i ] [ MAXDELETEDID e ]
+    changes: 0|1|$ [ COUNT i ] [ BLOCK 1|-1 ] [ MATCH g ]
     xread: [ COUNT i ] [ BLOCK 1|-1 ] STREAMS ( k ) ( 0|$|1 )
     xreadgroup: GROUP workers ann|bob [ COUNT i ] [ BLOCK 1|-1 ] [ NOACK ] STREAMS ( k ) ( >|0 )
     xreadgroup: GROUP workers m [ COUNT i ] STREAMS k >|0

@@ -192,6 +192,8 @@ fn every_changed_byte_and_every_missing_file_is_named() {
     let error = source.restore(&vfs, 8).unwrap_err().to_string();
     assert!(error.contains("6 to 7 are missing. It can be restored up to position 5"), "{error}");
     source.restore(&vfs, 5).unwrap();
+    vfs.remove_file(&dir.join("00000000000000000008.log")).unwrap();
+    assert!(matches!(source.start_follower(&vfs), Err(BackupError::Damaged(_))));
 }
 
 #[test]

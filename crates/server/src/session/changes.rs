@@ -16,6 +16,19 @@ use crate::exec::runner::{Pause, RequestFlags, limit_work, wait_or_refuse};
 /// How often a request that waits checks that the node is still fresh. On a node that is cut off it
 /// must fail, so that its consumer goes to another.
 const FRESHNESS_POLL: Duration = Duration::from_millis(500);
+/// A request that has read records and found none to list rests before it reads on, for longer the
+/// longer it has waited. Otherwise every commit would wake every consumer with a narrow pattern.
+const MIN_REST: Duration = Duration::from_millis(10);
+const MAX_REST: Duration = Duration::from_millis(100);
+
+/// A `CHANGES` that has paused.
+#[derive(Clone, Copy)]
+pub(super) struct Waiting {
+    /// The log has nothing for it to list up to here.
+    read_to: Position,
+    since: Instant,
+    rests_until: Instant,
+}
 
 impl Session {
     pub(super) fn changes(&mut self, words: &[&[u8]], flags: RequestFlags) -> Handled {
@@ -24,7 +37,7 @@ impl Session {
             Ok(query) => self.run_changes(&query, flags),
             Err(error) => self.error(error),
         };
-        self.changes_read_to.take_if(|_| handled.is_ok());
+        self.changes.take_if(|_| handled.is_ok());
         handled
     }
 
@@ -42,7 +55,12 @@ impl Session {
         }
         let (now, readable) = (Instant::now(), service.store.readable().position);
         let deadline = *self.deadline.get_or_insert(now + query.block.min(self.max_wait));
-        let after = *self.changes_read_to.get_or_insert(query.after.unwrap_or(readable));
+        let fresh =
+            Waiting { read_to: query.after.unwrap_or(readable), since: now, rests_until: now };
+        let Waiting { read_to: after, since, rests_until } = *self.changes.get_or_insert(fresh);
+        if now < rests_until.min(deadline) {
+            return Err(Pause::Blocked(Some(rests_until.min(deadline))));
+        }
         let start = self.reply().mark();
         let page = match after < readable {
             true => self.read_changes(query, (&service, after), flags.patience)?,
@@ -51,7 +69,10 @@ impl Session {
         match page {
             Some(Page { last, records: 0 }) if now < deadline => {
                 self.reply().rewind(start);
-                self.changes_read_to = Some(last);
+                if last > after {
+                    let rests_until = now + ((now - since) / 4).clamp(MIN_REST, MAX_REST);
+                    self.changes = Some(Waiting { read_to: last, since, rests_until });
+                }
                 Err(Pause::Position(last.next(), Some(deadline.min(now + FRESHNESS_POLL))))
             }
             _ => Ok(()),

@@ -88,7 +88,7 @@ pub(crate) struct Session {
     /// When it began, if it is a `WAIT`.
     waiting_since: Option<Instant>,
     /// How far it has read the log, if it is a `CHANGES`.
-    changes_read_to: Option<abreast_log::Position>,
+    changes: Option<changes::Waiting>,
     /// How often the current request has been parked for the disk.
     parks: u8,
     max_wait: Duration,
@@ -136,7 +136,7 @@ impl Session {
             sync: sync::SyncState::Unused,
             deadline: None,
             waiting_since: None,
-            changes_read_to: None,
+            changes: None,
             parks: 0,
             max_wait: MAX_WAIT,
             held_back: HeldBack::default(),

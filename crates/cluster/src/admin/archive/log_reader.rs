@@ -19,7 +19,7 @@ use crate::Storage;
 const LISTED_FLUSHES: usize = 20;
 
 /// The log of an archive, from its copy on. It is empty if the archive has never been followed.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ArchivedLog {
     vfs: Arc<dyn Vfs>,
     dir: PathBuf,
@@ -108,6 +108,18 @@ impl ArchivedLog {
             progress(batch.end().position);
         }
         batches.blemished.map_or(Ok(flushes.into()), |name| Err(BackupError::Blemished(name)))
+    }
+
+    /// Reads the last segment, which is quick however long the log is.
+    pub(super) fn check_end(&self) -> Result<(), BackupError> {
+        let [first, last] = self.coverage.positions;
+        let segment =
+            segments(&self.vfs, &self.dir)?.into_iter().rfind(|it| first < *it && *it <= last);
+        let before = |first: Position| Mark { position: Position(first.0 - 1), ..Mark::default() };
+        let end = Self { start: segment.map_or(self.start, before), ..self.clone() };
+        let read = |log: &Self| log.batches()?.try_for_each(|batch| batch.map(drop));
+        // Only the whole log shows where the first damage is.
+        read(&end).or_else(|_| read(self))
     }
 
     /// Each batch after the copy, in order. The caller must stop at the first error.

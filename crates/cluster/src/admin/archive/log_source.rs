@@ -120,7 +120,7 @@ pub(crate) fn read(
     while cursor.position() < readable.position && encoded_size(&piece.batches) < ENOUGH_BYTES {
         piece.batches.extend(cursor.read_readable()?);
     }
-    if cursor.position() >= readable.position {
+    if cursor.position() >= readable.position && piece.is_fresh {
         piece.complete_at = lag_ms.map(|lag_ms| TimeOfDay(now.as_millis() as i64 - lag_ms as i64));
     }
     Ok(piece)

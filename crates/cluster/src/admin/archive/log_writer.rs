@@ -9,6 +9,7 @@ use abreast_vfs::{File, Open, Vfs};
 
 use super::coverage::TimeOfDay;
 use super::log_files::{LOG_DIR, LogState, group_size, segment_path, segments};
+use super::log_reader::ArchivedLog;
 use super::log_source::{CannotFollow, LogPiece, encoded_size};
 use super::{BackupError, MANIFEST, Manifest};
 use crate::Storage;
@@ -56,7 +57,12 @@ impl LogWriter {
             Self { vfs, dir, _lock, copy: None, state: None, segment: None, segment_bytes };
         match Manifest::read(storage, &writer.dir) {
             Err(BackupError::Unfinished) => writer.remove_unfinished()?,
-            copy => writer.resume(copy?)?,
+            Err(error) => return Err(error),
+            Ok(copy) => {
+                // Nothing that is added behind damage could ever be restored.
+                ArchivedLog::open(storage, &writer.dir, &copy)?.check_end()?;
+                writer.resume(copy)?;
+            }
         }
         Ok(writer)
     }

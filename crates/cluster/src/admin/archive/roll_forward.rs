@@ -51,7 +51,8 @@ impl RollForward<'_> {
                 _ = report.send(Error::from(error));
             }
         };
-        let options = abreast_store::Options { memory: self.memory, hash_secret };
+        // No controller shrinks the store if the process outgrows its bound, as one does on a node.
+        let options = abreast_store::Options { memory: self.memory / 3 * 2, hash_secret };
         let store =
             &Store::open_with(&*storage.engine, dir, options, on_event).map_err(Error::from)?;
         let Self { log, until, threads, .. } = *self;
