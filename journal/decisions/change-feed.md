@@ -33,3 +33,19 @@ These were weighed by reasoning, and only the chosen ones were built.
 | | **1 GiB from the first use on, gossiped and saved** | Chosen. `--keep-log` overrides it. |
 
 A record may list a key twice only if it writes the key's members, since it writes each header once. So the reader keeps a table of those keys alone, and an `MSET` of millions needs none.
+A record of 4 million keys is answered in 0.3 to 0.5 s.
+
+## Consumers that wait
+
+With 900 consumers blocked on the primary, each with a pattern that nothing matched, every commit woke them all. One client's `SET`s, on four shared cores:
+
+| | median, ms | p99, ms |
+| --- | --- | --- |
+| no consumers | 0.2 to 0.3 | 2 to 4 |
+| each woken by every commit | 7.2 | 34 |
+| a timed pause after each fruitless read | 5.8 | 30 |
+| **the same, with its end kept in the session** | 0.43 | 5.5 |
+
+The first attempt failed because a connection is visited again as soon as its thread returns, and that visit began a new wait for the next commit.
+
+Small counts are slow on the log's files, since each request reads about a mebibyte. Keeping that between requests would mend it, but would be memory for each consumer, so it was left.

@@ -25,3 +25,11 @@ These were weighed by reasoning, and only the chosen ones were built.
 
 A batch has only the time of its last record. That is enough: a batch with a record later than T was sealed after T, so none of its records had been acknowledged at T.
 `reset-clock` can take the time of day back, so a search for a time reads on to the end of the log.
+
+## What use showed
+
+- The runbook was followed twice, on 8.4 and 7.6 million records. The restore, and then both restored nodes, had the digest that `verify` had given before the flush.
+- Two runs each had 24 faults under load: the follower killed, the primary killed or frozen, switchovers, and all nodes killed. The restore had the cluster's digest both times.
+- A restore with `--memory 1GiB` took 1.22 GB, since no controller shrinks its store. With two thirds of the option for the store it takes 0.96 GB.
+- A follower first resumed behind a missing last segment without a word. It now reads that segment as it starts. Reading the whole log could outlast what the nodes keep.
+- The crash test fails if the sync before the state's write is removed, and also if that of a full segment is.
