@@ -95,19 +95,6 @@ impl Command {
         self.access == Access::Write || self.script().is_some()
     }
 
-    /// Whether this request for it is a write.
-    #[inline]
-    pub fn writes(&self, args: &Args<'_>) -> bool {
-        self.access == Access::Write && (!self.has(Flags::MAY_STORE) || self.names_second_key(args))
-    }
-
-    #[cold]
-    fn names_second_key(&self, args: &Args<'_>) -> bool {
-        let mut keys = 0;
-        self.key_names(args, |_, _| keys += 1);
-        keys > 1
-    }
-
     /// The least that a user must be permitted in order to run it.
     #[inline]
     pub fn permission(&self) -> Permission {

@@ -31,7 +31,7 @@ bitflags::bitflags! {
         const COUNTS_KEYS = 1 << 10;
         /// The server answers it, but only for a user who may write.
         const WRITERS_ONLY = 1 << 11;
-        /// It writes only if it names a second key, to store its result in.
+        /// It writes only with `STORE` or `STOREDIST`. Without, it [runs as](crate::Command::of) its `_RO` form.
         const MAY_STORE = 1 << 12;
         /// It may [declare](abreast_view::View::declare) keys that its words do not name.
         const FINDS_KEYS = 1 << 15;

@@ -2,7 +2,9 @@
 
 use std::sync::LazyLock;
 
+use crate::args::keyword;
 use crate::command::Command;
+use crate::flags::Flags;
 use crate::table;
 
 /// Several times the number of commands, so that most are found at the first probe.
@@ -74,10 +76,30 @@ impl Command {
     pub fn of<'a>(words: impl IntoIterator<Item = &'a [u8]>) -> Option<&'static Self> {
         let mut words = words.into_iter();
         let command = Self::find(words.next()?)?;
+        if command.has(Flags::MAY_STORE) {
+            return Some(command.or_read_only_form(&mut words));
+        }
         if command.subcommands.is_empty() {
             return Some(command);
         }
         words.next().and_then(|word| command.subcommand(word)).or(Some(command))
+    }
+
+    /// Its `_RO` form, which locks nothing, unless one of its `arguments` might ask it to store.
+    #[cold]
+    fn or_read_only_form(
+        &'static self,
+        arguments: &mut dyn Iterator<Item = &[u8]>,
+    ) -> &'static Self {
+        let mut argc = 1;
+        for word in arguments {
+            if matches!(&keyword(word)[..], b"store" | b"storedist") {
+                return self;
+            }
+            argc += 1;
+        }
+        let read_only = Self::find([self.name, "_ro"].concat().as_bytes());
+        read_only.filter(|_| self.accepts(argc)).unwrap_or(self)
     }
 
     pub(crate) fn subcommand(&self, word: &[u8]) -> Option<&'static Self> {

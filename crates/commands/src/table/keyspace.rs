@@ -17,7 +17,7 @@ const FLUSHES: &str =
 const COPIES: &str = "Writes every member again, and must fit in one record.";
 const RENAMES: &str = "Not constant: it copies every member, at 2 to 5 s for a million, and must fit in one \
     record and in the memory budget. To swap in a large key, keep its name in a small one.";
-const SORTS: &str = "With `STORE` or in a block, it locks the keys that `BY` and `GET` lead to. What it stores must fit in one record.";
+const SORTS: &str = "With `STORE` it locks the keys that `BY` and `GET` lead to. What it stores must fit in one record.";
 
 const SORT_KEYS: KeySpec = KeySpec::Found { find: sort::key_places, has_first: true };
 

@@ -93,7 +93,7 @@ impl Subtree {
                 return Break(());
             }
             while let Some(len) = varint::take(&mut value) {
-                // Filled in where it lies, and with a copy of a fixed size, it takes half the time.
+                // It is filled in where it lies, and a copy of a fixed size spares a call.
                 children.push(Self { height: self.height - 1, ..Self::default() });
                 let (child, len) = (children.last_mut().expect("it was just added"), len as usize);
                 child.start = match value.first_chunk() {

@@ -1,6 +1,6 @@
 //! One data command, outside a block.
 
-use abreast_commands::{Args, Command, Flags};
+use abreast_commands::{Access, Args, Command, Flags};
 use abreast_resp::Reply;
 use abreast_store::{LockSet, Store, Versioned};
 use abreast_view::Interrupted;
@@ -18,7 +18,7 @@ impl Job for Single<'_> {
     type Effect = ();
 
     fn writes(&self) -> bool {
-        self.command.writes(&self.args)
+        self.command.access == Access::Write
     }
 
     fn only_deletes(&self) -> bool {
