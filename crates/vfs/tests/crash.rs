@@ -232,3 +232,14 @@ fn the_driver_catches_a_file_that_is_overwritten_in_place() {
         vfs.sync_dir(path.parent().unwrap())
     });
 }
+
+/// A reader that was told so would leave them to the threads that wait for the disk.
+#[test]
+fn bytes_that_have_just_been_written_are_not_taken_for_uncached() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = abreast_vfs::real().open(&dir.path().join("pool"), Open::CreateNew).unwrap();
+    file.write_all_at(&[1; 3 * BLOCK], 0).unwrap();
+    for (offset, len) in [(0, 1), (0, 4096), (4095, 2), (4000, 8000), (8192, 4096)] {
+        assert!(!file.is_uncached(offset, len), "{len} bytes at {offset}");
+    }
+}

@@ -371,6 +371,10 @@ impl File for Retrying<Box<dyn File>> {
         self.inner.read_exact_at(buffer, offset)
     }
 
+    fn is_uncached(&self, offset: u64, len: u64) -> bool {
+        self.inner.is_uncached(offset, len)
+    }
+
     fn try_read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
         self.inner.try_read_exact_at(buffer, offset)
     }

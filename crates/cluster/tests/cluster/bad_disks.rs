@@ -125,6 +125,7 @@ impl File for Watched {
 
     pass_on! { Self::file;
         try_read_exact_at(buffer: &mut [u8], offset: u64) -> io::Result<bool>;
+        is_uncached(offset: u64, len: u64) -> bool;
         size() -> io::Result<u64>;
         set_len(size: u64) -> io::Result<()>;
         allocate(size: u64) -> io::Result<()>;

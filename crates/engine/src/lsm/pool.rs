@@ -33,6 +33,7 @@ use abreast_vfs::{BLOCK, File, Open, Vfs};
 use abreast_view::prefetch::prefetch;
 use parking_lot::{Mutex, MutexGuard};
 
+use super::reads::DiskQueue;
 use super::tally::Tally;
 use super::timer::Timer;
 use super::writeback::Throttle;
@@ -70,6 +71,7 @@ pub(super) struct Pool {
     /// Held during a sync.
     has_sync_failed: Mutex<bool>,
     writeback: Throttle,
+    pub(super) disk_queue: DiskQueue,
     waiting_reads: Tally,
     /// Those that should not wait for the disk. On a file system that has failed, they may.
     quick_reads: Tally,
@@ -125,6 +127,7 @@ impl Pool {
             dropped: Mutex::default(),
             has_sync_failed: false.into(),
             writeback: Throttle::default(),
+            disk_queue: DiskQueue::default(),
             waiting_reads: Tally::default(),
             quick_reads: Tally::default(),
             writes: Timer::default(),
@@ -375,6 +378,11 @@ impl RunFile {
                     .waiting_reads
                     .count(|| file.read_exact_at(piece, place))
                     .map(|()| true),
+                OnMiss::GiveUp
+                    if self.pool.disk_queue.is_long() && file.is_uncached(place, len as u64) =>
+                {
+                    Ok(false)
+                }
                 OnMiss::GiveUp | OnMiss::Prefetch => {
                     let file = match self.place {
                         Place::Extents { .. } => self.pool.handle(),

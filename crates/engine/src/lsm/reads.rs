@@ -1,11 +1,18 @@
 //! The threads that wait for the disk, so that clients' threads need not.
 //!
-//! A thread takes all the lookups that are waiting, has the kernel start reading every block that
+//! A thread takes some of the lookups that are waiting, has the kernel start reading every block that
 //! they lack, and only then waits for each in turn. So a few threads keep the disk's queue deep.
+//!
+//! The queue must not fill, though. The log's syncs wait behind it. So does a client's thread, since
+//! asking the page cache for a block that it lacks starts a read. So the other lookups wait here, and
+//! while the disk is [busy](DiskQueue::is_long), clients' threads first ask whether a block is cached,
+//! which costs a call more, and start no read.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
 use crossbeam_channel::{Receiver, Sender};
+use crossbeam_utils::CachePadded;
 
 use super::Tree;
 use super::pool::OnMiss;
@@ -13,10 +20,23 @@ use crate::{Completion, Found, Lookup, Result};
 
 /// For the whole process. There are several so that one long lookup does not hold up all others.
 const THREADS: usize = 4;
-/// The most batches that a thread takes at once.
-const MOST_BATCHES: usize = 32;
+/// A thread takes no further batch once it has this many lookups.
+const ENOUGH_LOOKUPS: usize = 32;
+/// A disk that keeps up seldom has this many reads left by the time that these threads look for them.
+const LONG_QUEUE: usize = 8;
 /// A batch is cut short once its answers have this much.
 const MOST_ANSWER_BYTES: usize = 1 << 20;
+
+/// How many of a tree's lookups these threads have found to need the disk, and are waiting for.
+#[derive(Default)]
+pub(super) struct DiskQueue(CachePadded<AtomicUsize>);
+
+impl DiskQueue {
+    #[inline]
+    pub(super) fn is_long(&self) -> bool {
+        self.0.load(Relaxed) >= LONG_QUEUE
+    }
+}
 
 struct Batch {
     tree: Arc<Tree>,
@@ -38,15 +58,23 @@ pub(super) fn submit(tree: Arc<Tree>, lookups: Vec<Lookup>, done: Completion) {
 
 fn serve(queue: &Receiver<Batch>) {
     for first in queue {
-        let batches = std::iter::once(first).chain(queue.try_iter()).take(MOST_BATCHES);
-        let started: Vec<_> = batches.map(|batch| (start(&batch), batch)).collect();
-        for (answers, Batch { tree, lookups, done }) in started {
+        let (mut next, mut started, mut taken) = (Some(first), Vec::new(), 0);
+        while let Some(batch) = next {
+            let answers = start(&batch);
+            let on_disk = answers.iter().filter(|answer| matches!(answer, Ok(None))).count();
+            batch.tree.pool.disk_queue.0.fetch_add(on_disk, Relaxed);
+            taken += batch.lookups.len();
+            started.push((answers, on_disk, batch));
+            next = if taken < ENOUGH_LOOKUPS { queue.try_recv().ok() } else { None };
+        }
+        for (answers, on_disk, Batch { tree, lookups, done }) in started {
             let finish = |(answer, lookup): (Result<Option<Found>>, _)| match answer? {
                 Some(found) => Ok(found),
                 None => crate::Engine::read(&*tree, lookup),
             };
             let found = answers.into_iter().zip(&lookups).map(finish);
             let found = until_large(found, Found::bytes).collect();
+            tree.pool.disk_queue.0.fetch_sub(on_disk, Relaxed);
             drop(tree);
             done(lookups, found);
         }

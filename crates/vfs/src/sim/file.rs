@@ -68,10 +68,14 @@ impl File for SimFile {
         Ok(())
     }
 
-    /// Half of all places are never cached, so that callers have to take both paths.
     fn try_read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
-        let is_cached = offset.count_ones().is_multiple_of(2);
+        let is_cached = !self.is_uncached(offset, buffer.len() as u64);
         if is_cached { self.read_exact_at(buffer, offset).map(|()| true) } else { Ok(false) }
+    }
+
+    /// Half of all places are never cached, so that callers have to take both paths.
+    fn is_uncached(&self, offset: u64, _len: u64) -> bool {
+        !offset.count_ones().is_multiple_of(2)
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
