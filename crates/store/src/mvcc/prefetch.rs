@@ -116,9 +116,7 @@ impl<'a> GroupPrefetch<'a> {
         // These few pages are mostly in the TLB, and their lines arrive while the caller goes on parsing.
         memory.directory.prefetch_entry(key.shard());
         let intent = if written && !is_recent(key.hash) { Intent::Write } else { Intent::Read };
-        if intent == Intent::Write {
-            Intent::Read.prefetch_line(&memory.filters[key.shard()]);
-        }
+        Intent::Read.prefetch_line(&memory.filters[key.shard()]);
         let object = self.object(key, HEADER);
         self.headers.push((object, intent));
         intent == Intent::Write
