@@ -54,8 +54,6 @@ pub(crate) fn start(node: Arc<Node>, memory: u64, budget: &'static Budget) -> io
     let control = move || {
         let (mut controller, mut polled) = (Controller::new(memory), Instant::now());
         while let Some(resident) = abreast_server::resident_memory() {
-            let own_cache = std::env::var("X_CACHE_MIB").map_or(0, |it| it.parse().unwrap_or(0));
-            let resident = resident.saturating_sub(own_cache * 1_052_672);
             let had_pressure = controller.pressure > 0.0;
             let elapsed = std::mem::replace(&mut polled, Instant::now()).elapsed();
             controller.allow_for(node.largest_piece_bytes());

@@ -63,7 +63,6 @@ pub(super) struct Pool {
     file: Option<Box<dyn File>>,
     /// The same file, opened again for reads that do not wait.
     handles: Vec<Box<dyn File>>,
-    own_cache: Option<&'static super::own_cache::OwnCache>,
     extent_bytes: u64,
     free: Mutex<FreeSpace>,
     /// What has been dropped and is not yet in `free`. A run's last reader may be a client's thread,
@@ -123,7 +122,6 @@ impl Pool {
             dir: dir.to_owned(),
             file,
             handles,
-            own_cache: super::own_cache::OwnCache::open(&dir.join(FILE)),
             extent_bytes,
             free: FreeSpace { end, stale: (0..end).collect(), ..FreeSpace::default() }.into(),
             dropped: Mutex::default(),
@@ -368,26 +366,12 @@ impl RunFile {
         self.extents().get((offset / self.pool.extent_bytes) as usize).inspect(|it| prefetch(*it));
     }
 
-    pub(super) fn prefetch_block(&self, place: impl FnOnce() -> Range<u64>) {
-        if let Some(cache) = self.pool.own_cache
-            && let Some(place) = Some(place()).filter(|place| !place.is_empty())
-        {
-            let (_, offset, len) = self.locate(place.start, (place.end - place.start) as usize);
-            cache.prefetch(offset, len);
-        }
-    }
-
     /// Fills `buffer` from `offset` on. Returns false instead if it gave up.
     pub(super) fn read(&self, buffer: &mut [u8], offset: u64, on_miss: OnMiss) -> Result<bool> {
         let (mut done, mut is_whole) = (0, true);
         while done < buffer.len() {
             let (file, place, len) = self.locate(offset + done as u64, buffer.len() - done);
             let piece = &mut buffer[done..done + len];
-            if let Some(cache) = self.pool.own_cache.filter(|_| len <= BLOCK) {
-                is_whole &= cache.read(piece, place, on_miss == OnMiss::Wait);
-                done += len;
-                continue;
-            }
             let was_read = match on_miss {
                 OnMiss::Wait => self
                     .pool
@@ -434,7 +418,6 @@ impl RunFile {
         while done < bytes.len() {
             let (file, place, len) = self.locate(start + done as u64, bytes.len() - done);
             self.pool.writes.time(|| file.write_all_at(&bytes[done..done + len], place))?;
-            self.pool.own_cache.inspect(|cache| cache.write(&bytes[done..done + len], place));
             written.push(place..place + len as u64);
             done += len;
         }
