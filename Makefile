@@ -1,7 +1,7 @@
 # The tests are built in the release profile, as the program is.
 # docs/testing.md describes the tests, and quicker ways to run some of them.
 
-.PHONY: up build release test test-programs next-release promises lint lint-text tools python test-tools
+.PHONY: up build release deb test test-programs next-release promises lint lint-text tools python test-tools
 
 STAGE := scripts/stage.sh
 # Where install-nextest.sh puts it, if the machine has none.
@@ -16,6 +16,10 @@ build: tools
 # The program to deploy and to measure: target/pgo/abreast, built with profile-guided optimization.
 release: tools
 	scripts/build-pgo.sh
+
+# That program and its systemd units, as target/deb/abreast_VERSION_ARCH.deb.
+deb: release
+	scripts/build-deb.sh target/pgo/abreast target/deb
 
 # The stages run in turn, since the tests of real nodes are timed.
 test: test-tools test-programs next-release

@@ -64,6 +64,7 @@
 - [One handover, decided by the state machine](one-handover.md)
 - [One miss path](one-miss-path.md)
 - [Checking histories from outside](outside-check.md)
+- [Packaging](packaging.md)
 - [Profile-guided optimization](pgo.md)
 - [Plan, then run: the path from the input to the sequencer](plan-then-run.md)
 - [Messages through the log, a cursor and a mailbox](pubsub.md)
