@@ -44,7 +44,8 @@ pub use flags::{Flags, Permission};
 pub use glob::{Glob, KeptGlob};
 pub use handlers::import::{IMPORT_LANES, import_holds_expired_keys};
 pub use layout::{
-    Key, deadline, delete_stored, export_key, key_name, likely_deadline, name_in_write, stored_key,
+    Key, deadline, delete_stored, export_key, key_name, likely_expiry, name_in_write,
+    stored_expiry, stored_key,
 };
 pub use notifications::{Classes, KeyMiss, Notification, notify_expired};
 pub use reference::reference_page;

@@ -13,13 +13,20 @@
 //! | `session` | the header | `v`, and the deadline 6000 |
 //! | `0xff`, the shard's number | slot 46 (5888 to 6015), a byte of the key's hash, `session` | nothing, or 1 if the key has members |
 //!
-//! An entry names only a *slot* of 128 ms, so a hot key whose deadline is renewed by every request
-//! moves eight times a second at most.
+//! An entry names only a *slot* of 128 ms. Usually that is the slot of the key's deadline, and the entry
+//! is *exact*. Its key is then deleted *blind*, without reading it, which needs no disk.
+//!
+//! Sessions have their deadlines put off by every request, and moving the entry would double the cost of
+//! each. So a key that is [renewed often](postponement) keeps its entry, which is marked *early*, and its
+//! header says [where that is](Expiry::indexed_ms). When an early entry falls due, the sweep reads the
+//! header and replaces the entry with an exact one. It does not write the header, since `WATCH` and
+//! clients' caches would take that for a change. So a later writer deletes the entry in both places.
 //!
 //! Invariants:
 //!
-//! - The index is exact: a key has one entry if it has a deadline, and otherwise none. So expired
-//!   keys are deleted *blind*, without reading them, which needs no disk and leaves the cache alone.
+//! - A key has one entry if it has a deadline, and otherwise none.
+//! - An exact entry is in the slot of its key's deadline, and an early one is before that.
+//! - A record that relies on an early entry being in its place is logged before the entry is due.
 //! - On the primary, no entry of a shard comes before that shard's [`LowerBounds`].
 
 use std::ops::Bound::{Included, Unbounded};
@@ -31,15 +38,17 @@ use abreast_view::{
     Direction, Expiry, HEADER, HashSecret, HashedKey, Interrupted, RESERVED_PREFIX, Totals, View,
     is_reserved,
 };
+use smallvec::SmallVec;
 
 use crate::key::{Key, SHARDS};
-use crate::mvcc::pages::Field;
 use crate::mvcc::trail::Goal;
 
 /// A slot is two to this power milliseconds.
 const SLOT_BITS: u32 = 7;
-const HAS_MEMBERS: &[u8] = &[1];
-/// The most keys that one transaction deletes. It then holds its shard for tens of microseconds.
+/// An entry becomes early only if the time until it is due is this many times what its key is put off by.
+/// A key that is renewed less often would not repay the sweep's read and move.
+const LEAST_RENEWALS: u64 = 4;
+/// The most entries that one transaction sweeps. It then holds its shard for tens of microseconds.
 const KEYS_A_SWEEP: usize = 64;
 /// The most bytes of keys, unless it is one key. Each is logged twice, and a nearly full disk may let
 /// in no more than the longest key needs.
@@ -74,6 +83,12 @@ impl Place {
     /// No earlier than any entry.
     pub(crate) const END: Self = Self(u64::MAX);
 
+    #[inline]
+    fn new(time_ms: u64, hash: u64) -> Self {
+        // A slot has 56 bits, and the last will never be due.
+        Self(time_ms.min(i64::MAX as u64) >> SLOT_BITS << u8::BITS | u64::from(hash as u8))
+    }
+
     pub(crate) fn of_field(field: &[u8]) -> Self {
         Self(u64::from_be_bytes(*field.first_chunk().expect("an entry starts with its place")))
     }
@@ -89,37 +104,84 @@ impl Place {
     }
 }
 
+/// What an entry says of its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Exact { has_members: bool },
+    Early,
+}
+
+impl Kind {
+    fn of_value(value: &[u8]) -> Self {
+        match value {
+            [] | [1] => Self::Exact { has_members: value == [1] },
+            _ => Self::Early,
+        }
+    }
+}
+
 /// What the index holds for one key, besides the key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Entry {
     pub(crate) place: Place,
-    has_members: bool,
+    kind: Kind,
 }
 
 impl Entry {
-    pub(crate) fn new(key: Key<'_>, Expiry { deadline_ms, has_members }: Expiry) -> Self {
-        // A slot has 56 bits, and the last will never be due.
-        let deadline_ms = deadline_ms.min(i64::MAX as u64);
-        let place = Place(deadline_ms >> SLOT_BITS << u8::BITS | u64::from(key.hash as u8));
-        Self { place, has_members }
+    /// The entry of the key with this `hash`, unless a sweep has made it exact.
+    #[inline]
+    pub(crate) fn new(hash: u64, expiry: Expiry) -> Self {
+        let (exact, place) = (Self::exact(hash, expiry), Place::new(expiry.indexed_ms(), hash));
+        if place == exact.place { exact } else { Self { place, kind: Kind::Early } }
     }
 
-    pub(crate) fn field(self, key: Key<'_>) -> Field {
-        let mut field = Field::from_slice(&self.place.0.to_be_bytes());
-        field.extend_from_slice(key.bytes);
+    #[inline]
+    pub(crate) fn exact(hash: u64, Expiry { deadline_ms, has_members, .. }: Expiry) -> Self {
+        Self { place: Place::new(deadline_ms, hash), kind: Kind::Exact { has_members } }
+    }
+
+    pub(crate) fn is_early(self) -> bool {
+        self.kind == Kind::Early
+    }
+
+    #[inline]
+    pub(crate) fn field(self, key: &[u8]) -> EntryField {
+        let mut field = EntryField::from_slice(&self.place.0.to_be_bytes());
+        field.extend_from_slice(key);
         field
     }
 
     pub(crate) fn value(self) -> &'static [u8] {
-        &HAS_MEMBERS[..self.has_members.into()]
+        match self.kind {
+            Kind::Exact { has_members: false } => &[],
+            Kind::Exact { has_members: true } => &[1],
+            Kind::Early => &[2],
+        }
     }
 }
 
-/// What to prefetch before `key` gets a new deadline: the page of its old entry, if it has one, and
-/// the last page, since keys that have the same time to live are added there.
-pub(crate) fn likely_goals(key: Key<'_>, old_ms: Option<u64>) -> impl Iterator<Item = Goal> {
-    let old = old_ms.map(|deadline_ms| Entry::new(key, Expiry { deadline_ms, has_members: false }));
-    old.map(|old| old.place).into_iter().chain([Place::END]).map(|place| Goal::Insert(place.0))
+/// It has room for a key with a prefix and a UUID.
+type EntryField = SmallVec<[u8; 96]>;
+
+/// How far `deadline_ms` is after the `old` entry, if that is worth leaving where it is.
+#[inline]
+pub(crate) fn postponement(old: Expiry, deadline_ms: u64, now_ms: u64) -> Option<u32> {
+    let postponed_ms = u32::try_from(deadline_ms.checked_sub(old.indexed_ms())?).ok()?;
+    let left_ms = old.indexed_ms().checked_sub(now_ms)?;
+    let is_renewed_often = u64::from(postponed_ms) * LEAST_RENEWALS <= left_ms;
+    (is_renewed_often || Entry::new(0, old).is_early()).then_some(postponed_ms)
+}
+
+/// What to prefetch before the key with this `hash` gets a new deadline. That is nothing if its entry is
+/// early. Otherwise it is the page of its entry, if it has one, and the last page, since keys that have
+/// the same time to live are added there.
+#[inline]
+pub(crate) fn likely_goals(hash: u64, old: Option<Expiry>) -> impl Iterator<Item = Goal> {
+    let places = match old.map(|old| Entry::new(hash, old)) {
+        Some(old) if old.is_early() => [None, None],
+        old => [old.map(|old| old.place), Some(Place::END)],
+    };
+    places.into_iter().flatten().map(|place| Goal::Insert(place.0))
 }
 
 /// For each shard, a [`Place`] that none of its entries comes before. They tell the primary which
@@ -186,21 +248,32 @@ impl LowerBounds {
 pub struct Swept {
     /// How many keys it deleted.
     pub keys: usize,
-    /// Whether it left keys that are due.
+    /// How many early entries it made exact.
+    pub moved: usize,
+    /// Whether it left entries that are due.
     pub has_more: bool,
     /// The first entry that it met, whether or not it deleted that entry.
     pub(crate) first: Place,
 }
 
-/// Is shown each expired key just before it is deleted.
-pub(crate) type Announce = fn(&mut dyn View, HashedKey<'_>) -> Result<(), Interrupted>;
+/// The steps of a sweep that only the commands can take, since they need to understand a header.
+#[derive(Clone, Copy)]
+pub struct SweepHooks {
+    /// Reads a key's expiry from its header.
+    pub expiry_of: KeyHook<Option<Expiry>>,
+    /// Is shown each expired key just before it is deleted.
+    pub announce: KeyHook<()>,
+}
 
-/// Deletes the keys of the first entries from `start` on, as far as they are due.
+type KeyHook<T> = fn(&mut dyn View, HashedKey<'_>) -> Result<T, Interrupted>;
+
+/// Deletes the first entries from `start` on, as far as they are due, and with them their keys. A key that
+/// has been renewed gets an exact entry instead.
 pub(crate) fn sweep(
     view: &mut dyn View,
     shard: IndexShard,
     start: Place,
-    announce: Announce,
+    SweepHooks { expiry_of, announce }: SweepHooks,
 ) -> Result<Swept, Interrupted> {
     let (index, now_ms) = (shard.key(), view.now_ms());
     let index = HashedKey::new(view.hash_secret(), &index);
@@ -215,26 +288,39 @@ pub(crate) fn sweep(
         if has_more || !place.is_due(now_ms) {
             return ControlFlow::Break(());
         }
-        due.push((Field::from_slice(field), value == HAS_MEMBERS));
+        due.push((EntryField::from_slice(field), Kind::of_value(value)));
         ControlFlow::Continue(())
     })?;
-    let (mut keys, mut announced_bytes) = (0, 0);
-    for (field, has_members) in &due {
+    let (mut keys, mut moved, mut announced_bytes) = (0, 0, 0);
+    for (field, kind) in &due {
         // An announcement has the key's name, which may be far longer than its entry.
         if announced_bytes > BYTES_A_SWEEP {
             has_more = true;
             break;
         }
         let key = HashedKey::new(view.hash_secret(), &field[size_of::<Place>()..]);
+        view.erase(index, field);
+        let has_members = match *kind {
+            Kind::Exact { has_members } => has_members,
+            Kind::Early => {
+                let expiry = expiry_of(view, key)?.expect("a key that has an entry has a deadline");
+                let exact = Entry::exact(Key::from(key).hash, expiry);
+                if !exact.place.is_due(now_ms) {
+                    view.write(index, &exact.field(key.bytes()), &[exact.value()]);
+                    moved += 1;
+                    continue;
+                }
+                expiry.has_members
+            }
+        };
         let before = view.written_bytes();
         announce(view, key)?;
         (keys, announced_bytes) = (keys + 1, announced_bytes + view.written_bytes() - before);
-        if *has_members {
+        if has_members {
             view.erase_members(key);
         }
         view.erase(key, HEADER);
-        view.erase(index, field);
         view.count_key(key, Totals { keys: -1, expiring: -1 });
     }
-    Ok(Swept { keys, has_more, first: first.unwrap_or(Place::END) })
+    Ok(Swept { keys, moved, has_more, first: first.unwrap_or(Place::END) })
 }

@@ -60,6 +60,21 @@ pub struct Expiry {
     pub deadline_ms: u64,
     /// Whether the key may have members as well as a header.
     pub has_members: bool,
+    /// How far the deadline has been put off since the key's entry in the expiry index was placed.
+    pub postponed_ms: u32,
+}
+
+impl Expiry {
+    /// For a key whose entry is placed at its deadline.
+    pub fn new(deadline_ms: u64, has_members: bool) -> Self {
+        Self { deadline_ms, has_members, postponed_ms: 0 }
+    }
+
+    /// The deadline that the key had when its entry was placed.
+    #[inline]
+    pub fn indexed_ms(self) -> u64 {
+        self.deadline_ms - u64::from(self.postponed_ms)
+    }
 }
 
 /// Why a view cannot go on. The command is abandoned and whatever it wrote is dropped. The reason
@@ -298,6 +313,12 @@ pub trait View {
     /// Brings the counts of the spaces up to date.
     fn save_counts(&mut self) -> Result<(), Interrupted> {
         Ok(())
+    }
+
+    /// The [`Expiry::postponed_ms`] of a key that had the `old` expiry, and is about to be written with
+    /// `deadline_ms`. It must be asked whenever the deadline or [`Expiry::has_members`] changes.
+    fn postponement(&mut self, _old: Expiry, _deadline_ms: u64) -> u32 {
+        0
     }
 
     /// Records that a key's expiry has changed. Every change must be recorded, the key's deletion

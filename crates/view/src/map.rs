@@ -181,6 +181,10 @@ impl View for MapView {
         self.totals = self.totals + change;
     }
 
+    fn postponement(&mut self, old: Expiry, deadline_ms: u64) -> u32 {
+        deadline_ms.saturating_sub(old.indexed_ms()).try_into().unwrap_or(0)
+    }
+
     fn record_expiry(&mut self, key: HashedKey<'_>, old: Option<Expiry>, new: Option<Expiry>) {
         assert_eq!(self.expiries.remove(checked(key)), old, "a change of expiry went unrecorded");
         self.expiries.extend(new.map(|new| (key.bytes().to_vec(), new)));

@@ -1,21 +1,22 @@
 //! A key's header, and with it the key's life: creation, expiry, deletion and the totals.
 //!
-//! The bytes are a body, then a deadline of eight bytes if there is one, then a tag. With the
-//! fixed parts last, reading and writing a header never moves its body. A long key's
-//! [name](super::key) follows the tag.
+//! The bytes are a body, then four of [`Expiry::postponed_ms`] unless that is zero, then a deadline of
+//! eight if there is one, then a tag. With the fixed parts last, reading and writing a header never
+//! moves its body. A long key's [name](super::key) follows the tag.
 
 use abreast_budget::OverBudget;
 use abreast_log::varint;
-use abreast_view::{Annotation, Expiry, HEADER, Interrupted, Totals, View};
+use abreast_view::{Annotation, Expiry, HEADER, HashedKey, Interrupted, Space, Totals, View};
 
 use super::body::Body;
-use super::key::{Key, name_suffix, split_name};
+use super::key::{Key, is_alias, name_suffix, split_name};
 use crate::failure::{Outcome, WRONG_TYPE};
 use crate::key_usage;
 
 const KIND_MASK: u8 = 0x07;
 const SPILLED: u8 = 0x08;
 const HAS_DEADLINE: u8 = 0x10;
+const POSTPONED: u8 = 0x20;
 const HAS_LENGTH: &str = "a spilled body starts with its length";
 
 /// A key's type. The numbers are stored.
@@ -30,10 +31,12 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
+    const ALL: [Self; 6] =
+        [Self::String, Self::Hash, Self::Set, Self::SortedSet, Self::List, Self::Stream];
+
     #[inline]
     pub(crate) fn numbered(number: u8) -> Self {
-        [Self::String, Self::Hash, Self::Set, Self::SortedSet, Self::List, Self::Stream]
-            [usize::from(number)]
+        Self::ALL[usize::from(number)]
     }
 
     pub(crate) fn name(self) -> &'static str {
@@ -69,20 +72,37 @@ pub(super) struct Header<'h> {
     pub(super) kind: Kind,
     pub(super) spilled: bool,
     deadline: Option<u64>,
+    postponed_ms: u32,
     pub(super) body: &'h [u8],
 }
 
 impl<'h> Header<'h> {
     #[inline(always)]
-    fn parse(bytes: &'h [u8], key: &Key<'_>) -> Self {
-        let bytes = if key.has_alias() { split_name(bytes).0 } else { bytes };
-        let (&tag, mut body) = bytes.split_last().expect("a header ends with its tag");
-        let mut deadline = None;
+    fn parse(bytes: &'h [u8], has_alias: bool) -> Self {
+        let bytes = if has_alias { split_name(bytes).0 } else { bytes };
+        Self::parse_without_name(bytes).expect("a header has the parts that its tag names")
+    }
+
+    #[inline(always)]
+    fn parse_without_name(bytes: &'h [u8]) -> Option<Self> {
+        let (&tag, mut body) = bytes.split_last()?;
+        let (mut deadline, mut postponed_ms) = (None, 0);
         if tag & HAS_DEADLINE != 0 {
-            let (front, bytes) = body.split_last_chunk().expect("the tag says so");
+            let (front, bytes) = body.split_last_chunk()?;
             (body, deadline) = (front, Some(u64::from_le_bytes(*bytes)));
+            if tag & POSTPONED != 0 {
+                let (front, bytes) = body.split_last_chunk()?;
+                (body, postponed_ms) = (front, u32::from_le_bytes(*bytes));
+            }
         }
-        Self { kind: Kind::numbered(tag & KIND_MASK), spilled: tag & SPILLED != 0, deadline, body }
+        let kind = *Kind::ALL.get(usize::from(tag & KIND_MASK))?;
+        Some(Self { kind, spilled: tag & SPILLED != 0, deadline, postponed_ms, body })
+    }
+
+    #[inline]
+    fn expiry(self) -> Option<Expiry> {
+        let Self { spilled: has_members, postponed_ms, .. } = self;
+        Some(Expiry { deadline_ms: self.deadline?, has_members, postponed_ms })
     }
 
     /// The bytes of a string, or the members of a collection.
@@ -221,15 +241,16 @@ impl<'k> Entry<'k> {
         if self.key.has_alias() {
             view.annotate(Annotation::LongName(self.key.hashed(), self.key.name()));
         }
-        let mut kept = Ok(());
+        let (mut kept, mut postponed_ms) = (Ok(()), 0);
         let exists = view.read(self.key.hashed(), HEADER, &mut |bytes| {
-            let header = Header::parse(bytes, &self.key);
+            let header = Header::parse(bytes, self.key.has_alias());
             (self.kind, self.spilled, self.deadline) =
                 (header.kind, header.spilled, header.deadline);
+            postponed_ms = header.postponed_ms;
             kept = keep(header, &mut self.body);
         })?;
         if exists {
-            self.stored = self.as_stored();
+            self.stored = self.as_stored(postponed_ms);
         }
         Ok(kept?)
     }
@@ -247,8 +268,8 @@ impl<'k> Entry<'k> {
     }
 
     #[inline]
-    fn as_stored(&self) -> Stored {
-        let expiry = |deadline_ms| Expiry { deadline_ms, has_members: self.spilled };
+    fn as_stored(&self, postponed_ms: u32) -> Stored {
+        let expiry = |deadline_ms| Expiry { deadline_ms, has_members: self.spilled, postponed_ms };
         Stored { exists: true, expiry: self.deadline.map(expiry) }
     }
 
@@ -288,29 +309,46 @@ impl<'k> Entry<'k> {
     /// The same, with the bytes of the body from `start` on.
     #[inline]
     pub(super) fn save_from(&mut self, view: &mut dyn View, start: usize) {
-        self.write_header(view, &self.body[start..]);
-        self.record_change(view, self.as_stored());
+        let stored = self.write_header(view, &self.body[start..]);
+        self.record_change(view, stored);
     }
 
     /// Writes the header with another body, which goes straight to the view.
     #[inline]
     pub(super) fn save_with_body(mut self, view: &mut dyn View, body: &[u8]) {
-        self.write_header(view, body);
-        self.record_change(view, self.as_stored());
+        let stored = self.write_header(view, body);
+        self.record_change(view, stored);
     }
 
     #[inline]
-    fn write_header(&self, view: &mut dyn View, body: &[u8]) {
-        let mut trailer = [self.kind as u8 | if self.spilled { SPILLED } else { 0 }; 9];
+    fn write_header(&self, view: &mut dyn View, body: &[u8]) -> Stored {
+        let mut trailer = [self.kind as u8 | if self.spilled { SPILLED } else { 0 }; 13];
+        let (mut start, mut postponed_ms) = (12, 0);
         if let Some(deadline) = self.deadline {
-            trailer[..8].copy_from_slice(&deadline.to_le_bytes());
-            trailer[8] |= HAS_DEADLINE;
+            postponed_ms = self.postponement(view, deadline);
+            trailer[..4].copy_from_slice(&postponed_ms.to_le_bytes());
+            trailer[4..12].copy_from_slice(&deadline.to_le_bytes());
+            trailer[12] |= HAS_DEADLINE | if postponed_ms > 0 { POSTPONED } else { 0 };
+            start = if postponed_ms > 0 { 0 } else { 4 };
         }
-        let trailer = &trailer[if self.deadline.is_some() { 0 } else { 8 }..];
+        let trailer = &trailer[start..];
         let (key, name) = (self.key.hashed(), self.key.name());
         match self.key.has_alias() {
             false => view.write(key, HEADER, &[body, trailer]),
             true => view.write(key, HEADER, &[body, trailer, name, &name_suffix(name)]),
+        }
+        self.as_stored(postponed_ms)
+    }
+
+    /// The [`Expiry::postponed_ms`] to write with `deadline_ms`.
+    #[inline]
+    fn postponement(&self, view: &mut dyn View, deadline_ms: u64) -> u32 {
+        match self.stored.expiry {
+            Some(old) if (old.deadline_ms, old.has_members) == (deadline_ms, self.spilled) => {
+                old.postponed_ms
+            }
+            Some(old) => view.postponement(old, deadline_ms),
+            None => 0,
         }
     }
 
@@ -387,9 +425,20 @@ pub fn delete_stored(view: &mut dyn View, stored: &[u8]) -> Result<(), Interrupt
     Head::load(view, key).map(|head| head.delete(view))
 }
 
-/// A guess at the deadline in a header's bytes, for prefetching. It is right unless the key has an alias.
+/// The expiry in the header of a key that the store has named, even if its deadline has passed.
+pub fn stored_expiry(
+    view: &mut dyn View,
+    stored: HashedKey<'_>,
+) -> Result<Option<Expiry>, Interrupted> {
+    let has_alias = is_alias(Space::of(view.hash_secret(), stored.bytes()).1);
+    let mut expiry = None;
+    view.read(stored, HEADER, &mut |bytes| expiry = Header::parse(bytes, has_alias).expiry())?;
+    Ok(expiry)
+}
+
+/// A guess at the expiry in a header's bytes, for prefetching. It is right unless the key has an alias.
 #[inline]
-pub fn likely_deadline(header: &[u8]) -> Option<u64> {
-    let (_, rest) = header.split_last().filter(|(tag, _)| *tag & HAS_DEADLINE != 0)?;
-    i64::from_le_bytes(*rest.last_chunk()?).try_into().ok()
+pub fn likely_expiry(header: &[u8]) -> Option<Expiry> {
+    let expiry = Header::parse_without_name(header)?.expiry();
+    expiry.filter(|it| it.deadline_ms >= it.postponed_ms.into())
 }

@@ -67,7 +67,7 @@ pub(crate) mod stream;
 mod string;
 
 pub(crate) use header::{Entry, Head, Kind};
-pub use header::{deadline, delete_stored, likely_deadline};
+pub use header::{deadline, delete_stored, likely_expiry, stored_expiry};
 pub(crate) use hints::Hint;
 pub(crate) use join::Batch;
 pub use key::{Key, key_name, name_in_write, stored_key};

@@ -98,6 +98,7 @@ impl View for Observer<'_> {
         fn annotate(self: &mut Self, annotation: Annotation<'_>);
         fn clear_all(self: &mut Self);
         fn add_to_totals(self: &mut Self, change: Totals);
+        fn postponement(self: &mut Self, old: Expiry, deadline_ms: u64) -> u32;
         fn save_counts(self: &mut Self) -> Result<(), Interrupted>;
     }
 

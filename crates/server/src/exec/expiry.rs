@@ -8,20 +8,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_cluster::{Service, Unavailable};
-use abreast_commands::notify_expired;
-use abreast_store::{IndexShard, IoMode, Transaction};
+use abreast_commands::{notify_expired, stored_expiry};
+use abreast_store::{IndexShard, IoMode, SweepHooks, Transaction};
 use abreast_view::Interrupted;
 
 use crate::stats::counters::Event;
 use crate::{Server, key_changes};
+
+#[cfg(test)]
+mod tests;
 
 /// The pause between laps, unless keys are waiting.
 const PAUSE: Duration = Duration::from_millis(25);
 /// Each shard of a lap adds this to the pause, up to 0.4 s for them all. So when many keys expire,
 /// several go in each record.
 const PAUSE_A_SHARD: Duration = Duration::from_micros(100);
-/// How many threads sweep the shards whose part of the index has to be read from the disk.
+/// How many threads sweep the shards whose entries, or renewed keys, have to be read from the disk.
 const BLOCKING_THREADS: usize = 16;
+
+pub(super) const HOOKS: SweepHooks =
+    SweepHooks { expiry_of: stored_expiry, announce: notify_expired };
 
 pub(crate) fn run(server: &Arc<Server>) {
     loop {
@@ -89,15 +95,13 @@ fn sweep(service: &Service, shard: IndexShard, io_mode: IoMode) -> Result<bool, 
     }
     if io_mode == IoMode::Blocking {
         // A dry run, so that it does not wait for the disk with the shard locked.
-        store
-            .dry_run(sequencer, clock.now_ms(), io_mode)?
-            .announce_and_delete_expired(shard, notify_expired)?;
+        store.dry_run(sequencer, clock.now_ms(), io_mode)?.delete_expired(shard, HOOKS)?;
     }
     let mut lock_set = store.lock_set();
     lock_set.add(&shard.key());
     let mut transaction = store.begin(sequencer, lock_set, clock.now_ms(), io_mode)?;
-    let swept = transaction.announce_and_delete_expired(shard, notify_expired)?;
-    if swept.keys == 0 || !commit_deletions(service, transaction) {
+    let swept = transaction.delete_expired(shard, HOOKS)?;
+    if swept.keys + swept.moved == 0 || !commit_deletions(service, transaction) {
         return Ok(false);
     }
     Event::KeyExpired.add(swept.keys);

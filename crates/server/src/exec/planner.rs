@@ -4,7 +4,7 @@
 //! The store fetches all that together. One at a time, waiting for memory would be most of what the
 //! requests cost, and much of it with a hot key locked.
 
-use abreast_commands::{Access, Context, Flags, Key, ServerCommand, likely_deadline};
+use abreast_commands::{Access, Context, Flags, Key, ServerCommand, likely_expiry};
 use abreast_store::GroupPrefetch;
 
 use crate::client::Client;
@@ -109,7 +109,7 @@ fn add(
         let mut is_first = true;
         let add_key = |key: &Key<'_>| {
             match command.likely_sets_deadline(count) {
-                true => prefetch.add_with_expiry(key.hashed(), likely_deadline),
+                true => prefetch.add_with_expiry(key.hashed(), likely_expiry),
                 false => prefetch.add(key.hashed(), command.access == Access::Write),
             }
             if std::mem::take(&mut is_first) {

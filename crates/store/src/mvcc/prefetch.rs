@@ -7,9 +7,8 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use abreast_log::Position;
 use abreast_view::prefetch::Intent;
-use abreast_view::{HEADER, HashedKey};
+use abreast_view::{Expiry, HEADER, HashedKey};
 use arrayvec::ArrayVec;
 
 use crate::Shared;
@@ -45,11 +44,11 @@ struct Object {
 enum Wanted {
     Member(Goal),
     /// The pages of the expiry index that change when a key is given a deadline.
-    IndexPages(DeadlineOf),
+    IndexPages(ExpiryOf),
 }
 
-/// Finds the deadline in the bytes of a header, which only the commands understand.
-type DeadlineOf = fn(&[u8]) -> Option<u64>;
+/// Finds the expiry in the bytes of a header, which only the commands understand.
+type ExpiryOf = fn(&[u8]) -> Option<Expiry>;
 
 type List<T> = ArrayVec<T, MOST_OBJECTS>;
 type Locked<'a> = (ReadGuard<'a, Shard>, &'a [(Object, Wanted)]);
@@ -64,7 +63,7 @@ pub struct GroupPrefetch<'a> {
     /// A key that comes up often is in a cache already, and its shard is wanted by others. Its
     /// members may be anywhere, so they are fetched, but with that shard held for no others.
     of_busy_keys: List<(Object, Wanted)>,
-    /// Keys that will be given deadlines. Their old ones can be read only once their headers have come.
+    /// Those of `headers` that will be given deadlines. Their old ones can be read only once their headers have come.
     expiring: List<(Object, Wanted)>,
     names: ArrayVec<u8, NAME_BYTES>,
     /// The hash of the key of the last member that was added, and whether that key is busy.
@@ -97,13 +96,12 @@ impl<'a> GroupPrefetch<'a> {
     }
 
     /// Adds a key that will be given a deadline, and the pages of the expiry index that this changes.
-    pub fn add_with_expiry(&mut self, key: HashedKey<'_>, deadline_of: DeadlineOf) {
+    pub fn add_with_expiry(&mut self, key: HashedKey<'_>, expiry_of: ExpiryOf) {
         let key = Key::from(key);
         if self.add_header(key, true) {
-            self.store.memory.prefetch_whole(key.shard());
             self.store.expiry_bounds.prefetch(IndexShard(key.shard()));
-            let object = self.object(key, HEADER);
-            self.expiring.push((object, Wanted::IndexPages(deadline_of)));
+            let object = Object { hash: key.hash, name: None };
+            self.expiring.push((object, Wanted::IndexPages(expiry_of)));
         }
     }
 
@@ -154,7 +152,7 @@ impl<'a> GroupPrefetch<'a> {
 
     #[inline]
     fn len(&self) -> usize {
-        self.headers.len() + self.members.len() + self.of_busy_keys.len() + self.expiring.len()
+        self.headers.len() + self.members.len() + self.of_busy_keys.len()
     }
 
     /// Whether the keys of one more transaction would probably not be fetched with these.
@@ -312,12 +310,12 @@ impl<'a> GroupPrefetch<'a> {
             for (object, wanted) in *members {
                 match *wanted {
                     Wanted::Member(goal) => trails.add(shard, Tag::of(object.hash), goal),
-                    Wanted::IndexPages(deadline_of) => {
-                        let Some((key, _)) = self.name_of(object) else { continue };
-                        let header = shard.get(key, HEADER, Position::MAX).ok().flatten();
-                        let index =
-                            Tag::of(self.store.expiry_bounds.key_hash(IndexShard(key.shard())));
-                        let pages = expiry::likely_goals(key, header.and_then(deadline_of));
+                    Wanted::IndexPages(expiry_of) => {
+                        let header = shard.headers.likely(Tag::of(object.hash));
+                        let old = header.and_then(|it| expiry_of(it.value()?));
+                        let index = IndexShard(shard_of(object.hash));
+                        let index = Tag::of(self.store.expiry_bounds.key_hash(index));
+                        let pages = expiry::likely_goals(object.hash, old);
                         pages.for_each(|goal| trails.add(shard, index, goal));
                     }
                 }

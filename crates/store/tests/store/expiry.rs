@@ -7,12 +7,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use abreast_log::{Draft, Epoch, Point, Sequencer};
-use abreast_store::{IoMode, Options, Store, Transaction};
+use abreast_store::{IoMode, Options, Store, SweepHooks, Transaction};
 use abreast_view::{ByName, Direction, Expiry, HEADER, Totals, View};
 use rand::prelude::*;
 
 /// A key is due at most this long after its deadline.
 const SLOT_MS: u64 = 128;
+const BLIND: SweepHooks =
+    SweepHooks { expiry_of: |_, _| panic!("the sweep read a key"), announce: |_, _| Ok(()) };
 
 struct Primary {
     store: Arc<Store>,
@@ -61,7 +63,7 @@ impl Primary {
         while let due @ [_, ..] = &self.store.shards_due(now_ms)[..] {
             for shard in due {
                 let mut transaction = self.begin(&shard.key(), now_ms);
-                transaction.delete_expired(*shard).unwrap();
+                transaction.delete_expired(*shard, BLIND).unwrap();
                 transaction.commit().unwrap();
             }
             transactions += due.len();
@@ -82,7 +84,7 @@ impl Primary {
 }
 
 fn at(deadline_ms: u64) -> Option<Expiry> {
-    Some(Expiry { deadline_ms, has_members: false })
+    Some(Expiry::new(deadline_ms, false))
 }
 
 #[test]
@@ -93,7 +95,7 @@ fn sweeps_delete_the_keys_that_are_due_through_restarts_and_roll_backs() {
     for now_ms in (1..40).map(|round| round * 200) {
         for key in keys.choose_multiple(rng, 500) {
             let (deadline_ms, has_members) = (now_ms + rng.random_range(1..2000), rng.random());
-            let new = rng.random_ratio(4, 5).then_some(Expiry { deadline_ms, has_members });
+            let new = rng.random_ratio(4, 5).then_some(Expiry::new(deadline_ms, has_members));
             let old = model.insert(key, new);
             primary.set(key, old.is_some(), old.flatten(), new);
         }
@@ -187,7 +189,7 @@ fn a_rehearsed_sweep_does_not_make_later_sweeps_pass_over_a_key() {
     for shard in primary.store.shards_due(2000) {
         let mut rehearsal =
             primary.store.dry_run(&primary.sequencer, 2000, IoMode::Blocking).unwrap();
-        rehearsal.delete_expired(shard).unwrap();
+        rehearsal.delete_expired(shard, BLIND).unwrap();
     }
     primary.sweep(2000);
     primary.publish(Point::Plain);
@@ -205,7 +207,7 @@ fn a_sweep_logs_no_more_than_the_longest_key_needs() {
     primary.publish(Point::Plain);
     while let Some(&shard) = primary.store.shards_due(2000).first() {
         let mut transaction = primary.begin(&shard.key(), 2000);
-        transaction.delete_expired(shard).unwrap();
+        transaction.delete_expired(shard, BLIND).unwrap();
         assert!(transaction.record_bytes() < 136 << 10, "{}", transaction.record_bytes());
         transaction.commit().unwrap();
     }

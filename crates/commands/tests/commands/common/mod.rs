@@ -11,10 +11,10 @@ use std::time::UNIX_EPOCH;
 
 use abreast_commands::{
     Access, Args, Command, Context, Database, Flags, Key, deadline, key_name, parse_database,
-    unknown_command,
+    stored_expiry, unknown_command,
 };
 use abreast_resp::{Protocol, Reply};
-use abreast_view::{Expiry, HEADER, MapView, Space, Totals};
+use abreast_view::{HEADER, MapView, Space, Totals};
 use strict::StrictView;
 pub(crate) use strict::{Cost, Wear};
 
@@ -242,8 +242,11 @@ impl Local {
             }
             totals.keys += 1;
             let expiry = (deadline(&mut timeless.map, Key::new(key.as_bytes(), &context)).unwrap())
-                .map(|deadline_ms| Expiry { deadline_ms, has_members: fields.len() > 1 });
-            assert_eq!(self.map.expiries.get(stored), expiry.as_ref(), "{key}");
+                .map(|deadline_ms| (deadline_ms, fields.len() > 1));
+            let recorded = self.map.expiries.get(stored).copied();
+            assert_eq!(recorded.map(|it| (it.deadline_ms, it.has_members)), expiry, "{key}");
+            let hashed = Key::new(key.as_bytes(), &context);
+            assert_eq!(stored_expiry(&mut timeless.map, hashed.hashed()), Ok(recorded), "{key}");
             totals.expiring += i64::from(expiry.is_some());
         }
         assert_eq!(self.map.expiries.len() as i64, totals.expiring);

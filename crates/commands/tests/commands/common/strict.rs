@@ -213,6 +213,10 @@ impl View for StrictView<'_> {
         self.map.add_to_totals(change);
     }
 
+    fn postponement(&mut self, old: Expiry, deadline_ms: u64) -> u32 {
+        self.map.postponement(old, deadline_ms)
+    }
+
     fn record_expiry(&mut self, key: HashedKey<'_>, old: Option<Expiry>, new: Option<Expiry>) {
         self.map_to_write(Some(key.bytes())).record_expiry(key, old, new);
     }

@@ -229,7 +229,7 @@ fn a_sweep_during_a_slow_write_does_not_hide_its_deadline() {
         store
             .begin(sequencer, lock_set, 0, IoMode::Blocking)
             .unwrap()
-            .delete_expired(shard)
+            .delete_expired(shard, crate::exec::expiry::HOOKS)
             .unwrap();
     }
     assert!(store.shards_due(2000).is_empty());

@@ -60,8 +60,8 @@ impl Transaction<'_> {
         abreast_budget::check().map_err(|_| Refusal::TooLarge)?;
         assert!(self.uncounted.is_empty(), "the counts are saved before the commit");
         let clock_offset = ClockOffset::Assumed(self.clock_offset_ms);
-        let draft =
-            Draft { valid_before_ms: *valid_before_ms, clock_offset, ..Draft::tick(self.now_ms) };
+        let valid_before_ms = self.unswept_before_ms.min(*valid_before_ms);
+        let draft = Draft { valid_before_ms, clock_offset, ..Draft::tick(self.now_ms) };
         if self.writes.is_empty() {
             let observe = || self.catalog.while_newest(store, || self.sequencer.observe(draft));
             return if is_due() { observe() } else { Err(Refusal::Outdated) };

@@ -10,17 +10,29 @@ use abreast_view::{
 
 use super::Transaction;
 use crate::databases::counts;
-use crate::expiry::{self, IndexShard};
+use crate::expiry::{self, Entry, IndexShard};
 use crate::key::{Cursor, Key};
 use crate::mvcc::pages::Window;
 use crate::txn::overlay::Overlay;
-use crate::{Reservation, Versioned};
+use crate::{IoMode, Reservation, Versioned};
 
 impl Transaction<'_> {
     /// Writes the catalog, whose key has been declared.
     fn write_catalog(&mut self, catalog: Catalog) {
         self.put(Catalog::KEY, Catalog::FIELD, &catalog.encode());
         self.catalog.replace(catalog);
+    }
+
+    /// Whether it may take an entry of the expiry index to be still at `indexed_ms`. A sweep that moves the
+    /// entry logs a later time than that, and the sequencer would then refuse this transaction. A slow
+    /// one never relies on it, since it would often have to run again.
+    #[inline]
+    fn rely_on_entry(&mut self, indexed_ms: u64) -> bool {
+        let relies = self.reader.io_mode == IoMode::NonBlocking && self.now_ms < indexed_ms;
+        if relies {
+            self.unswept_before_ms = self.unswept_before_ms.min(indexed_ms);
+        }
+        relies
     }
 }
 
@@ -322,26 +334,34 @@ impl View for Transaction<'_> {
         self.change = self.change + change;
     }
 
+    fn postponement(&mut self, old: Expiry, deadline_ms: u64) -> u32 {
+        let postponed_ms = expiry::postponement(old, deadline_ms, self.now_ms);
+        postponed_ms.filter(|_| self.rely_on_entry(old.indexed_ms())).unwrap_or(0)
+    }
+
     fn record_expiry(&mut self, key: HashedKey<'_>, old: Option<Expiry>, new: Option<Expiry>) {
-        let key = Key::from(key);
-        let [old, new] = [old, new].map(|it| it.map(|expiry| expiry::Entry::new(key, expiry)));
-        if old == new {
+        let (key, store) = (Key::from(key), self.reader.store);
+        let entry_of = |expiry| Entry::new(key.hash, expiry);
+        let (placed, new) = (old.map(entry_of), new.map(entry_of));
+        if placed == new {
             return;
         }
+        let moved = old
+            .filter(|old| entry_of(*old).is_early() && !self.rely_on_entry(old.indexed_ms()))
+            .map(|old| Entry::exact(key.hash, old));
         let shard = IndexShard(key.shard());
-        let index =
-            Key { bytes: &shard.key(), hash: self.reader.store.expiry_bounds.key_hash(shard) };
-        if let Some(old) = old {
-            _ = self.writes.set(&self.reader.store.memory.secret, index, &old.field(key), None);
+        let index = Key { bytes: &shard.key(), hash: store.expiry_bounds.key_hash(shard) };
+        let mut set = |entry: Entry, value| {
+            _ = self.writes.set(&store.memory.secret, index, &entry.field(key.bytes), value);
+        };
+        for old in [placed, moved].into_iter().flatten() {
+            if new.is_none_or(|new| new.place != old.place) {
+                set(old, None);
+            }
         }
         if let Some(new) = new {
-            _ = self.writes.set(
-                &self.reader.store.memory.secret,
-                index,
-                &new.field(key),
-                Some(new.value()),
-            );
-            self.reader.store.expiry_bounds.lower(shard, new.place);
+            set(new, Some(new.value()));
+            store.expiry_bounds.lower(shard, new.place);
         }
     }
 }
