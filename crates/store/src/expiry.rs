@@ -252,8 +252,6 @@ pub struct Swept {
     pub moved: usize,
     /// Whether it left entries that are due.
     pub has_more: bool,
-    /// The first entry that it met, whether or not it deleted that entry.
-    pub(crate) first: Place,
 }
 
 /// The steps of a sweep that only the commands can take, since they need to understand a header.
@@ -267,60 +265,92 @@ pub struct SweepHooks {
 
 type KeyHook<T> = fn(&mut dyn View, HashedKey<'_>) -> Result<T, Interrupted>;
 
-/// Deletes the first entries from `start` on, as far as they are due, and with them their keys. A key that
-/// has been renewed gets an exact entry instead.
-pub(crate) fn sweep(
-    view: &mut dyn View,
+/// The first entries of a shard, as far as they are due and fit in one transaction.
+pub(crate) struct DueEntries {
     shard: IndexShard,
-    start: Place,
-    SweepHooks { expiry_of, announce }: SweepHooks,
-) -> Result<Swept, Interrupted> {
-    let (index, now_ms) = (shard.key(), view.now_ms());
-    let index = HashedKey::new(view.hash_secret(), &index);
-    let (mut due, mut first, mut has_more, mut bytes) = (Vec::new(), None, false, 0);
-    let range = (Included(&start.0.to_be_bytes()[..]), Unbounded);
-    view.read_members(index, range, Direction::Forward, &mut |field, value| {
-        let place = Place::of_field(field);
-        first.get_or_insert(place);
-        bytes += field.len();
-        let is_enough = due.len() == KEYS_A_SWEEP || bytes > BYTES_A_SWEEP && !due.is_empty();
-        has_more = place.is_due(now_ms) && is_enough;
-        if has_more || !place.is_due(now_ms) {
-            return ControlFlow::Break(());
-        }
-        due.push((EntryField::from_slice(field), Kind::of_value(value)));
-        ControlFlow::Continue(())
-    })?;
-    let (mut keys, mut moved, mut announced_bytes) = (0, 0, 0);
-    for (field, kind) in &due {
-        // An announcement has the key's name, which may be far longer than its entry.
-        if announced_bytes > BYTES_A_SWEEP {
-            has_more = true;
-            break;
-        }
-        let key = HashedKey::new(view.hash_secret(), &field[size_of::<Place>()..]);
-        view.erase(index, field);
-        let has_members = match *kind {
-            Kind::Exact { has_members } => has_members,
-            Kind::Early => {
-                let expiry = expiry_of(view, key)?.expect("a key that has an entry has a deadline");
-                let exact = Entry::exact(Key::from(key).hash, expiry);
-                if !exact.place.is_due(now_ms) {
-                    view.write(index, &exact.field(key.bytes()), &[exact.value()]);
-                    moved += 1;
-                    continue;
-                }
-                expiry.has_members
+    entries: Vec<(EntryField, Kind)>,
+    has_more: bool,
+    /// The first entry that was met, due or not.
+    pub(crate) first: Place,
+}
+
+impl DueEntries {
+    /// Reads them from `start` on.
+    pub(crate) fn read(
+        view: &mut dyn View,
+        shard: IndexShard,
+        start: Place,
+    ) -> Result<Self, Interrupted> {
+        let (index, now_ms) = (shard.key(), view.now_ms());
+        let index = HashedKey::new(view.hash_secret(), &index);
+        let (mut entries, mut first, mut has_more, mut bytes) = (Vec::new(), None, false, 0);
+        let range = (Included(&start.0.to_be_bytes()[..]), Unbounded);
+        view.read_members(index, range, Direction::Forward, &mut |field, value| {
+            let (place, count) = (Place::of_field(field), entries.len());
+            first.get_or_insert(place);
+            bytes += field.len();
+            let is_enough = count == KEYS_A_SWEEP || bytes > BYTES_A_SWEEP && count > 0;
+            has_more = place.is_due(now_ms) && is_enough;
+            if has_more || !place.is_due(now_ms) {
+                return ControlFlow::Break(());
             }
-        };
-        let before = view.written_bytes();
-        announce(view, key)?;
-        (keys, announced_bytes) = (keys + 1, announced_bytes + view.written_bytes() - before);
-        if has_members {
-            view.erase_members(key);
-        }
-        view.erase(key, HEADER);
-        view.count_key(key, Totals { keys: -1, expiring: -1 });
+            entries.push((EntryField::from_slice(field), Kind::of_value(value)));
+            ControlFlow::Continue(())
+        })?;
+        Ok(Self { shard, entries, has_more, first: first.unwrap_or(Place::END) })
     }
-    Ok(Swept { keys, moved, has_more, first: first.unwrap_or(Place::END) })
+
+    /// Each one's key, and whether the sweep will read it.
+    pub(crate) fn keys(&self) -> impl Iterator<Item = (&[u8], bool)> {
+        self.entries
+            .iter()
+            .map(|(field, kind)| (&field[size_of::<Place>()..], *kind == Kind::Early))
+    }
+
+    /// Deletes them and their keys. A key that has been renewed gets an exact entry instead.
+    pub(crate) fn sweep(
+        &self,
+        view: &mut dyn View,
+        SweepHooks { expiry_of, announce }: SweepHooks,
+    ) -> Result<Swept, Interrupted> {
+        let index = self.shard.key();
+        let index = HashedKey::new(view.hash_secret(), &index);
+        let mut swept = Swept { keys: 0, moved: 0, has_more: self.has_more };
+        let (mut announced_bytes, mut replacements) = (0, Vec::new());
+        for (field, kind) in &self.entries {
+            // An announcement has the key's name, which may be far longer than its entry.
+            if announced_bytes > BYTES_A_SWEEP {
+                swept.has_more = true;
+                break;
+            }
+            let key = HashedKey::new(view.hash_secret(), &field[size_of::<Place>()..]);
+            let mut exact = Entry { place: Place::of_field(field), kind: *kind };
+            if exact.is_early() {
+                let expiry = expiry_of(view, key)?.expect("a key that has an entry has a deadline");
+                exact = Entry::exact(Key::from(key).hash, expiry);
+            }
+            if !exact.place.is_due(view.now_ms()) {
+                replacements.push((exact, key));
+                continue;
+            }
+            let before = view.written_bytes();
+            announce(view, key)?;
+            announced_bytes += view.written_bytes() - before;
+            if exact.kind == (Kind::Exact { has_members: true }) {
+                view.erase_members(key);
+            }
+            view.erase(key, HEADER);
+            view.count_key(key, Totals { keys: -1, expiring: -1 });
+            swept.keys += 1;
+        }
+        swept.moved = replacements.len();
+        // These come together, or the record would have to be encoded a second time.
+        for (field, _) in &self.entries[..swept.keys + swept.moved] {
+            view.erase(index, field);
+        }
+        for (exact, key) in replacements {
+            view.write(index, &exact.field(key.bytes()), &[exact.value()]);
+        }
+        Ok(swept)
+    }
 }
