@@ -24,7 +24,6 @@ pub struct ClusterClock {
     pauses: PauseWatch,
     /// When the latest request came that has waited for a check. It only rises.
     wanted: AtomicI64,
-    on_wanted: Notify,
     on_heard: Notify,
 }
 
@@ -54,7 +53,6 @@ impl ClusterClock {
             agreement: agreement.into(),
             pauses: PauseWatch::new(),
             wanted: Micros::MIN.into(),
-            on_wanted: Notify::new(),
             on_heard: Notify::new(),
         }
     }
@@ -89,19 +87,27 @@ impl ClusterClock {
         arrival.0 < self.estimate.load().check.asked_at
     }
 
-    /// Has the peers asked, and waits until that is so. If none answers, it waits for ever.
-    pub async fn check(&self, arrival: Moment) {
-        if self.wanted.fetch_max(arrival.0, Ordering::AcqRel) < arrival.0 {
-            self.on_wanted.notify_waiters();
+    /// Waits until that is so.
+    pub(crate) async fn checked_since(&self, arrival: Moment) {
+        loop {
+            let next = self.on_heard.notified();
+            if self.is_checked_since(arrival) {
+                return;
+            }
+            next.await;
         }
-        wait_until(&self.on_heard, || self.is_checked_since(arrival)).await;
     }
 
-    /// Waits until `peer` should get another question after the one that was `asked`. It has one at a
+    /// Notes that a request which had come by `arrival` waits for a check, and says whether it is the latest.
+    pub(crate) fn want_check(&self, arrival: Moment) -> bool {
+        self.wanted.fetch_max(arrival.0, Ordering::SeqCst) < arrival.0
+    }
+
+    /// Whether `peer` should get another question after the one that was `asked`. It has one at a
     /// time, so that a slow link is not flooded. Heartbeats stand in for any that is lost.
-    pub(crate) async fn question_due(&self, peer: Name, asked: Moment) {
-        wait_until(&self.on_wanted, || self.wanted.load(Ordering::Acquire) >= asked.0).await;
-        wait_until(&self.on_heard, || self.agreement.lock().has_answered(peer, asked.0)).await;
+    pub(crate) fn is_question_due(&self, peer: Name, asked: Moment) -> bool {
+        self.wanted.load(Ordering::SeqCst) >= asked.0
+            && self.agreement.lock().has_answered(peer, asked.0)
     }
 
     /// Whether the machine may have been paused since the last [`Self::watch_for_pauses`].
@@ -146,16 +152,6 @@ impl ClusterClock {
         let mut agreement = self.agreement.lock();
         change(&mut agreement, local_clocks());
         self.estimate.store(agreement.estimate());
-    }
-}
-
-async fn wait_until(news: &Notify, is_so: impl Fn() -> bool) {
-    loop {
-        let next = news.notified();
-        if is_so() {
-            return;
-        }
-        next.await;
     }
 }
 

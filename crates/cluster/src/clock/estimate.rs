@@ -97,7 +97,7 @@ impl Estimate {
 /// Why a request's result cannot stand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClockDoubt {
-    /// It sets a time to live, and has to wait for [`ClusterClock::check`](super::ClusterClock::check).
+    /// It sets a time to live, and has to wait for [`Node::check_clock`](crate::Node::check_clock).
     Unchecked,
     /// The next messages from peers may end the doubt, so it is worth running again soon.
     Brief,

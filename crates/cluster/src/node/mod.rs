@@ -135,6 +135,7 @@ impl Node {
             hash_secret,
             folder,
             clock: Arc::new(ClusterClock::new(writer.end())),
+            control_lines: Default::default(),
             launcher: Launcher::start(Arc::clone(&events)),
             replayer: Replayer::new(Arc::clone(&tail), Arc::clone(&events), options.replay.clone()),
             events,
@@ -208,6 +209,16 @@ impl Node {
     /// The time that keys expire by.
     pub fn clock(&self) -> &ClusterClock {
         &self.shared.clock
+    }
+
+    /// Waits until a peer has sent a reading of its clock that it took after `arrival`. If none answers,
+    /// it waits for ever.
+    pub async fn check_clock(&self, arrival: crate::Moment) {
+        let Shared { clock, control_lines, .. } = &*self.shared;
+        if clock.want_check(arrival) {
+            control_lines.ask_all(clock);
+        }
+        clock.checked_since(arrival).await;
     }
 
     /// The cluster as this node sees it. It does no I/O.

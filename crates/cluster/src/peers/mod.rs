@@ -4,6 +4,7 @@
 //! two between each pair, and no question of which to keep. Only if its call fails does it have the
 //! other node [call back](crate::peers::reverse_dial).
 
+pub(crate) mod clock_checks;
 pub(crate) mod notes;
 pub(crate) mod reverse_dial;
 pub(crate) mod table;
@@ -16,7 +17,7 @@ use abreast_replication::{Input, Name};
 use tokio::sync::mpsc;
 
 use crate::backup::log_receiver;
-use crate::clock::{self, Moment};
+use crate::clock;
 use crate::link::Flow;
 use crate::link::{Link, Purpose, is_incompatible, was_put_off};
 use crate::peers::notes::{Note, Stamped};
@@ -76,27 +77,30 @@ async fn keep_sending(shared: &Arc<Shared>, to: Contact, mut notes: mpsc::Receiv
 async fn send_notes(
     shared: &Arc<Shared>,
     to: Name,
-    mut link: Link,
+    Link { mut sender, mut receiver }: Link,
     notes: &mut mpsc::Receiver<Note>,
 ) -> io::Error {
-    let first = Note::Digests(shared.events.digests.lock().announcement());
-    let mut asked = Moment::now();
-    if let Err(error) = link.sender.send(&first.stamped(shared, to)).await {
-        return error;
-    }
+    let line = shared.control_lines.register(to);
+    let mut note = Some(Note::Digests(shared.events.digests.lock().announcement()));
     loop {
-        let outcome = tokio::select! {
-            Some(note) = notes.recv() => link.sender.send(&note.stamped(shared, to)).await,
-            () = shared.clock.question_due(to, asked) => {
-                asked = Moment::now();
-                link.sender.send(&Note::Question.stamped(shared, to)).await
-            }
-            // Only a plea to call back comes this way. Listening shows at once that the peer has died.
-            plea = link.receiver.receive() => plea.map(|flow| call_back_for(shared, to, flow)),
-        };
-        if let Err(error) = outcome {
+        if let Some(note) = note.take() {
+            sender.put(&note.stamped(shared, to));
+        }
+        if let Err(error) = sender.flush().await {
             return error;
         }
+        let next = async {
+            tokio::select! {
+                Some(next) = notes.recv() => note = Some(next),
+                // Only a plea to call back comes this way. Listening shows at once that the peer has died.
+                plea = receiver.receive() => call_back_for(shared, to, plea?),
+            }
+            Ok(())
+        };
+        sender = match line.lend(&shared.clock, sender, next).await {
+            (_, Some(Err(error))) => return error,
+            (sender, _) => sender,
+        };
     }
 }
 
@@ -110,7 +114,9 @@ pub(crate) async fn receive_notes(
     loop {
         let (stamp, note): Stamped = link.receiver.receive_note().await?;
         shared.clock.hear(from, stamp);
+        shared.control_lines.ask_again(&shared.clock, from);
         match note {
+            Note::Question if shared.control_lines.try_answer(&shared.clock, from) => {}
             Note::Question => shared.with_peers(|it| it.send(from, Note::Answer)),
             Note::Answer => {}
             Note::Protocol(envelope) => shared.handle(Input::Message(envelope)),

@@ -14,6 +14,7 @@ use crate::coordinator::evidence::Evidence;
 use crate::data_dir::DataDir;
 use crate::driver::DriverLock;
 use crate::link::{Frame, Identity, Receiver};
+use crate::peers::clock_checks::ControlLines;
 use crate::runtime::events::Events;
 use crate::runtime::worker::{Launcher, Worker};
 use crate::space::accounting::DiskSpace;
@@ -32,6 +33,7 @@ pub(crate) struct Shared {
     pub(crate) hash_secret: HashSecret,
     pub(crate) folder: DataDir,
     pub(crate) clock: Arc<ClusterClock>,
+    pub(crate) control_lines: ControlLines,
     pub(crate) events: Arc<Events>,
     pub(crate) launcher: Launcher,
     pub(crate) disk: Disk,

@@ -388,9 +388,8 @@ impl Link {
             Pause::Position(position, until) => return Next::Wait(Some(position), until),
             Pause::Check(arrival) => {
                 deadline = Some(now + time_for_check(arrival).min(CHECK_POLL));
-                if let Some(clock) = session.service.as_ref().map(|service| service.clock.clone()) {
-                    self.event = Some(Box::pin(async move { clock.check(arrival).await }));
-                }
+                let server = session.client.server.clone();
+                self.event = Some(Box::pin(async move { server.node.check_clock(arrival).await }));
             }
             Pause::Election => {
                 let server = session.client.server.clone();
