@@ -11,36 +11,19 @@ again within 3 s, no surviving node refuses a read, and no answer is wrong.
 """
 
 import argparse
-import json
 import os
 import random
 import signal
-import socket
-import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from concurrent.futures import Future, ThreadPoolExecutor
 
-from local_cluster import HOST, Cluster, Server, add_options
+from local_cluster import HOST, Cluster, Server, add_load_options, ask_anew, is_fresh
 
 FAULTS = ["kill", "freeze", "kill-zone", "freeze-zone"]
 # So many fresh seconds in a row count as being fresh again.
 FRESH_RUN = 3
-
-
-def ask(connection: socket.socket, request: bytes) -> bytes:
-    connection.sendall(request + b"\r\n")
-    return connection.recv(4096) or b"-closed"
-
-
-def ask_anew(node: Server, request: bytes) -> bytes:
-    try:
-        with socket.create_connection((HOST, node.port), 10) as connection:
-            return ask(connection, request)
-    except OSError as error:
-        return f"-{error}".encode()
 
 
 def refusals_of(node: Server, done: threading.Event) -> list[bytes]:
@@ -68,10 +51,6 @@ def strike(victims: list[Server], survivors: list[Server], is_silent: bool) -> f
     return gap
 
 
-def is_fresh(second: dict[str, Any]) -> bool:
-    return bool(second["writes"] > 0 and second["slow_writes"] <= second["writes"] / 100)
-
-
 def measure(args: argparse.Namespace, load_options: list[str], fault: str) -> bool:
     """Prints what the fault cost, and says whether every aim was met."""
     is_silent, done = fault.startswith("freeze"), threading.Event()
@@ -83,24 +62,20 @@ def measure(args: argparse.Namespace, load_options: list[str], fault: str) -> bo
         zone = [server for server in nodes + cluster.etcd if server.zone == primary.zone]
         victims = zone if fault.endswith("zone") else [primary]
         survivors = [node for node in nodes if node not in victims]
-        command = [args.abreast, "bench", "load", f"{HOST}:{primary.port}", "--retry", "--json"]
-        command += ["--timeline", f"--backups={len(nodes) - 1}", f"--preload={args.preload}"]
-        command += [f"--rate={args.rate}", "--warmup=0", f"--seconds={args.before + args.after}"]
-        gap, readers, last = None, [], ""
-        with subprocess.Popen(command + load_options, stdout=subprocess.PIPE, text=True) as load:
-            try:
-                for last in load.stdout or []:
-                    if args.timeline and not last.startswith("{"):
-                        print(last, end="", flush=True)
-                    if gap is None and last.split()[:1] == [str(args.before - 1)]:
-                        readers = [pool.submit(refusals_of, node, done) for node in survivors]
-                        gap = pool.submit(strike, victims, survivors, is_silent)
-            finally:
-                done.set()
-        if gap is None or not last.startswith("{"):
-            sys.exit("the load failed")
+        readers: list[Future[list[bytes]]] = []
+        gaps: list[Future[float]] = []
+
+        def begin_fault() -> None:
+            readers.extend(pool.submit(refusals_of, node, done) for node in survivors)
+            gaps.append(pool.submit(strike, victims, survivors, is_silent))
+
+        try:
+            options = ["--retry", f"--backups={len(nodes) - 1}", *load_options]
+            report = cluster.load(options, begin_fault)
+        finally:
+            done.set()
         refusals = [reply for reader in readers for reply in reader.result()]
-        resumed, report = gap.result(), json.loads(last)
+        resumed = gaps[0].result()
 
     fresh = [is_fresh(second) for second in report["series"]]
     before, after = fresh[: args.before], fresh[args.before :][: args.after]
@@ -123,14 +98,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter, allow_abbrev=False
     )
-    option = parser.add_argument
-    option("--faults", nargs="+", choices=FAULTS, default=FAULTS)
-    option("--rate", type=int, default=100_000, help="writes a second")
-    option("--preload", type=int, default=5_000_000, help="writes; each takes 200 bytes of memory")
-    option("--before", type=int, default=10, help="seconds of load before the fault")
-    option("--after", type=int, default=15, help="seconds of load after it")
-    option("--timeline", action="store_true", help="print the load's line for each second")
-    add_options(parser)
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
+    add_load_options(parser)
     args, load_options = parser.parse_known_args()
     outcomes = [measure(args, load_options, fault) for fault in args.faults]
     return 0 if all(outcomes) else 1

@@ -6,15 +6,17 @@ usage: bench-reconnects.py [CLIENTS]   (default 10,000)
 The certificate's key is RSA-2048, and no session is resumed. It takes ABREAST and NODE_OPTIONS, as bench-local.sh does.
 """
 
-import asyncio
 import multiprocessing
 import os
 import resource
+import select
+import socket
 import ssl
 import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Generator
 from pathlib import Path
 
 ABREAST = os.environ.get("ABREAST", str(Path(__file__).parent.parent / "target/release/abreast"))
@@ -22,31 +24,63 @@ PORT = 17000
 PROCESSES = max(1, len(os.sched_getaffinity(0)) // 2)
 
 
-async def connect(context: ssl.SSLContext) -> tuple[asyncio.StreamWriter, float, int]:
-    """Tries until a read is answered. Returns the connection, when that was, and how many tries failed."""
-    for failures in range(300):
+def talk(context: ssl.SSLContext, poller: select.epoll) -> Generator[int, None, ssl.SSLSocket]:
+    """Connects, and has a read answered. Yields its descriptor whenever it has to wait."""
+    plain = socket.socket()
+    plain.setblocking(False)
+    plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    plain.connect_ex(("127.0.0.1", PORT))
+    descriptor = plain.fileno()
+    poller.register(descriptor, select.EPOLLOUT)
+    yield descriptor
+    poller.modify(descriptor, select.EPOLLIN)
+    stream = context.wrap_socket(plain, server_hostname="127.0.0.1", do_handshake_on_connect=False)
+    steps: list[Callable[[], object]]
+    steps = [stream.do_handshake, lambda: stream.send(b"GET key\r\n"), stream.recv]
+    while steps:
         try:
-            reader, writer = await asyncio.open_connection("127.0.0.1", PORT, ssl=context)
-            writer.write(b"GET key\r\n")
-            if await reader.readline() == b"$-1\r\n":
-                return writer, time.monotonic(), failures
-            writer.close()
-        except OSError:
-            pass
-        await asyncio.sleep(0.1)
-    raise TimeoutError("the node does not serve")
+            reply = steps[0]()
+            del steps[0]
+        except ssl.SSLWantReadError:
+            yield descriptor
+    if reply != b"$-1\r\n":
+        raise ConnectionError(reply)
+    return stream
 
 
-def rush(certificate: str, clients: int, start: float) -> list[tuple[float, int]]:
-    """Connects `clients` at `start`. Returns each one's wait and failed tries."""
+def rush(certificate: str, clients: int, start: float) -> tuple[list[float], int, float]:
+    """Connects `clients` at `start`. Returns their waits, their failed tries and their CPU time.
 
-    async def connect_all() -> list[tuple[float, int]]:
-        context = ssl.create_default_context(cafile=certificate)
-        await asyncio.sleep(start - time.monotonic())
-        outcomes = await asyncio.gather(*(connect(context) for _ in range(clients)))
-        return [(served - start, failures) for _, served, failures in outcomes]
+    With asyncio, which takes 256 KiB for each, the clients would be far slower than the node.
+    """
+    context, poller = ssl.create_default_context(cafile=certificate), select.epoll()
+    talks: dict[int, Generator[int, None, ssl.SSLSocket]] = {}
+    streams: list[ssl.SSLSocket] = []
+    waits, failures = [], 0
+    time.sleep(max(0, start - time.monotonic()))
+    began = time.process_time()
+    while len(streams) < clients:
+        while len(streams) + len(talks) < clients:
+            new = talk(context, poller)
+            talks[next(new)] = new
+        for descriptor, _ in poller.poll():
+            try:
+                next(talks[descriptor])
+            except StopIteration as served:
+                waits.append(time.monotonic() - start)
+                streams.append(served.value)
+                poller.unregister(descriptor)
+                del talks[descriptor]
+            except OSError:
+                failures += 1
+                del talks[descriptor]
+                assert time.monotonic() < start + 30, "the node does not serve"
+    return waits, failures, time.process_time() - began
 
-    return asyncio.run(connect_all())
+
+def cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def main(folder: str, clients: int) -> None:
@@ -75,17 +109,24 @@ def main(folder: str, clients: int) -> None:
             own = [f"--name=n{node}", f"--dir={folder}/n{node}", f"--listen=127.0.0.1:{PORT + node}"]
             own.append(f"--peer-listen=127.0.0.1:{PORT + 10 + node}")
             nodes.append(subprocess.Popen(command + own, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-        rush(certificate, 1, 0)
+        rush(certificate, 1, time.monotonic())
         with multiprocessing.Pool(PROCESSES) as pool:
             start = time.monotonic() + 2
             shares = [(certificate, len(range(first, clients, PROCESSES)), start) for first in range(PROCESSES)]
-            outcomes = sorted(outcome for share in pool.starmap(rush, shares) for outcome in share)
+            rushes = pool.starmap_async(rush, shares)
+            time.sleep(start - time.monotonic())
+            node_cpu = -cpu_seconds(nodes[0].pid)
+            waits, failures, cpu = zip(*rushes.get(), strict=True)
+            node_cpu += cpu_seconds(nodes[0].pid)
     finally:
         for process in nodes:
             process.kill()
             process.wait()
-    median, last, failed = outcomes[clients // 2][0], outcomes[-1][0], sum(tries for _, tries in outcomes)
-    print(f"{clients} TLS clients: half were served in {median:.2f} s, and all in {last:.2f} s; {failed} tries failed")
+    served = sorted(wait for share in waits for wait in share)
+    print(
+        f"{clients} TLS clients: half were served in {served[clients // 2]:.2f} s, and all in {served[-1]:.2f} s; "
+        f"{sum(failures)} tries failed. CPU seconds: the node {node_cpu:.1f}, the clients {sum(cpu):.1f}."
+    )
 
 
 if __name__ == "__main__":

@@ -5,12 +5,15 @@ import contextlib
 import json
 import os
 import shlex
+import socket
 import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 HOST = "127.0.0.1"
@@ -26,6 +29,17 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     program = os.environ.get("ABREAST", f"{ROOT}/target/release/abreast")
     option("--abreast", type=os.path.abspath, default=program)
     option("--logs", type=Path, help="a folder in which to keep the nodes' logs")
+
+
+def add_load_options(parser: argparse.ArgumentParser) -> None:
+    """Those, and the options of `Cluster.load`."""
+    option = parser.add_argument
+    option("--rate", type=int, default=100_000, help="writes a second")
+    option("--preload", type=int, default=5_000_000, help="writes; each takes 200 bytes of memory")
+    option("--before", type=int, default=10, help="seconds of load before the fault")
+    option("--after", type=int, default=15, help="seconds of load after it")
+    option("--timeline", action="store_true", help="print the load's line for each second")
+    add_options(parser)
 
 
 @dataclass
@@ -48,10 +62,13 @@ class Cluster(contextlib.ExitStack):
         self.etcd: list[Server] = []
         self.commands: dict[str, str] = {}
 
+    def log_of(self, name: str) -> Path:
+        return Path(self.args.logs or self.folder) / f"{self.name}-{name}.log"
+
     def spawn(self, name: str, command: str) -> int:
         mode = "a" if name in self.commands else "w"
         self.commands[name] = command
-        with open((self.args.logs or self.folder) / f"{self.name}-{name}.log", mode) as log:
+        with open(self.log_of(name), mode) as log:
             process = subprocess.Popen(shlex.split(command), cwd=self.folder, stderr=log)
         self.enter_context(process)
         self.callback(process.kill)
@@ -91,6 +108,39 @@ class Cluster(contextlib.ExitStack):
         """Starts a node that has been killed."""
         name = f"n{self.nodes.index(node)}"
         node.pid = self.spawn(name, self.commands[name])
+
+    def load(self, options: list[str], begin_fault: Callable[[], None]) -> dict[str, Any]:
+        """Runs `abreast bench load`, calls `begin_fault` in due time, and returns the report."""
+        args, last = self.args, ""
+        command = [args.abreast, "bench", "load", f"{HOST}:{self.nodes[0].port}", "--json"]
+        command += ["--timeline", f"--preload={args.preload}", f"--rate={args.rate}", "--warmup=0"]
+        command += [f"--seconds={args.before + args.after}", *options]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as load:
+            for last in load.stdout or []:
+                if args.timeline and not last.startswith("{"):
+                    print(last, end="", flush=True)
+                if last.split()[:1] == [str(args.before - 1)]:
+                    begin_fault()
+        if not last.startswith("{"):
+            sys.exit("the load failed")
+        return dict(json.loads(last))
+
+
+def is_fresh(second: dict[str, Any]) -> bool:
+    return bool(second["writes"] > 0 and second["slow_writes"] <= second["writes"] / 100)
+
+
+def ask(connection: socket.socket, request: bytes) -> bytes:
+    connection.sendall(request + b"\r\n")
+    return connection.recv(4096) or b"-closed"
+
+
+def ask_anew(node: Server, request: bytes) -> bytes:
+    try:
+        with socket.create_connection((HOST, node.port), 10) as connection:
+            return ask(connection, request)
+    except OSError as error:
+        return f"-{error}".encode()
 
 
 def eventually(command: list[str]) -> str:

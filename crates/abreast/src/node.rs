@@ -114,8 +114,8 @@ pub(crate) struct Args {
     /// How much of their data, as primary, to have the nodes compare each minute.
     #[arg(long, value_name = "SIZE", default_value = "256MiB", env = "ABREAST_SCRUB_SLICE")]
     scrub_slice: ByteSize,
-    /// How much a second, as primary, to send to a node that is being rebuilt.
-    #[arg(long, value_name = "SIZE", default_value = "64MiB", env = "ABREAST_REBUILD_RATE")]
+    /// The most a second, as primary, to send to a node that is being rebuilt. It sends less if writes would be delayed.
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", env = "ABREAST_REBUILD_RATE")]
     rebuild_rate: ByteSize,
     /// How much log to keep for CHANGES and `backup --follow`, while the disk has room [default: 1GiB, from their first use on]
     #[arg(long, value_name = "SIZE", env = "ABREAST_KEEP_LOG")]

@@ -73,8 +73,8 @@ pub struct Tuning {
     /// How much log is kept for `CHANGES` and `abreast backup --follow`, while the disk has room. None
     /// is 1 GiB from their first use on.
     pub keep_log_bytes: Option<u64>,
-    /// Bytes a second at which a serving primary sends a checkpoint. It goes faster if the log
-    /// could not be kept for that long.
+    /// The most bytes a second at which a serving primary sends a checkpoint. It goes slower if
+    /// writes would be delayed, and faster if the log could not be kept for that long.
     pub rebuild_rate: u64,
     /// How many backups get the log from the primary itself. They pass it on to the rest.
     pub hubs: NonZeroUsize,
@@ -93,7 +93,7 @@ impl Default for Tuning {
             segment_bytes: 64 << 20,
             max_log_bytes: 4 << 30,
             keep_log_bytes: None,
-            rebuild_rate: 64 << 20,
+            rebuild_rate: 1 << 30,
             hubs: NonZeroUsize::new(3).expect("it is not 0"),
             checkpoint_interval: Duration::from_secs(60),
             scrub_interval: Duration::from_secs(60),

@@ -39,6 +39,14 @@ pub struct Backlog {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Bucket {
     next_turn: Duration,
+    ignores_slow_syncs: bool,
+}
+
+impl Bucket {
+    /// For work that sets its least rate by how long the log waits, and so need not pause for it too.
+    pub fn ignoring_slow_syncs() -> Self {
+        Self { ignores_slow_syncs: true, ..Self::default() }
+    }
 }
 
 /// What is known of one node's log. Times count from any fixed moment.
@@ -89,7 +97,8 @@ impl Governor {
         let share = (self.log_rate / backlog.slack_bytes as f64)
             .max(backlog.patience.as_secs_f64().recip());
         let rate = (backlog.bytes as f64 * share).max(backlog.least_rate as f64);
-        let turn = bucket.next_turn.max(now.saturating_sub(MOST_CREDIT)).max(self.yield_until);
+        let yield_until = if bucket.ignores_slow_syncs { Duration::ZERO } else { self.yield_until };
+        let turn = bucket.next_turn.max(now.saturating_sub(MOST_CREDIT)).max(yield_until);
         bucket.next_turn = turn + Duration::from_secs_f64(bytes as f64 / rate);
         turn.saturating_sub(now)
     }

@@ -5,6 +5,7 @@ mod lock;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use abreast_log::{Batch, Draft, Epoch, EpochId, Mark, Position};
 use abreast_replication::{
@@ -294,6 +295,14 @@ impl Driver {
         let roomiest = backups().filter(|m| m.reachable).map(allowance_of).max();
         let theirs = roomiest.or_else(|| backups().map(allowance_of).min());
         own.allowance().min(theirs.unwrap_or(UNLIMITED))
+    }
+
+    /// How long a write now waits for its commit, or would if there were one. None unless this node,
+    /// which is `name`, serves as primary.
+    pub(crate) fn commit_delay(&self, name: Name) -> Option<Duration> {
+        let leadership =
+            self.leadership.as_ref().filter(|_| self.machine.primary() == Some(name))?;
+        Some(leadership.commit_delay(clock::now()).max(self.machine.quickest_round_trip()))
     }
 
     /// How the disks stand of the other members that are in touch.

@@ -88,6 +88,12 @@ impl Sender {
         self.flush().await
     }
 
+    /// The same, for a link that is faster than compression.
+    pub(crate) async fn send_uncompressed(&mut self, data: &[u8]) -> io::Result<()> {
+        self.put_frame(data, data.len());
+        self.flush().await
+    }
+
     pub(crate) fn put(&mut self, message: &impl Serialize) {
         self.put_frame(&postcard::to_allocvec(message).expect("plain data"), 0);
     }

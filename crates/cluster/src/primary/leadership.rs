@@ -1,6 +1,7 @@
 //! What a node holds while it leads: what to mark, and when to refuse writes.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ pub(crate) const IDLE_TICK: Duration = Duration::from_millis(10);
 const FULL_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 /// The least between checkpoints that are taken early, to free memory.
 const EARLY_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
+/// For how long one commit says how long the next would take.
+const COMMIT_MEMORY: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(crate) struct Leadership {
@@ -27,9 +30,11 @@ pub(crate) struct Leadership {
     closed: bool,
     /// It has been closed, and the state machine is yet to hear that the log has every record.
     closing: bool,
-    /// Batches sealed since the first lease and not yet committed, and their size.
-    uncommitted: VecDeque<BatchHeader>,
+    /// Batches sealed since the first lease and not yet committed, each with its time, and their size.
+    uncommitted: VecDeque<(BatchHeader, Time)>,
     uncommitted_bytes: usize,
+    /// When the last committed batch was sealed, and when it was committed.
+    last_commit: Range<Time>,
     sealed: Position,
     /// The last record that was made only for its time, or to carry a point.
     ticked: Position,
@@ -102,6 +107,7 @@ impl Leadership {
             closing: false,
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
+            last_commit: Range::default(),
             sealed: end.position,
             ticked: end.position,
             filled_at_seal: 0,
@@ -215,7 +221,7 @@ impl Leadership {
             };
         }
         if self.service.is_some() {
-            self.uncommitted.extend(batches.iter().map(Batch::header));
+            self.uncommitted.extend(batches.iter().map(|batch| (*batch.header(), now)));
             self.uncommitted_bytes += bytes;
             self.admission.note_seal(bytes);
             self.update_overload();
@@ -240,7 +246,7 @@ impl Leadership {
             || age >= FULL_CHECKPOINT_INTERVAL && service.is_full();
         let is_wanted = age >= EARLY_CHECKPOINT_INTERVAL
             && service.store.wants_checkpoint()
-            && self.uncommitted.iter().all(|batch| batch.point == Point::Plain);
+            && self.uncommitted.iter().all(|(batch, _)| batch.point == Point::Plain);
         // A wipe that is held up passes the others only once it has a checkpoint of its own.
         let is_welcome = || !service.store.is_congested() || service.store.is_wipe_held_up();
         self.unchecked_bytes >= service.store.checkpoint_bytes()
@@ -259,14 +265,25 @@ impl Leadership {
     /// Makes committed writes readable, which acknowledges them. False if replay has to.
     pub(crate) fn publish(&mut self, through: Position) -> bool {
         let Some(service) = &self.service else { return false };
-        while let Some(header) = self.uncommitted.front().filter(|h| h.end.position <= through) {
+        while let Some((header, sealed_at)) = self.uncommitted.front()
+            && header.end.position <= through
+        {
             service.store.publish(header);
+            self.last_commit = *sealed_at..clock::now();
             self.uncommitted_bytes -= header.batch_size();
             self.admission.note_commit(header.batch_size());
             self.uncommitted.pop_front();
         }
         self.update_overload();
         true
+    }
+
+    /// How long the last batch waited for its commit, if that was just now, or the oldest that still waits.
+    pub(crate) fn commit_delay(&self, now: Time) -> Duration {
+        let Range { start, end } = self.last_commit;
+        let last =
+            if now < end + COMMIT_MEMORY { end.saturating_sub(start) } else { Duration::ZERO };
+        self.uncommitted.front().map_or(last, |(_, sealed)| last.max(now.saturating_sub(*sealed)))
     }
 
     /// Tells admission control how the backups are doing.
@@ -299,7 +316,7 @@ impl Leadership {
 
     /// The uncommitted log behind its first batch. One large record is no overload.
     fn queued_bytes(&self) -> usize {
-        self.uncommitted_bytes - self.uncommitted.front().map_or(0, BatchHeader::batch_size)
+        self.uncommitted_bytes - self.uncommitted.front().map_or(0, |(first, _)| first.batch_size())
     }
 
     /// The bounds on the queues cannot wait for a tick. The service asks the store about its own.

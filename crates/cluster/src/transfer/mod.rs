@@ -10,6 +10,7 @@
 //! A receiver that takes the log beside the copy must have the log that follows it too. If it has no
 //! room for that, the rounds are no longer paced, and at last it leaves the log to the others.
 
+mod pace;
 pub(crate) mod receive;
 pub(crate) mod send;
 

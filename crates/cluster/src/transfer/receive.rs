@@ -20,8 +20,6 @@ use crate::space::accounting::DiskSpace;
 use crate::wal::flush;
 use crate::{Error, clock};
 
-/// The receiver syncs this often, so that the log's syncs never queue behind a mountain of it.
-const SYNC_SIZE: u64 = 8 * CHUNK_SIZE;
 /// How long a node that had no room waits for some, before it asks whether the data has shrunk.
 const ROOM_WAIT: Duration = Duration::from_secs(60);
 
@@ -145,7 +143,7 @@ async fn take_rounds(
             (Part::End(mark), _) => {
                 claim.set(0);
                 rounds += 1;
-                let new = Some(std::mem::take(&mut new)).filter(|_| rounds > 1);
+                let new = std::mem::take(&mut new);
                 if !keep_alive(shared, stream, is_whole(shared, dir, mark, new)).await? {
                     link.sender.send(&Receipt::Damaged).await?;
                     return Err(io::Error::other("its files are damaged"));
@@ -227,38 +225,35 @@ async fn save_file(
 ) -> io::Result<u64> {
     // On a full disk the copy is given up, and leaves the reserve to the log.
     let file = shared.options.storage.vfs.open(path, Open::CreateNew)?;
-    let mut written = 0;
+    let (mut written, mut written_back) = (0, 0);
     while written < size {
         let chunk = shared.receive_frame(stream, &mut link.receiver).await?.data()?;
         file.write_all_at(&chunk, written)?;
         shared.handle(Input::StreamProgress(stream));
         written += chunk.len() as u64;
         claim.set(claim.bytes.saturating_sub(chunk.len() as u64));
-        if written % SYNC_SIZE == 0 {
-            // Not crash-tested: it only spreads the writing over time.
-            file.sync()?;
+        // So a sync of the log never waits behind much of it.
+        if written - written_back >= CHUNK_SIZE {
+            file.write_back(std::slice::from_ref(&(written_back..written)));
+            written_back = written;
         }
     }
     file.sync().map(|()| written)
 }
 
-/// The sender only copies its files, and may not know that they have rotted. So every byte is read:
-/// all after the first round, and after a later one, which has to be short, the files that are `new`.
+/// The sender only copies its files, and may not know that they have rotted. So every byte of those that
+/// are `new` in this round is read, and compared with its checksum.
 async fn is_whole(
     shared: &Shared,
     dir: &Path,
     mark: Mark,
-    new: Option<BTreeSet<String>>,
+    new: BTreeSet<String>,
 ) -> io::Result<bool> {
     let (engine, dir) = (Arc::clone(&shared.options.storage.engine), dir.to_owned());
     let secret = shared.hash_secret;
-    let inspect = move || match new {
-        None => abreast_store::inspect(&*engine, &dir, &secret)
-            .map(|found| found.mark == mark && found.damaged_file().is_none()),
-        Some(new) => abreast_store::end_of(&*engine, &dir, &secret, &new).map(|end| end == mark),
-    };
+    let inspect = move || abreast_store::end_of(&*engine, &dir, &secret, &new);
     match tokio::task::spawn_blocking(inspect).await? {
-        Ok(is_whole) => Ok(is_whole),
+        Ok(end) => Ok(end == mark),
         Err(error) if error.is_damage() => Ok(false),
         Err(error) => Err(io::Error::other(error)),
     }

@@ -9,7 +9,9 @@ use abreast_log::Mark;
 use abreast_replication::{Input, StreamId};
 use abreast_store::{Backlog, Bucket, CopyGuard, Export, ExportedFile, Store};
 
-use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt};
+use super::pace::Pace;
+use super::{Part, RETRY_PAUSE, Receipt};
+use crate::clock;
 use crate::digests::{Case, Lineage};
 use crate::link::Flow;
 use crate::link::Link;
@@ -27,9 +29,21 @@ struct Round<'a> {
     unsent_bytes: u64,
     room_for_log: u64,
     bucket: Bucket,
+    pace: Pace,
 }
 
 impl Round<'_> {
+    async fn wait_for_turn(&mut self, shared: &Shared, bytes: u64) {
+        let commit_delay = shared.inspect(|driver| driver.commit_delay(shared.name));
+        self.pace.note_chunk(clock::now(), bytes, commit_delay.unwrap_or_default());
+        // With no lease there are no writes to spare, and they may be waiting for this.
+        let pause = commit_delay.map_or(Duration::ZERO, |_| self.delay(shared, bytes));
+        // Even a sleep of no time lasts until the timer's next millisecond.
+        if !pause.is_zero() {
+            tokio::time::sleep(pause).await;
+        }
+    }
+
     /// How long to wait before the next `bytes`. If the log behind the checkpoint outgrew its room,
     /// the transfer would need another round. So it should end with half of that room to spare.
     fn delay(&mut self, shared: &Shared, bytes: u64) -> Duration {
@@ -38,7 +52,7 @@ impl Round<'_> {
             bytes: self.unsent_bytes,
             slack_bytes: (self.room_for_log / 2).saturating_sub(log_bytes),
             patience: Duration::MAX,
-            least_rate: shared.options.tuning.rebuild_rate,
+            least_rate: self.pace.rate(),
         };
         self.unsent_bytes -= bytes;
         self.store.delay(&mut self.bucket, backlog, bytes)
@@ -148,8 +162,9 @@ async fn send_round(
     link.sender.send(&Part::Begin(total)).await?;
     link.receiver.receive::<Receipt>().await?;
     let room_for_log = if is_paced { shared.room_for_log() } else { 0 };
-    let bucket = Bucket::default();
-    let mut round = Round { store, mark, unsent_bytes: total, room_for_log, bucket };
+    let bucket = Bucket::ignoring_slow_syncs();
+    let pace = Pace::new(clock::now(), shared.options.tuning.rebuild_rate);
+    let mut round = Round { store, mark, unsent_bytes: total, room_for_log, bucket, pace };
     for file in new {
         send_file(shared, link, file, &mut round).await?;
     }
@@ -165,18 +180,20 @@ async fn send_file(
     round: &mut Round<'_>,
 ) -> io::Result<()> {
     link.sender.send(&Part::File { name: file.name.clone(), size: file.size }).await?;
-    for offset in (0..file.size).step_by(CHUNK_SIZE as usize) {
-        let chunk = file.read(offset, CHUNK_SIZE).map_err(abreast_store::Error::from);
+    let mut offset = 0;
+    while offset < file.size {
+        let chunk = file.read(offset, round.pace.chunk_size()).map_err(abreast_store::Error::from);
         if chunk.as_ref().is_err_and(abreast_store::Error::is_damage) {
             // No object may depend on a bad sector, and then the run is only rewritten.
             round.store.look_for_damage().map_err(|error| report(shared, error))?;
         }
         let chunk = chunk.map_err(io::Error::other)?;
-        // With no lease there are no writes to spare, and they may be waiting for this.
-        if shared.machine(|it| it.primary()) == Some(shared.name) {
-            tokio::time::sleep(round.delay(shared, chunk.len() as u64)).await;
+        round.wait_for_turn(shared, chunk.len() as u64).await;
+        match round.pace.is_worth_compressing() {
+            true => link.sender.send_data(&chunk).await?,
+            false => link.sender.send_uncompressed(&chunk).await?,
         }
-        link.sender.send_data(&chunk).await?;
+        offset += chunk.len() as u64;
     }
     Ok(())
 }

@@ -122,6 +122,12 @@ impl Node {
         link.returned.map(|_| link.round_trip)
     }
 
+    /// The least of those among the peers that are heard, and on which a write could be saved.
+    pub fn quickest_round_trip(&self) -> Duration {
+        let heard = self.possible_backers().filter(|peer| self.live_report(peer).is_some());
+        heard.filter_map(|peer| self.round_trip(peer.name)).min().unwrap_or_default()
+    }
+
     /// What a round trip to `name` takes beyond the little that timeouts allow for, if it is heard.
     pub fn delay(&self, name: Name) -> Duration {
         let link = self.live_links().find(|(peer, _)| *peer == name);
