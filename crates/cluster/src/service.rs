@@ -17,6 +17,8 @@ use crate::{ClockTrust, ClusterClock, Moment, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
 const MAX_LAG: Duration = Duration::from_millis(1950);
+/// What is left of that when a lease ends.
+const RENEWAL_WAIT: Duration = Duration::from_millis(1450);
 /// A few records of this size would use up the reserve for the log.
 const LARGE_RECORD_BYTES: usize = 4 << 20;
 
@@ -91,6 +93,15 @@ impl Service {
     pub fn may_read(&self) -> Result<(), Unavailable> {
         self.check_current()?;
         if self.is_outvoted.load(SeqCst) { Err(Unavailable::Outvoted) } else { Ok(()) }
+    }
+
+    /// Whether a read that is [`Stale`](Unavailable::Stale) should ask again soon, and not be refused.
+    ///
+    /// A lease is short so that failovers are quick, and lapses whenever heartbeats are half a second
+    /// late. A primary should not refuse reads any sooner than a backup that has heard nothing.
+    pub fn expects_renewal(&self) -> bool {
+        let valid_until = Duration::from_nanos(self.valid_until.load(SeqCst));
+        self.sequencer.is_some() && clock::now() < valid_until + RENEWAL_WAIT
     }
 
     /// Whether the lease or the freshness holds, which is enough for work that uses no data.

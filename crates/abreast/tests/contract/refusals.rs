@@ -1,7 +1,7 @@
 //! Each error that says what was written, brought about for real.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::common::{Cluster, Connection, wait_until};
 use crate::{after, noise};
@@ -111,6 +111,24 @@ fn a_block_does_not_run_without_a_watch_that_was_refused() {
     let replies = client.pipeline(&[&format!("WATCH a {long}"), "MULTI", "DEL a", "AT 0 0 EXEC"]);
     assert_eq!(replies.list()[3].code(), "EXECABORT");
     assert_eq!(client.ask("GET a"), "1");
+}
+
+#[test]
+fn a_primary_whose_lease_lapses_refuses_no_read_sooner_than_a_backup_would() {
+    let mut cluster = Cluster::start(2);
+    let (mut writer, mut reader) = (cluster.connect(0), cluster.connect(0));
+    assert_eq!(writer.ask("SET a 1"), "OK");
+    let paused_at = Instant::now();
+    cluster.pause(1);
+    wait_until("the lease lapses", || writer.ask("DEL nothing").code() == "NOREPLICAS");
+    reader.queue_raw("PING\r\nGET a\r\n").flush().unwrap();
+    assert_eq!(reader.receive(), "PONG");
+    cluster.resume(1);
+    let reply = reader.receive();
+    assert!(reply == "1" || paused_at.elapsed() > MAX_LAG * 3 / 4, "{reply}");
+
+    cluster.kill(1);
+    wait_until("reads stop waiting", || cluster.connect(0).ask("GET a").code() == "MASTERDOWN");
 }
 
 #[test]

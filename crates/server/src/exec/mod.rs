@@ -107,7 +107,7 @@ pub(crate) enum Outcome<E> {
     Refused(&'static str),
     /// It has to wait until the primary takes writes again.
     Overloaded,
-    /// It has to wait until the node knows whether it was paused, which is soon.
+    /// It has to wait until the node knows whether it was paused, or has lost its lease for good, which is soon.
     Waking,
     /// It depends on the time, and has to wait until a peer has borne the primary's clock out.
     ClockHeld,
@@ -169,6 +169,7 @@ pub(crate) fn execute<J: Job>(
             Ok(clock) => clock,
             Err(Unavailable::Overloaded) => return Outcome::Overloaded,
             Err(Unavailable::Waking) => return Outcome::Waking,
+            Err(Unavailable::Stale) if service.expects_renewal() => return Outcome::Waking,
             Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
         };
         let (store, now_ms) = (&*service.store, || admission.now_ms(service));

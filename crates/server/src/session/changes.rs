@@ -50,6 +50,7 @@ impl Session {
         match service.may_read() {
             Ok(()) => {}
             Err(Unavailable::Waking) => return Err(Pause::Overload),
+            Err(Unavailable::Stale) if service.expects_renewal() => return Err(Pause::Overload),
             Err(Unavailable::Ended) if flags.outlasts_service => return Err(Pause::NextService),
             Err(why) => return self.error(errors::unavailable(why, false)),
         }
