@@ -6,8 +6,9 @@
 //! delay-based congestion control. A slow disk or link at the receiver delays nobody, and holds the
 //! transfer back through TCP.
 //!
-//! The delay may also rise for other reasons. The rate then falls to its least, where the transfer cannot
-//! be the cause, and the usual delay is measured again.
+//! The delay also rises for other reasons, which must not starve the transfer. So after a stall the rate
+//! soon returns to just under its recent best. And a delay that stays when the rate is a small part of
+//! that becomes the usual one.
 //!
 //! It has no clock and does no I/O. `journal/decisions/rebuild-rate.md` has the measurements.
 
@@ -19,13 +20,11 @@ use super::CHUNK_SIZE;
 
 /// The rate changes this often.
 const INTERVAL: Duration = Duration::from_millis(25);
-/// How long it takes to measure the usual delay.
-const CALIBRATION: Duration = Duration::from_millis(100);
 /// The transfer may add this much to the delay, or double it if that is more.
 const TOLERANCE: Duration = Duration::from_millis(4);
-/// What the rate is multiplied by in one interval.
-const RISE: f64 = 1.05;
-const FALL: f64 = 0.8;
+/// The fractions by which the rate changes in one interval.
+const LEAST_STEP: f64 = 0.005;
+const MOST_STEP: f64 = 0.25;
 /// Bytes a second that are taken to delay nobody.
 const LEAST_RATE: f64 = (1 << 20) as f64;
 /// Above this, compression would be slower than the link.
@@ -45,19 +44,18 @@ struct Interval {
 
 #[derive(Debug)]
 pub(super) struct Pace {
-    /// All four are in bytes a second.
+    /// These five are in bytes a second.
     rate: f64,
     most_rate: f64,
     achieved_rate: f64,
-    /// It rises quickly up to this rate, which was lately harmless, or until the delay first does too. So
-    /// one stall costs little, however long it is.
-    safe_rate: Option<f64>,
-    /// It is at the least rate, to measure the usual delay.
-    is_calibrating: bool,
-    usual_delay: Duration,
-    /// The delay, averaged over about a second.
-    recent_delay: Duration,
-    was_late: bool,
+    /// The highest that has lately delayed nobody.
+    best_rate: f64,
+    /// The highest that ever has.
+    peak_rate: f64,
+    /// The fraction by which the rate rises next. It is small after a delay, and then grows.
+    step: f64,
+    /// None until the first interval has ended.
+    usual_delay: Option<Duration>,
     interval: Interval,
 }
 
@@ -67,11 +65,10 @@ impl Pace {
             rate: LEAST_RATE,
             most_rate: most_rate as f64,
             achieved_rate: 0.0,
-            safe_rate: None,
-            is_calibrating: true,
-            usual_delay: Duration::ZERO,
-            recent_delay: Duration::ZERO,
-            was_late: false,
+            best_rate: 0.0,
+            peak_rate: 0.0,
+            step: MOST_STEP,
+            usual_delay: None,
             interval: Interval { began: now, ..Interval::default() },
         }
     }
@@ -102,7 +99,7 @@ impl Pace {
         interval.chunks += 1;
         interval.total_delay += delay;
         let length = now - interval.began;
-        if length >= if self.is_calibrating { CALIBRATION } else { INTERVAL } {
+        if length >= INTERVAL {
             self.achieved_rate = interval.bytes as f64 / length.as_secs_f64();
             let delay = interval.total_delay / interval.chunks;
             *interval = Interval { began: now, ..Interval::default() };
@@ -111,27 +108,31 @@ impl Pace {
     }
 
     fn adjust(&mut self, delay: Duration) {
-        if std::mem::take(&mut self.is_calibrating) {
-            (self.usual_delay, self.recent_delay) = (delay, delay);
+        let usual = self.usual_delay.unwrap_or(delay);
+        let limit = usual + usual.max(TOLERANCE);
+        tracing::trace!(self.rate, self.achieved_rate, ?delay, ?usual, "pacing a copy");
+        let is_blameless = self.rate <= (self.peak_rate / 16.0).max(LEAST_RATE);
+        self.usual_delay = Some(match is_blameless {
+            true => delay.clamp(usual, limit),
+            // It was learned at a worse time.
+            false if delay < usual / 4 => usual - usual / 64,
+            false => usual,
+        });
+        // It halves in 0.4 s of delay, and otherwise in 9 s.
+        self.best_rate *= if delay > limit && !is_blameless { 0.96 } else { 0.998 };
+        if delay <= (usual + limit) / 2 {
+            self.best_rate = self.best_rate.max(self.achieved_rate.min(self.rate));
+            self.peak_rate = self.peak_rate.max(self.best_rate);
         }
-        // It may have been measured at a bad moment.
-        self.recent_delay = (self.recent_delay * 39 + delay) / 40;
-        self.usual_delay = self.usual_delay.min(self.recent_delay * 3 / 2);
 
-        let is_late = delay > self.usual_delay + self.usual_delay.max(TOLERANCE);
-        tracing::trace!(self.rate, self.achieved_rate, ?delay, ?self.usual_delay, "pacing a copy");
-        if is_late {
-            if !self.was_late {
-                self.safe_rate = Some(self.rate.max(self.safe_rate.unwrap_or(0.0)) * FALL);
-            }
-            self.rate = (self.rate * FALL).max(LEAST_RATE);
-            self.is_calibrating = self.rate <= LEAST_RATE;
+        if delay > limit {
+            (self.rate, self.step) = ((self.rate * (1.0 - MOST_STEP)).max(LEAST_RATE), LEAST_STEP);
         // A rate far above what is achieved would take long to come down to where it has any effect.
         } else if self.rate < self.most_rate.min(2.0 * self.achieved_rate) {
-            let quickly = (self.rate / FALL).min(self.safe_rate.unwrap_or(f64::MAX));
-            self.rate = quickly.max(self.rate * RISE);
+            let returning = (self.rate * 2.0).min(self.best_rate * 0.8);
+            self.rate = returning.max(self.rate * (1.0 + self.step));
+            self.step = (self.step * 1.15).min(MOST_STEP);
         }
-        self.was_late = is_late;
     }
 }
 
@@ -204,6 +205,14 @@ mod tests {
         model.run(100.0 * MB, |_| 1);
         let (_, wait_ms) = model.run(100.0 * MB, |_| 1);
         assert!(wait_ms < 20.0, "{wait_ms} ms");
+    }
+
+    #[test]
+    fn frequent_stalls_do_not_starve_it() {
+        let slot = |now: Time| (now.as_millis() / 30).to_le_bytes();
+        let stalls = |now| if xxhash_rust::xxh3::xxh3_64(&slot(now)) % 100 < 8 { 20 } else { 1 };
+        let (share, _) = Model::new(u64::MAX).run(400.0 * MB, stalls);
+        assert!(share > 0.4, "{share}");
     }
 
     #[test]
