@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 use self::coverage::{Coverage, Until};
 use self::log_source::CannotFollow;
-use crate::admin::requests;
+use crate::admin::{requests, verify};
 use crate::data_dir::format;
 use crate::data_dir::write_json;
 use crate::runtime::shared::Shared;
@@ -240,7 +240,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
                 first.as_ptr() == Arc::as_ptr(&driver.store) && !driver.machine.is_being_rebuilt()
             })
         };
-        let point = requests::mark_verify_point(shared).await?;
+        let point = verify::mark_verify_point(shared).await?;
         let exporter = Arc::clone(shared);
         let exporting = tokio::task::spawn_blocking(move || export(&exporter, point.position));
         // The export itself waits for a checkpoint that is being committed, and that may hang.
@@ -248,7 +248,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
         let exported = exported.map_err(|_| BackupError::NoCheckpoint)?;
         let Export { mark, files } = exported.map_err(io::Error::other)??;
         if point == mark.into() && is_same_store() {
-            let verification = requests::gather_digests(shared, point).await;
+            let verification = verify::gather_digests(shared, point).await;
             if !is_same_store() {
                 continue;
             }
@@ -289,7 +289,7 @@ fn export(shared: &Shared, position: Position) -> Result<Export, BackupError> {
 
 /// Returns the store once its last checkpoint has every write acknowledged before the call.
 pub(crate) async fn fresh_checkpoint(shared: &Arc<Shared>) -> Result<Arc<Store>, BackupError> {
-    let (point, shared) = (requests::mark_verify_point(shared).await?, Arc::clone(shared));
+    let (point, shared) = (verify::mark_verify_point(shared).await?, Arc::clone(shared));
     let waiting = tokio::task::spawn_blocking(move || wait_for_checkpoint(&shared, point.position));
     waiting.await.map_err(io::Error::other)?
 }

@@ -5,3 +5,5 @@ pub(crate) mod failovers;
 pub(crate) mod hold_log;
 pub(crate) mod requests;
 pub(crate) mod status;
+pub(crate) mod trust;
+pub(crate) mod verify;

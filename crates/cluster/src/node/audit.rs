@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use abreast_replication::{Command, LogId, Name, Status, StoreHealth};
 
-use crate::admin::requests;
+use crate::admin::{requests, trust, verify};
 use crate::digests::Ruling;
 use crate::node::maintenance;
 use crate::runtime::shared::Shared;
@@ -58,7 +58,7 @@ pub(crate) async fn keep_clearing_doubts(shared: &Arc<Shared>) {
             continue;
         }
         let ruling = shared.events.digests.lock().last_ruling().clone();
-        if let Ok(point) = requests::mark_verify_point(shared).await {
+        if let Ok(point) = verify::mark_verify_point(shared).await {
             clear_doubt(shared, doubt, ruling, point).await;
             (tried, pause) = (clock::now(), LONGEST_PAUSE.min(2 * pause + Duration::from_secs(1)));
         }
@@ -75,7 +75,7 @@ fn is_following(shared: &Shared) -> bool {
 
 async fn clear_doubt(shared: &Arc<Shared>, doubt: u64, ruling: Ruling, point: LogId) {
     tracing::warn!("`abreast trust` passed this node over: comparing its data with the others'");
-    let verification = requests::gather_digests(shared, point).await;
+    let verification = verify::gather_digests(shared, point).await;
     let (status, doubt_now) =
         shared.inspect(|driver| (driver.machine.status(), driver.machine.doubt()));
     let health = judge(&verification, &status, shared.name);
@@ -99,7 +99,7 @@ fn record(
     }
     shared.events.digests.lock().abide_by(ruling);
     let own =
-        requests::healths(&shared.machine(|it| it.status()).members).find(|it| it.0 == shared.name);
+        trust::healths(&shared.machine(|it| it.status()).members).find(|it| it.0 == shared.name);
     if health == StoreHealth::Wrong {
         requests::overrule(shared, health, None)?;
     } else if own.is_some_and(|(_, health)| health != StoreHealth::Wrong) {
@@ -118,11 +118,11 @@ fn judge(verification: &Verification, status: &Status, me: Name) -> Option<Store
         member.digest.clone().ok()
     };
     let own = digest_of(me)?;
-    let sound = requests::healths(&status.members).filter(|(_, it)| *it == StoreHealth::Sound);
+    let sound = trust::healths(&status.members).filter(|(_, it)| *it == StoreHealth::Sound);
     let mut agreements = sound.filter_map(|(name, _)| Some(digest_of(name)? == own));
     let first = agreements.next()?;
     let is_doubted = |name| status.config.as_ref().and_then(|it| it.member(name)?.doubt).is_some();
-    let stopped = requests::healths(&status.members).filter(|(_, it)| *it == StoreHealth::Suspect);
+    let stopped = trust::healths(&status.members).filter(|(_, it)| *it == StoreHealth::Suspect);
     let down = status.members.iter().filter(|it| !it.reachable).map(|it| it.name);
     let has_ally = (stopped.map(|(name, _)| name).chain(down))
         .any(|name| !is_doubted(name) && digest_of(name).is_none_or(|it| it == own));

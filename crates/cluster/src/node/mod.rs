@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::admin::archive::{self, Archive, BackupError};
 use crate::admin::requests::{self, Request};
+use crate::admin::{trust, verify};
 use crate::backup::replayer::Replayer;
 use crate::balancer::Balancers;
 use crate::clock;
@@ -253,8 +254,8 @@ impl Node {
 
     /// Has every member digest its whole state at one position.
     pub async fn verify(&self) -> Result<Verification, RequestError> {
-        let point = requests::mark_verify_point(&self.shared).await?;
-        Ok(requests::gather_digests(&self.shared, point).await)
+        let point = verify::mark_verify_point(&self.shared).await?;
+        Ok(verify::gather_digests(&self.shared, point).await)
     }
 
     /// Holds a checkpoint with every write acknowledged so far, whose digest the primary shares.
@@ -315,13 +316,13 @@ impl Node {
     /// Declares a member's data wrong, so that it is replaced by a copy of the primary's. Its old
     /// data is kept. Returns when the rebuild has been ordered.
     pub async fn rebuild(&self, name: String) -> Result<(), RequestError> {
-        requests::rebuild(&self.shared, parse(name)?).await
+        trust::rebuild(&self.shared, parse(name)?).await
     }
 
     /// Declares a member's data right, where the nodes disagree. Those on other sides are rebuilt
     /// and keep their old data. Returns their names, when that has been ordered.
     pub async fn trust(&self, name: String) -> Result<Vec<String>, RequestError> {
-        let rebuilt = requests::trust(&self.shared, parse(name)?).await?;
+        let rebuilt = trust::trust(&self.shared, parse(name)?).await?;
         Ok(rebuilt.iter().map(Name::to_string).collect())
     }
 
