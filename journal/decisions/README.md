@@ -46,6 +46,7 @@
 - [One I/O governor](io-governor.md)
 - [The keyed hash](keyed-hash.md)
 - [Notifications come from an observing view and a table of rules](keyspace-notifications.md)
+- [Reads while a lease has lapsed](lapsed-lease.md)
 - [The load generator](load-generator.md)
 - [Headers without locks, and prefetches in bursts](lock-free-headers.md)
 - [Restoring to any position](log-archive.md)
@@ -69,6 +70,7 @@
 - [Plan, then run: the path from the input to the sequencer](plan-then-run.md)
 - [Messages through the log, a cursor and a mailbox](pubsub.md)
 - [A CI that is strict, and runs many tests at once](quick-strict-ci.md)
+- [The rate of a rebuild](rebuild-rate.md)
 - [A record for each key, and text by words](records-and-words.md)
 - [Reloading users and certificates](reloading.md)
 - [RENAME of a huge key](rename.md)

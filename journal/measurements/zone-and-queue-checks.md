@@ -34,7 +34,7 @@ As a control, `--no-zones --layouts aabc --faults cut_then_destroy` failed as it
 - **140 writes got `NOREPLICAS` while every backup's disk was slow** (`slow_backups`, P11), on `c3cde172`. The scene passed on `7c9bd1e6` and `1dd85c91`.
 - **Healthy nodes refused reads for up to 1 s during `down_to_two`** (`serving`), on `1dd85c91`: 113 reads in seed 81754 with `--memory 64`, and 4 in seed 81755 with `--memory 256`.
   These two and `slow_backups` failed within the same 15 s, when too many checks shared eight cores and the load was about 420. So starved CPUs are the likely cause, which is not proven.
-  Six more such faults, at a load of about 50, met no refusal. The checks are unchanged.
+  Six more such faults, at a load of about 50, met no refusal. The checks are unchanged. [The cause was found later](../decisions/lapsed-lease.md).
 
 ## The runs that came before the last
 

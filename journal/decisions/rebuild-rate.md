@@ -1,0 +1,33 @@
+# The rate of a rebuild
+
+## The problem
+
+A checkpoint went to an empty node at a fixed 64 MiB a second, which is 25 minutes for 100 GB. A higher fixed rate is no answer: on a link of 400 Mbit/s even that one made nine writes in ten slow.
+The receiver then checked the copy by decoding and digesting every object on one thread, though nothing used the digest.
+
+## What was built
+
+The rate follows the *delay*: how long the last batch waited for its commit, or the quickest round trip to a backup if that is longer. A queue on the primary's link, a busy disk and a shortage of cores all show there.
+The receiver writes each MiB back as it comes, instead of syncing every 8, and checks the copy by its checksums. Chunks are 2 ms of the rate, so that one cannot fill a slow link's queue. Above 128 MiB a second they are not compressed.
+
+## What was tried
+
+Three nodes of the `quick` profile on a busy machine, with `scripts/bench-rebuild.py`. The slow link is `tc qdisc add dev lo root tbf rate 400mbit burst 128kb latency 200ms`.
+A write passes that one queue four times, where on a real primary it would twice. The data was in memory, with 3,000 writes a second. One run each.
+
+| rule | MB/s over the slow link | writes over 20 ms |
+| --- | --- | --- |
+| 64 MiB a second | 38 | 90% |
+| up 5% or down 20% every 25 ms | 31 | 20% |
+| the same, with steps that start at 0.5% after a delay and then grow (chosen) | 28 | 8% |
+
+- **The first version was slower than the fixed rate** on a disk that others were using too: 33 to 41 MB/s against 54. The guess was that noise in the delay kept cutting the rate.
+  A trace showed that it was the governor, which stops all background work for 50 ms after any slow sync. The delay already has those syncs in it, so transfers are now exempt. That gave 69.
+- **Noise can starve a rule that only multiplies.** In the model of `pace.rs`, a delay that jumps between 8 and 40 ms by itself left 2% of the link to a version that averaged the usual delay.
+  It now learns the peaks, but only while its rate is a sixteenth of the best or less, so that it never takes its own queue for the usual. That leaves it 76%.
+
+## Limits
+
+- If the spare capacity falls to under a sixteenth in mid-transfer, the queue is taken for the usual delay, and the link stays full.
+- A node that catches up from the log, which is kept up to 4 GiB for it, is not paced.
+- Nothing watches reads that wait for the primary's disk, except as far as the log's syncs wait too.
