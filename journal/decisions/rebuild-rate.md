@@ -31,3 +31,9 @@ A write passes that one queue four times, where on a real primary it would twice
 - If the spare capacity falls to under a sixteenth in mid-transfer, the queue is taken for the usual delay, and the link stays full.
 - A node that catches up from the log, which is kept up to 4 GiB for it, is not paced.
 - Nothing watches reads that wait for the primary's disk, except as far as the log's syncs wait too.
+
+## A race that the tests found on the way
+
+`scrub::a_rebuild_of_the_primary_does_not_choose_among_backups_that_differ` failed once: a node with the right data was rebuilt. `trust` had put it in doubt, and it began its comparison just before the wrong primary was condemned.
+It took that primary's digest, and waited 10 s for another member's. By then the primary had been rebuilt and was sound, so its old digest counted as a sound store's. The same race could have cleared a wrong store.
+A digest now counts only if its member still gives it when the comparison ends. No test forces that order of events.

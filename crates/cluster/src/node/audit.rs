@@ -7,7 +7,7 @@ use std::time::Duration;
 use abreast_replication::{Command, LogId, Name, Status, StoreHealth};
 
 use crate::admin::{requests, trust, verify};
-use crate::digests::Ruling;
+use crate::digests::{Digests, Ruling};
 use crate::node::maintenance;
 use crate::runtime::shared::Shared;
 use crate::{Verification, clock};
@@ -75,14 +75,26 @@ fn is_following(shared: &Shared) -> bool {
 
 async fn clear_doubt(shared: &Arc<Shared>, doubt: u64, ruling: Ruling, point: LogId) {
     tracing::warn!("`abreast trust` passed this node over: comparing its data with the others'");
-    let verification = verify::gather_digests(shared, point).await;
+    let mut verification = verify::gather_digests(shared, point).await;
     let (status, doubt_now) =
         shared.inspect(|driver| (driver.machine.status(), driver.machine.doubt()));
+    discard_withdrawn(&mut verification, &shared.events.digests.lock(), shared.name, point);
     let health = judge(&verification, &status, shared.name);
     if let Some(health) = health.filter(|_| doubt_now == Some(doubt)) {
         let record = move |shared: &Arc<Shared>| record(shared, health, ruling, point);
         let outcome = requests::judge(shared, Some(doubt), record).await;
         tracing::warn!(?health, ?outcome, "this node's data has been compared with the others'");
+    }
+}
+
+/// Discards each digest that its member no longer gives. That member's store may have been replaced during
+/// the wait for the others, and the new one's good health must not vouch for the old one's data.
+fn discard_withdrawn(verification: &mut Verification, digests: &Digests, me: Name, point: LogId) {
+    for member in &mut verification.members {
+        let current = member.name.parse().ok().and_then(|it| digests.of(it, me)?.whole_at(point));
+        if member.digest.as_ref().is_ok_and(|given| Some(*given) != current) {
+            member.digest = Err("it has withdrawn its digest".into());
+        }
     }
 }
 
