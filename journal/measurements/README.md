@@ -20,3 +20,4 @@
 - [What is left in the storage path](storage-path-what-is-left.md)
 - [Two billion objects on the LSM engine](two-billion-objects.md)
 - [Outside checks of zones and queues, and of the rewritten main path](zone-and-queue-checks.md)
+- [Zones on separate machines](zones-on-separate-machines.md)
