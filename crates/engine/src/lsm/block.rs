@@ -1,7 +1,7 @@
 //! A block: about a kibibyte of a run, which is the unit of reading and of checksums.
 //!
 //! It has one [record](super::record) for each of its keys, in order, and each is compressed by itself.
-//! So a lookup decodes only the two or three that an interpolation search comes to, and a merge copies
+//! So a lookup decodes only the keys of the two or three that an interpolation search comes to, and a merge copies
 //! most records without encoding them again. A stored record is:
 //!
 //! | part | holds |
@@ -66,6 +66,8 @@ pub(super) struct StoredRecord<'a> {
     pub(super) shape: Shape,
     pub(super) entries: Compressed<'a>,
     pub(super) long_values: &'a [u8],
+    /// The stored entries and any bytes that follow them. A decoder is faster if it may read those.
+    pub(super) readable: &'a [u8],
 }
 
 /// Takes a record off the front of `rest`. Returns whether it is of the commonest kind, and what
@@ -81,6 +83,11 @@ fn take_body<'a>(rest: &mut &'a [u8]) -> Option<(bool, &'a [u8])> {
 }
 
 impl<'a> StoredRecord<'a> {
+    #[inline]
+    pub(super) fn new(shape: Shape, entries: Compressed<'a>, long_values: &'a [u8]) -> Self {
+        Self { shape, entries, long_values, readable: entries.data }
+    }
+
     /// Takes one off the front of `rest`.
     #[inline]
     pub(super) fn take(rest: &mut &'a [u8]) -> Result<Self> {
@@ -89,6 +96,7 @@ impl<'a> StoredRecord<'a> {
 
     #[inline(always)]
     fn try_take(rest: &mut &'a [u8]) -> Option<Self> {
+        let all = *rest;
         let (is_common, mut body) = take_body(rest)?;
         let (mut shape, mut method, mut size) = (Shape::ShortHeader, Method::Table, body.len());
         if !is_common {
@@ -98,12 +106,35 @@ impl<'a> StoredRecord<'a> {
             size = if is_short { body.len() } else { varint::take(&mut body)? as usize };
         }
         let (data, long_values) = body.split_at_checked(size)?;
-        Some(Self { shape, entries: Compressed { method, data }, long_values })
+        let readable = &all[all.len() - rest.len() - body.len()..];
+        Some(Self { shape, entries: Compressed { method, data }, long_values, readable })
+    }
+
+    /// Replaces `out` with its entries up to the end of its key. Returns where the key starts.
+    #[inline(always)]
+    pub(super) fn decode_key(self, table: Option<&Table>, out: &mut Vec<u8>) -> Result<usize> {
+        // A list has one byte before the key's length.
+        let before = usize::from(self.shape == Shape::Entries);
+        let find_key = |entries: &[u8]| {
+            let rest = &mut entries.get(before..)?;
+            let len = varint::take_bytes(rest)?.len();
+            Some(entries.len() - rest.len() - len..entries.len() - rest.len())
+        };
+        match (self.entries.method, table) {
+            (Method::Table, Some(table)) => {
+                let stored = (self.readable, self.entries.data.len());
+                table.decode_until(stored, out, |entries| find_key(entries).is_some());
+            }
+            _ => self.entries.decode_into(table.into(), out)?,
+        }
+        let key = find_key(out).ok_or_else(malformed)?;
+        out.truncate(key.end);
+        Ok(key.start)
     }
 
     #[inline]
     fn put(self, out: &mut Vec<u8>) {
-        let Self { shape, entries: Compressed { method, data }, long_values } = self;
+        let Self { shape, entries: Compressed { method, data }, long_values, .. } = self;
         let is_short = shape == Shape::ShortHeader;
         if is_short && method == Method::Table && data.len() < COMMON_SIZES.into() {
             out.push(data.len() as u8);
@@ -131,7 +162,7 @@ impl<'a> StoredRecord<'a> {
         match frame {
             Frame::Block(mut records) => Ok((Self::take(&mut records)?, records)),
             Frame::Single { contents, long_values } => {
-                Ok((Self { shape: Shape::Entries, entries: contents, long_values }, &[]))
+                Ok((Self::new(Shape::Entries, contents, long_values), &[]))
             }
         }
     }
@@ -147,7 +178,7 @@ pub(super) struct RecordSearch<'a> {
 }
 
 impl RecordSearch<'_> {
-    /// Puts the key's record in `out`. If the block has none, `out` is left with another key's.
+    /// Puts the key's record in `out`. If the block has none, `out` is empty or has other keys.
     pub(super) fn run(&self, frame: Frame<'_>, out: &mut Record) -> Result<()> {
         let Frame::Block(records) = frame else {
             return out.load(StoredRecord::first_of(frame)?.0, self.table);
@@ -162,10 +193,15 @@ impl RecordSearch<'_> {
         while !left.is_empty() {
             let share = self.key.hash.saturating_sub(low) as f64 / high.saturating_sub(low) as f64;
             let guess = ((share * left.len() as f64) as usize).min(left.len() - 1);
-            out.load(StoredRecord::take(&mut &records[left[guess] as usize..])?, self.table)?;
-            let bytes = out.first_key()?;
+            let record = StoredRecord::take(&mut &records[left[guess] as usize..])?;
+            // A bulky record is alone in its block, and must be decoded only once.
+            if left.len() == 1 {
+                return out.load(record, self.table);
+            }
+            let start = record.decode_key(self.table, &mut out.bytes)?;
+            let bytes = &out.bytes[start..];
             if bytes == self.key.bytes {
-                break;
+                return out.load(record, self.table);
             }
             let found = Key { hash: (self.hasher)(bytes), bytes };
             match found < self.key {
@@ -173,6 +209,7 @@ impl RecordSearch<'_> {
                 false => (left, high) = (&left[..guess], found.hash),
             }
         }
+        out.clear();
         Ok(())
     }
 }

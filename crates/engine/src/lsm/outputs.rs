@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::block::StoredRecord;
 use super::codec::{Encoder, Frame};
 use super::dictionary::{self, Dictionary, Part};
-use super::merge::Object;
+use super::merge::{LoneRecord, Object};
 use super::pool::OnMiss;
 use super::record::{Entry, Offsets, Record};
 use super::run::Run;
@@ -90,11 +90,23 @@ impl<'a> Outputs<'a> {
         self.writers[self.sources.len()].clear_members(key)
     }
 
-    #[inline]
-    pub(super) fn put(&mut self, (key, field, value): Object<'_>) -> Result<()> {
-        let takes = |ids: &Vec<_>| value.is_some_and(|it| ids.contains(&it.run.about.dictionary));
+    /// The writer for a value from `run`, or else for a tombstone.
+    #[inline(always)]
+    fn writer_for(&mut self, run: Option<&Run>) -> &mut RunWriter<'a> {
+        let takes = |ids: &Vec<_>| run.is_some_and(|run| ids.contains(&run.about.dictionary));
         let at = self.sources.iter().position(takes).unwrap_or(self.sources.len());
-        self.writers[at].put(key, field, value.map(Value::Stored))
+        &mut self.writers[at]
+    }
+
+    #[inline(always)]
+    pub(super) fn put(&mut self, (key, field, value): Object<'_>) -> Result<()> {
+        self.writer_for(value.map(|it| it.run)).put(key, field, value.map(Value::Stored))
+    }
+
+    /// See [`RunWriter::try_copy`].
+    #[inline(always)]
+    pub(super) fn try_copy(&mut self, record: LoneRecord<'_>) -> Result<bool> {
+        self.writer_for(Some(record.run)).try_copy(record)
     }
 
     pub(super) fn bytes_written(&self) -> u64 {

@@ -134,7 +134,11 @@ impl Record {
     pub(super) fn load(&mut self, stored: StoredRecord, table: Option<&Table>) -> Result<()> {
         self.clear();
         if let (Method::Table, Some(table)) = (stored.entries.method, table) {
-            table.decode(stored.entries.data, &mut self.bytes);
+            table.decode_until(
+                (stored.readable, stored.entries.data.len()),
+                &mut self.bytes,
+                |_| false,
+            );
         } else {
             if self.turn.is_none() {
                 self.turn = stored.entries.decoded_size().and_then(turn_to_read);
@@ -171,13 +175,6 @@ impl Record {
     #[inline]
     pub(super) fn as_compact(&self) -> Option<(&[u8], Compressed<'_>)> {
         self.compact.clone().map(|(key, value)| (&self.bytes[key], self.value(value)))
-    }
-
-    pub(super) fn first_key(&self) -> Result<&[u8]> {
-        match self.take(&mut Offsets::default())? {
-            Some(Entry::Key { bytes, .. }) => Ok(&self.bytes[bytes]),
-            _ => Err(malformed()),
-        }
     }
 
     /// Its entries, as they are before they are compressed.

@@ -21,7 +21,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::Tuning;
 use super::bulk::BULKY_BYTES;
 use super::index::Separator;
-use super::merge::Merge;
+use super::merge::{Merge, Object};
 use super::outputs::Outputs;
 use super::run::Run;
 use crate::{Hasher, Result};
@@ -118,6 +118,14 @@ impl Slice {
     ) -> Result<ControlFlow<B, Progress>> {
         let (mut merge, mut told) = (Merge::new(inputs, hasher, self.from.hash)?, 0);
         let mut start = Some(&self.from.field).filter(|field| !field.is_empty());
+        let mut step_if_due = |merge: &Merge<'_>, outputs: &Outputs<'_>| {
+            let work = merge.bytes_read() - told;
+            if work < step_bytes {
+                return Ok(ControlFlow::Continue(()));
+            }
+            told += work;
+            step(Progress { work, unread: merge.bytes_left() }, outputs)
+        };
         while merge.next_key()? {
             let hash = merge.hash();
             let end = self.to.as_ref().filter(|to| hash >= to.hash);
@@ -129,17 +137,16 @@ impl Slice {
                 None if merge.is_cleared() => outputs.clear_members(merge.key())?,
                 None => {}
             }
-            while let Some(object) = merge.next_object()? {
-                if end.is_some_and(|end| *object.1 >= *end.field) {
-                    break;
+            if merge.lone_record().map_or(Ok(false), |record| outputs.try_copy(record))? {
+                if let ControlFlow::Break(reason) = step_if_due(&merge, outputs)? {
+                    return Ok(ControlFlow::Break(reason));
                 }
-                outputs.put(object)?;
-                merge.let_go();
-                let work = merge.bytes_read() - told;
-                if work >= step_bytes {
-                    told += work;
-                    let progress = Progress { work, unread: merge.bytes_left() };
-                    if let ControlFlow::Break(reason) = step(progress, outputs)? {
+            } else {
+                let is_within = |object: &Object| end.is_none_or(|end| *object.1 < *end.field);
+                while let Some(object) = merge.next_object()?.filter(is_within) {
+                    outputs.put(object)?;
+                    merge.let_go();
+                    if let ControlFlow::Break(reason) = step_if_due(&merge, outputs)? {
                         return Ok(ControlFlow::Break(reason));
                     }
                 }

@@ -60,9 +60,20 @@ impl Table {
     /// Replaces `out` with the bytes that `stored` stands for.
     #[inline]
     pub(super) fn decode(&self, stored: &[u8], out: &mut Vec<u8>) {
+        self.decode_until((stored, stored.len()), out, |_| false);
+    }
+
+    /// The same for the first `len` bytes of `readable`. It may stop early once `out` `is_enough`.
+    #[inline(always)]
+    pub(super) fn decode_until(
+        &self,
+        (readable, len): (&[u8], usize),
+        out: &mut Vec<u8>,
+        is_enough: impl Fn(&[u8]) -> bool,
+    ) {
         match self {
-            Self::Templates(table) => table.decode(stored, out),
-            Self::Symbols(table) => table.decode(stored, out),
+            Self::Templates(table) => table.decode_until((readable, len), out, is_enough),
+            Self::Symbols(table) => table.decode(&readable[..len], out),
         }
     }
 }

@@ -32,6 +32,8 @@ const WINDOW: usize = size_of::<u128>();
 const LEAST_MATCH: usize = 3;
 /// The most literals, and the most digits, in a step.
 const MOST_IN_TAIL: usize = 15;
+/// The most that a step takes when it is stored. Decoding any step reads that much.
+const STEP_READS: usize = 2 + MOST_IN_TAIL + MOST_IN_TAIL.div_ceil(2);
 const CODES: usize = 1 << u8::BITS;
 const BUCKET_BITS: u32 = 12;
 /// Ends a bucket's list, and is also the place of the empty fragment.
@@ -287,38 +289,51 @@ impl TemplateTable {
         &output.0[..end]
     }
 
-    /// Replaces `out` with the bytes that `stored` stands for.
-    #[inline]
-    pub(super) fn decode(&self, stored: &[u8], out: &mut Vec<u8>) {
-        /// What a step may read and write: its head, and a window for each of its parts.
-        const READ: usize = 2 + 2 * WINDOW;
-        const WRITTEN: usize = 3 * WINDOW;
-        /// So many bytes are copied at a time to where they can be read past their end.
-        const CHUNK: usize = 128 - READ;
+    /// Replaces `out` with what the first `len` bytes of `readable` stand for, or with as much of
+    /// that as `is_enough`.
+    #[inline(always)]
+    pub(super) fn decode_until(
+        &self,
+        (readable, len): (&[u8], usize),
+        out: &mut Vec<u8>,
+        is_enough: impl Fn(&[u8]) -> bool,
+    ) {
         out.clear();
-        let (mut rest, mut padded) = (stored, [0; CHUNK + READ]);
-        while !rest.is_empty() {
-            let (copied, mut at) = (rest.len().min(padded.len()), 0);
-            padded[..copied].copy_from_slice(&rest[..copied]);
-            while at < copied.min(CHUNK) {
-                let step: &[u8; READ] = padded[at..].first_chunk().expect("it is padded");
-                let Template { fragment, tail } = &self.templates[usize::from(step[0])];
-                let head = 1 + usize::from(tail.is_none());
-                let tail = select_unpredictable(head == 1, tail.unwrap_or(Tail(0)), Tail(step[1]));
-                let packed = step[head + tail.literals()..].first_chunk().expect("it is padded");
-                let digits = unpack_digits(u64::from_le_bytes(*packed)).to_le_bytes();
-
-                let (start, len) = (out.len(), usize::from(fragment.len).min(WINDOW));
-                out.extend_from_slice(&[0; WRITTEN]);
-                let room = &mut out[start..][..WRITTEN];
-                room[..WINDOW].copy_from_slice(&fragment.bytes);
-                room[len..][..WINDOW].copy_from_slice(&step[head..][..WINDOW]);
-                room[len + tail.literals()..][..WINDOW].copy_from_slice(&digits);
-                out.truncate(start + len + tail.literals() + tail.digits());
-                at += head + tail.stored_bytes();
+        // A step reads past its end, so the last few may have to be read from a copy.
+        let (mut at, mut padded_end) = (0, None);
+        while at < len {
+            let step = readable[at..].first_chunk().unwrap_or_else(|| {
+                let (start, padded) = padded_end.get_or_insert_with(|| {
+                    let mut padded = [0; 2 * STEP_READS];
+                    padded[..len - at].copy_from_slice(&readable[at..len]);
+                    (at, padded)
+                });
+                padded[at - *start..].first_chunk().expect("it is padded")
+            });
+            at += self.decode_step(step, out);
+            if is_enough(out) {
+                break;
             }
-            rest = rest.get(at..).unwrap_or_default();
         }
+    }
+
+    /// Appends the step that `step` starts with, and returns its stored size.
+    #[inline(always)]
+    fn decode_step(&self, step: &[u8; STEP_READS], out: &mut Vec<u8>) -> usize {
+        let Template { fragment, tail } = &self.templates[usize::from(step[0])];
+        let head = 1 + usize::from(tail.is_none());
+        let tail = select_unpredictable(head == 1, tail.unwrap_or(Tail(0)), Tail(step[1]));
+        let packed = step[head + tail.literals()..].first_chunk().expect("that is what it reads");
+        let digits = unpack_digits(u64::from_le_bytes(*packed)).to_le_bytes();
+
+        let (start, len) = (out.len(), usize::from(fragment.len).min(WINDOW));
+        out.extend_from_slice(&[0; 3 * WINDOW]);
+        let room = &mut out[start..][..3 * WINDOW];
+        room[..WINDOW].copy_from_slice(&fragment.bytes);
+        room[len..][..WINDOW].copy_from_slice(&step[head..][..WINDOW]);
+        room[len + tail.literals()..][..WINDOW].copy_from_slice(&digits);
+        out.truncate(start + len + tail.literals() + tail.digits());
+        head + tail.stored_bytes()
     }
 }
 
@@ -342,7 +357,7 @@ mod tests {
         let stored = [2, 0x21, 0x43, 0x05, 1, 0x13, b'x', 0x76, 0x08, 0, 0x10, b'!'];
         assert_eq!(table.encode(plain, &mut Buffers::default()), stored);
         let mut back = Vec::new();
-        table.decode(&stored, &mut back);
+        table.decode_until((&stored, stored.len()), &mut back, |_| false);
         assert_eq!(back, plain);
     }
 
@@ -371,7 +386,9 @@ mod tests {
         let (mut buffers, mut back) = (Buffers::default(), Vec::new());
         for _ in 0..20_000 {
             let piece = any_piece(rng);
-            saved.decode(table.encode(&piece, &mut buffers), &mut back);
+            let stored = table.encode(&piece, &mut buffers);
+            let readable = [stored, &any_string(rng)].concat();
+            saved.decode_until((&readable, stored.len()), &mut back, |_| false);
             assert_eq!(back, piece);
         }
     }

@@ -96,7 +96,7 @@ impl BlockBuilder {
         } else if let Some(start) = self.starts.pop_if(|last| last.shape != Shape::Entries) {
             let entries = Compressed::plain(&self.draft.entries[start.entries..]);
             let long_values = &self.draft.long_values[start.long_values..];
-            record.load(StoredRecord { shape: start.shape, entries, long_values }, None)?;
+            record.load(StoredRecord::new(start.shape, entries, long_values), None)?;
             self.draft.entries.truncate(start.entries);
             self.draft.long_values.truncate(start.long_values);
         } else {
@@ -139,7 +139,7 @@ impl BlockBuilder {
         encoder.compress_pieces((&draft.entries, ends), table, |entries| {
             let (start, next) = (starts[number], starts[number + 1]);
             let long_values = &draft.long_values[start.long_values..next.long_values];
-            StoredRecord { shape: start.shape, entries, long_values }.put(out);
+            StoredRecord::new(start.shape, entries, long_values).put(out);
             if start.copied < next.copied {
                 out.extend_from_slice(&copied[start.copied..next.copied]);
             }
