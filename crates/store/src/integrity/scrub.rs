@@ -6,10 +6,11 @@
 //! spell of work it rests nine times as long, and so takes a tenth of one core or of the disk.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use abreast_engine::{Engine, Snapshot};
+use abreast_engine::{Engine, Snapshot, hashes_of};
 use abreast_log::{Mark, Slice};
 use crossbeam_channel::Receiver;
 
@@ -31,14 +32,29 @@ const LONGEST_REST: Duration = Duration::from_millis(500);
 
 /// A slice, with the state as of `mark`.
 pub(crate) struct Job<'a> {
-    pub(crate) mark: Mark,
-    pub(crate) slice: Slice,
-    pub(crate) snapshot: Box<dyn Snapshot + 'a>,
+    mark: Mark,
+    slice: Slice,
+    /// One for each partition that it covers. Each keeps the disk and the memory of the runs that
+    /// merges replace meanwhile, so it is dropped as soon as it has been read.
+    snapshots: Vec<(Range<u64>, Box<dyn Snapshot + 'a>)>,
+}
+
+impl<'a> Job<'a> {
+    /// The last checkpoint of `engine` must be at `mark`.
+    pub(crate) fn new(engine: &'a dyn Engine, mark: Mark, slice: Slice) -> Self {
+        let (wanted, count) = (slice.hashes(), engine.partitions());
+        let snapshots = (0..count)
+            .map(|partition| hashes_of(partition, count))
+            .map(|own| own.start.max(wanted.start)..own.end.min(wanted.end))
+            .filter(|hashes| !hashes.is_empty())
+            .map(|hashes| (hashes.clone(), engine.snapshot_of(hashes)));
+        Self { mark, slice, snapshots: snapshots.collect() }
+    }
 }
 
 /// Does jobs until there will be no more.
 pub(crate) fn run(store: &Shared, engine: &dyn Engine, jobs: &Receiver<Job<'_>>) {
-    for Job { mark, slice, snapshot } in jobs {
+    for Job { mark, slice, snapshots } in jobs {
         let (began, untimed_bytes) = (Cell::new(Instant::now()), Cell::new(0));
         let pace = |bytes| {
             untimed_bytes.set(untimed_bytes.get() + STEP_BYTES + bytes);
@@ -53,9 +69,10 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine, jobs: &Receiver<Job<'_>>)
             }
             store.check_open()
         };
-        let digest = digest_and_compare(store, engine, (&*snapshot, mark), slice.hashes(), &pace);
-        drop(snapshot);
-        match digest {
+        let digests = snapshots.into_iter().map(|(hashes, snapshot)| {
+            digest_and_compare(store, engine, (&*snapshot, mark), hashes, &pace)
+        });
+        match digests.sum() {
             Ok(digest) => (store.on_event)(Event::Scrubbed { mark, slice, digest }),
             Err(error) => store.report(error),
         }
