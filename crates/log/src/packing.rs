@@ -9,13 +9,15 @@ use std::{io, thread};
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::CParameter;
 
 use crate::buffer_pool::Arena;
 use crate::{Batch, BatchHeader};
 
-/// On the photo workload, level 2 saves 3% over level 1 for an eighth more time. Level 3 would save
-/// another 1% for a quarter more.
-const LEVEL: i32 = 2;
+/// Every write waits for packing, and every backup unpacks. On the photo workload these take a fifth to
+/// a third less time for both than level 2, for 8% more bytes. The hash table fits in the first-level cache.
+const PARAMETERS: [CParameter; 3] =
+    [CParameter::CompressionLevel(1), CParameter::MinMatch(7), CParameter::HashLog(13)];
 /// A smaller batch takes one block of the disk whatever is done to it.
 const MIN_SIZE: usize = 4 << 10;
 /// A fifth of a millisecond's work. Whole batches would come out a twentieth smaller.
@@ -26,8 +28,11 @@ const HELPERS: usize = 3;
 const MAX_SPARE: usize = 64;
 
 thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        Compressor::new(LEVEL).expect("the level is valid").into();
+    static COMPRESSOR: RefCell<Compressor<'static>> = {
+        let mut zstd = Compressor::default();
+        PARAMETERS.into_iter().for_each(|it| zstd.set_parameter(it).expect("it is valid"));
+        zstd.into()
+    };
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
