@@ -15,8 +15,10 @@ use super::judge::is_retriable;
 use crate::workload::{Chunk, Dataset};
 
 const CONNECTIONS: usize = 24;
-/// A transaction takes chunks until it has this many members.
-const TRANSACTION_MEMBERS: u64 = 1000;
+/// A transaction takes chunks until it has this share of the store, within these numbers of members.
+/// The largest album is loaded one commit after another, which would take longest in a large store.
+const TRANSACTIONS: u64 = 100_000;
+const TRANSACTION_MEMBERS: [u64; 2] = [1000, 8000];
 /// How long a transaction may wait, or go on being refused. Later checks rely on every member, so
 /// the load fails rather than leave one out.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -29,9 +31,11 @@ pub(super) fn load(
     data: &Dataset,
 ) -> Result<u64> {
     let chunks = Mutex::new(data.bulk_load().peekable());
+    let [least, most] = TRANSACTION_MEMBERS;
+    let size = (data.shape().old_members / TRANSACTIONS).clamp(least, most);
     let next_albums = || {
         let mut chunks = chunks.lock();
-        let mut taken = next_transaction(&mut *chunks)?;
+        let mut taken = next_transaction(&mut *chunks, size)?;
         let album = taken.last()?.album();
         taken.extend(std::iter::from_fn(|| chunks.next_if(|chunk| chunk.album() == album)));
         Some(taken.into_iter())
@@ -39,7 +43,7 @@ pub(super) fn load(
     let send_all = || -> Result<u64> {
         let (mut control, mut loaded) = (Control::open(primary, credentials, PATIENCE)?, 0);
         while let Some(mut albums) = next_albums() {
-            while let Some(chunks) = next_transaction(&mut albums) {
+            while let Some(chunks) = next_transaction(&mut albums, size) {
                 send(&mut control, &chunks, data)?;
                 loaded += chunks.iter().map(Chunk::members).sum::<u64>();
             }
@@ -52,9 +56,9 @@ pub(super) fn load(
     })
 }
 
-fn next_transaction(chunks: &mut impl Iterator<Item = Chunk>) -> Option<Vec<Chunk>> {
+fn next_transaction(chunks: &mut impl Iterator<Item = Chunk>, size: u64) -> Option<Vec<Chunk>> {
     let (mut taken, mut members) = (Vec::new(), 0);
-    while members < TRANSACTION_MEMBERS
+    while members < size
         && let Some(chunk) = chunks.next()
     {
         members += chunk.members();
