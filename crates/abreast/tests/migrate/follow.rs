@@ -201,7 +201,10 @@ fn a_flush_at_the_source_spares_whatever_others_have_written_since_the_import_be
         cluster.primary();
         cluster.start_all();
         write(&mut client, [theirs]);
-        assert_has(&import.wait().failure(), &[&theirs[..6], "others have written"]);
+        assert_has(
+            &import.signal(Signal::INT).wait().failure(),
+            &[&theirs[..6], "others have written"],
+        );
         assert_eq!(cluster.connect_primary().ask("HMGET copied ours theirs"), "[1 2]");
     }
 }

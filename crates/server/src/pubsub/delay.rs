@@ -107,14 +107,14 @@ impl Delay {
     }
 }
 
-/// Disconnects the subscribers that have over half of the highest cost, unless all do.
+/// Disconnects the subscribers that have over half of the highest cost, unless all do. That may be the cost of
+/// a client that only gets invalidations, since those share the mailboxes' room.
 fn disconnect_the_costliest(server: &Server, cost: impl Fn(&Entry) -> u64, why: &str) {
     let subscribers = server.broker.log_subscribers().into_values();
-    let subscribers = Vec::from_iter(subscribers.map(|entry| (cost(&entry), entry)));
-    let highest = subscribers.iter().map(|(cost, _)| *cost).max().unwrap_or(0);
+    let highest = server.clients.entries().iter().map(|entry| cost(entry)).max().unwrap_or(0);
     let (costly, others): (Vec<_>, Vec<_>) =
-        subscribers.into_iter().partition(|(cost, _)| *cost > highest / 2);
-    for (_, entry) in costly.iter().filter(|_| !others.is_empty()) {
+        subscribers.partition(|entry| highest > 0 && cost(entry) > highest / 2);
+    for entry in costly.iter().filter(|_| !others.is_empty()) {
         tracing::warn!(address = %entry.address, "disconnecting a subscriber that delays others: {why}");
         server.clients.kill(entry.id);
     }
