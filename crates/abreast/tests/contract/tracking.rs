@@ -71,6 +71,8 @@ fn prefixes_redirection_and_expiry_work_on_every_node() {
     let mut writer = tracker(&cluster, cluster.primary(), "BCAST NOLOOP PREFIX user:");
     for node in 0..2 {
         let mut listener = cluster.connect(node);
+        // Otherwise a backup may yet announce the last round's write.
+        crate::after(&mut writer, &mut listener, "EXISTS user:1");
         let id = listener.ask("CLIENT ID");
         listener.ask("SUBSCRIBE __redis__:invalidate");
         let mut source =
