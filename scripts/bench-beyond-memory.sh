@@ -12,6 +12,19 @@ set -euo pipefail
 source "$(dirname "$0")/bench-common.sh"
 (($# > 0)) || set -- --ceiling --warmup 10 --seconds 20
 
+# Makes the cgroup for the next start, and drops the files from the page cache so that it pays for them.
+limit_memory() {
+  local limit=memory.max
+  cgroup=/sys/fs/cgroup/abreast-bench.$$
+  if [[ -d /sys/fs/cgroup/memory ]]; then
+    cgroup=/sys/fs/cgroup/memory/abreast-bench.$$ limit=memory.limit_in_bytes
+  fi
+  mkdir "$cgroup"
+  trap 'clean_up; rmdir "$cgroup"' EXIT
+  echo "$1" >"$cgroup/$limit"
+  find "$dir/data" -type f -exec dd if={} iflag=nocache count=0 status=none \;
+}
+
 # The CPU seconds of each kind of thread in a process, the largest first.
 print_threads() {
   sed -E 's/^[0-9]+ \(([a-z]*).*\) /\1 /' "/proc/$1"/task/*/stat 2>/dev/null |

@@ -16,6 +16,8 @@ done
 
 dir=$(mktemp -d -t abreast-bench.XXXXXX)
 servers=()
+# If a script sets this, the next cluster runs in that cgroup.
+cgroup=
 status=0
 clean_up() {
   kill "${servers[@]}" 2>/dev/null || true
@@ -28,8 +30,10 @@ trap 'exit 130' INT TERM
 # Starts Abreast with these node options, and sets $cluster to the parent of its nodes.
 start_cluster() {
   # shellcheck disable=SC2086 # The options are meant to be split.
-  "$abreast" up --dir "$dir/data" --port "$port" --backups "$backups" \
-    -- "$@" ${NODE_OPTIONS:-} >>"$dir/server.log" 2>&1 &
+  (
+    [[ -z $cgroup ]] || echo "$BASHPID" >"$cgroup/cgroup.procs"
+    exec "$abreast" up --dir "$dir/data" --port "$port" --backups "$backups" -- "$@" ${NODE_OPTIONS:-}
+  ) >>"$dir/server.log" 2>&1 &
   cluster=$!
   servers+=("$cluster")
 }

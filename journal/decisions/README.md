@@ -39,6 +39,7 @@
 - [The fuzzer, and a limit on a request's CPU time](fuzzer.md)
 - [How compaction knows where the garbage is](garbage-estimate.md)
 - [Geo searches use their own cover, and LCS keeps one bit for each cell](geo-and-lcs.md)
+- [A round's misses are looked up together](group-lookups.md)
 - [The command table and the handlers' interface](handlers-interface.md)
 - [Evicting by learned hit density](hit-density.md)
 - [A hot partition was never merged](hot-partition-starved.md)

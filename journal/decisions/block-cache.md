@@ -32,6 +32,25 @@ The same store with the page cache emptied, and 128 lookups under way:
 
 So io_uring could save about 5 µs of the 14, since the lookup itself and its hand-over remain. This disk gives no more reads with it, and at its limit that is half a core. It is not built, and would be worth building for a disk of a million reads a second.
 
+## Again, on real nodes
+
+Once [lookups were made in groups](group-lookups.md), the system call was two fifths of one. So a second cache was built: `59b393b8`, removed in the next commit.
+It holds the pool's pages, direct-mapped, and a group prefetches its blocks. 32 threads fill it by direct reads, since io_uring cannot be required. That entry has the method. Each figure is one run.
+
+| four nodes of 1 GiB, flat out | writes a second | clients' µs a write: primary, backup | reads of the disk a second |
+| --- | --- | --- | --- |
+| all cached: the page cache, before and after the next row | 173,000; 237,000 | 32.0, 13.1; 26.7, 11.1 | none |
+| all cached: our own, with 5,000 MiB beside `--memory` | 185,000 | 28.6, 11.2 | none |
+| a third cached: **the page cache** | **38,300** | 58, 23 | 129,000 |
+| a third cached: our own, with 850 MiB | 14,800 | 68, 43 | 62,000 |
+
+Cached, it saved 11 to 15% of the clients' threads against the run just before it, and the host then drifted by more than that. Its rate cannot be told from the page cache's.
+From the disk its threads spent about 150 µs a write on each node, against 30. The prototype is crude: it wakes a thread for each read, and again for each repeat of a lookup. So that row shows only that winning is not easy.
+There is little to win, since the page cache gets 92% of the 140,000 reads that io_uring got from such a disk.
+
+What decides it is the memory. Within `--memory`, in the main job's ninth minute, 3 GB would hold 30% of the store. That would save about a fifth of the cost of lookups, and the smaller table would add about a quarter more of them (both by arithmetic).
+
 ## Wrong guesses
 
 - *The system call is a quarter of a lookup, so avoiding it gains as much.* It now costs 0.7 µs, not 2.8. The pool is written 512 KiB at a time, so the kernel probably keeps it in large folios, and has fewer places to look. We did not confirm that.
+- *It costs 0.7 µs.* That was in a loop. Between other work, on a busy machine, it costs [about 2](group-lookups.md#the-roofline).

@@ -22,6 +22,7 @@ One run each, on a busy machine, so the counts are good and the evictor's times 
 So the choice costs 4 to 12% more lookups, and saves about half of the evictions. It is the right one only while a lookup is cheap. It was not measured with the files on a slow disk.
 
 - **Writers get no rule of their own.** A transaction may read a hot key that it never writes, such as the source of a `SINTERSTORE`, and would miss it for ever.
+  That wasted many fills, so their misses [are now sampled](group-lookups.md#the-design).
 - **Sampling is nearly as good, and needs no state.** It lost because a pass over cold data would put an eighth of that data into the table.
 - **What is read ahead always enters,** on probation: a parked request's batch, a dry run, a rehearsal. Otherwise each would be looked up two or three times.
   The read that follows does not promote it unless the doorkeeper has seen it before.

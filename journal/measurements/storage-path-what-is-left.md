@@ -21,6 +21,7 @@ Four nodes of `b7ed51c`, with default options, were offered 400,000 writes a sec
 
 **Client threads are 78% of the primary's rise, and compaction is 8%.** The disk was not read. Reads a write stayed near two, and the fall began at about the time that the data outgrew `--memory`.
 So the likely cause is misses, which the engine answers from the page cache. That is inferred: the run was not profiled. Records made a lookup cheaper in the engine alone, but not the client threads of real nodes. So most of a miss's cost may lie elsewhere.
+[A later profile](../decisions/group-lookups.md#where-the-time-went) has the answer.
 
 ## Young runs in memory
 
