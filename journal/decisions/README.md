@@ -30,6 +30,7 @@
 - [Testing the engine](engine-tests.md)
 - [RocksDB, once the data outgrows memory](engine.md)
 - [Telling this cluster's history from any other](epoch-ids.md)
+- [Timing every family of commands beside Redis](every-family.md)
 - [Finding expired keys, and listing keys after deletions](expiry.md)
 - [One pool of extents, and no deleted files](extent-pool.md)
 - [What a failover costs under load](failover-under-load.md)

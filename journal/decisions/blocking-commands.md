@@ -36,6 +36,6 @@ The price of separate records is that a plain `LPOP` can come between a push and
 
 ## Speed
 
-[The table](../../docs/queues.md#speed) has 0.7 to 1.9 times Redis's rate, though only we wait for a second node, at 1.6 to 2.8 times its CPU time. Each job is two synced records with one request a system call, so the commit dominates.
+The table in `docs/queues.md` of `28b61ec7` has 0.7 to 1.9 times Redis's rate, though only we wait for a second node, at 1.6 to 2.8 times its CPU time. Each job is two synced records with one request a system call, so the commit dominates.
 With 16 producers and 64 workers, the runs gave 0.41, 0.57, 0.61, 0.78, 0.80, 0.82 of Redis's rate, on a disk that other work shared. So one fell below half.
 All queues share one mutex, which is held only for bookkeeping. It has not been profiled at rates above these.

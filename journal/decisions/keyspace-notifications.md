@@ -10,6 +10,11 @@
 
 The first two were not built. An event is logged once, and each node's feed makes its one or two messages. The setting is in [the catalog](databases.md#the-catalog), so it changes at one position on all nodes.
 
+## Reads of missing keys
+
+`keymiss` was refused at first, since a read has no record. Logging it would make every miss a write, which a backup cannot do. Redis sends it only on the server that was read, and now so do we.
+The events of the attempt that gives the reply go to the feed's thread, because trying patterns may take too long for a thread that serves clients. A full queue drops them, since no log can hold them meanwhile.
+
 ## How the rules were checked
 
 75,000 random requests go to Redis 7.0 and to the handlers, and the events of each must be the same, in order. The first runs showed three kinds of mistake: `MSET` with a repeated key told of `new` twice, `XSETID` that changed nothing was silent, and the two events above were missing.

@@ -73,7 +73,7 @@ Locking the table of functions in every `FCALL` would be a global lock. A call r
 
 ## Speed
 
-The table is in [docs/scripting.md](../../docs/scripting.md#speed). The widest gap in CPU time was patterns, at 2 to 2.7 times Redis's. Alone on one thread, the best of 35 runs of that script took 75 µs. Keeping `gmatch`'s state in a native closure, and not in Lua, made it 61. Skipping the bytes at which no match can start, with some smaller savings in `gsub`, made it 56. On a node it then took 98 to 107 µs where it had taken 117 to 171. That is still 1.6 to 2.2 times Redis's, and the profile is flat.
+The table is in `docs/scripting.md` of `28b61ec7`. The widest gap in CPU time was patterns, at 2 to 2.7 times Redis's. Alone on one thread, the best of 35 runs of that script took 75 µs. Keeping `gmatch`'s state in a native closure, and not in Lua, made it 61. Skipping the bytes at which no match can start, with some smaller savings in `gsub`, made it 56. On a node it then took 98 to 107 µs where it had taken 117 to 171. That is still 1.6 to 2.2 times Redis's, and the profile is flat.
 
 Small scripts cost 1.5 to 2 times Redis's CPU time. With pipelines, those on separate keys ran at 1.4 to 2.4 times its rate in the quieter of two runs, and at 0.75 to 2.6 times in the busier.
 A lone client's small writes ran at 0.49 to 0.74 of its rate. Ours waits for a backup's sync, and Redis's in that benchmark does not.

@@ -39,7 +39,7 @@ Only the chosen layout was built. The figures for the others are counts of objec
 
 ## Measured
 
-[The rates beside Redis](../../docs/applications.md#speed) were 0.63 to 6.4 times its own at the first attempt, so nothing was tuned.
+The rates beside Redis, in `docs/applications.md` of `28b61ec7`, were 0.63 to 6.4 times its own at the first attempt, so nothing was tuned.
 
 One stream was given 5 million entries, a million groups, and in one group a million consumers and 3 million pending entries. Its nodes had 512 MiB, and were restarted. One run, on a busy machine:
 
