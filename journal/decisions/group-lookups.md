@@ -2,7 +2,7 @@
 
 **Decision, in force: the objects that a round will miss are looked up as one group, before any lock is taken. Clients' threads start no reads while the disk is behind.**
 Far beyond memory that took about 30% off the clients' threads. With a third of the files cached, it raised the ceiling by half.
-**A lookup is still about twice its roofline,** and the aims of 6 and 2 µs a write in the ninth minute are out of reach: misses were only 35 to 40% of those threads' time.
+**A lookup is still about twice its roofline,** and the aims of 6 and 2 µs a write in the ninth minute are out of reach: misses were only 35 to 42% of those threads' time.
 
 ## Where the time went
 
@@ -52,7 +52,7 @@ Four threads read 900 bytes at random from a cached file of 1.5 GB on ext4, twel
 | mapped, and prefetched together | 290 to 340 | 290 to 330 | 220 to 260 |
 
 The call is a chain of cache misses in the kernel, and those of several calls cannot overlap. With 0.2 µs for overlapped misses in filters and index, and 0.3 for checking and decoding (both estimates),
-**the roofline is about 2.1 µs through the page cache, and 0.8 from our own memory.** In the scaled-down run a lookup that read a block cost about 5.
+**the roofline is about 2.1 µs through the page cache, and 0.8 from our own memory.** In the scaled-down run, which had groups but a very crowded machine, a lookup that read a block cost about 5.
 
 ## The design
 
@@ -87,7 +87,7 @@ The load was stopped before it reported, so its checks of the answers were not r
 | before | 25,300 | 84,000 | 8.8 | 103, 62 | 16, 17 |
 | after | **38,300** | **129,000** | **1.9** | 58, 23 | 35, 27 |
 
-The parts were not timed apart on real nodes. By the ninth minute's profile, the steps that now overlap were about 1.3 µs of a backup's write, and the table above gives the handles 0.15 µs a block.
+The parts were not timed apart on real nodes. By the ninth minute's profile, the steps that now overlap were 2.1 µs of a backup's write, and the table above gives the handles 0.15 µs a block.
 
 ## Not built
 

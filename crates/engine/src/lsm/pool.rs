@@ -31,9 +31,9 @@ use std::time::{Duration, Instant};
 
 use abreast_vfs::{BLOCK, File, Open, Vfs};
 use abreast_view::prefetch::prefetch;
+use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::reads::DiskQueue;
 use super::tally::Tally;
 use super::timer::Timer;
 use super::writeback::Throttle;
@@ -47,6 +47,8 @@ const SHRINK_STEP_BYTES: u64 = 8 << 20;
 /// In each call the kernel writes to the open file's state, so threads that shared one handle would
 /// take its cache lines from one another. That was a tenth of the call.
 const READ_HANDLES: usize = 8;
+/// A disk that keeps up seldom has this many reads left by the time that a thread waits for them.
+const LONG_QUEUE: usize = 8;
 
 /// The number of an extent in the pool.
 pub(super) type Extent = u32;
@@ -71,7 +73,8 @@ pub(super) struct Pool {
     /// Held during a sync.
     has_sync_failed: Mutex<bool>,
     writeback: Throttle,
-    pub(super) disk_queue: DiskQueue,
+    /// How many lookups the [reading threads](super::reads) are waiting for the disk for.
+    pub(super) awaited_reads: CachePadded<AtomicUsize>,
     waiting_reads: Tally,
     /// Those that should not wait for the disk. On a file system that has failed, they may.
     quick_reads: Tally,
@@ -127,7 +130,7 @@ impl Pool {
             dropped: Mutex::default(),
             has_sync_failed: false.into(),
             writeback: Throttle::default(),
-            disk_queue: DiskQueue::default(),
+            awaited_reads: CachePadded::default(),
             waiting_reads: Tally::default(),
             quick_reads: Tally::default(),
             writes: Timer::default(),
@@ -180,6 +183,11 @@ impl Pool {
 
     fn file(&self) -> &dyn File {
         self.file.as_deref().expect("only a pool that has a file has extents, or is written")
+    }
+
+    #[inline]
+    fn is_disk_behind(&self) -> bool {
+        self.awaited_reads.load(Relaxed) >= LONG_QUEUE
     }
 
     /// This thread's share of the `handles`.
@@ -379,7 +387,7 @@ impl RunFile {
                     .count(|| file.read_exact_at(piece, place))
                     .map(|()| true),
                 OnMiss::GiveUp
-                    if self.pool.disk_queue.is_long() && file.is_uncached(place, len as u64) =>
+                    if self.pool.is_disk_behind() && file.is_uncached(place, len as u64) =>
                 {
                     Ok(false)
                 }

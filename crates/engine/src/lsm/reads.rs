@@ -5,14 +5,13 @@
 //!
 //! The queue must not fill, though. The log's syncs wait behind it. So does a client's thread, since
 //! asking the page cache for a block that it lacks starts a read. So the other lookups wait here, and
-//! while the disk is [busy](DiskQueue::is_long), clients' threads first ask whether a block is cached,
+//! while the disk is behind, clients' threads first ask whether a block is cached,
 //! which costs a call more, and start no read.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 
 use crossbeam_channel::{Receiver, Sender};
-use crossbeam_utils::CachePadded;
 
 use super::Tree;
 use super::pool::OnMiss;
@@ -22,21 +21,8 @@ use crate::{Completion, Found, Lookup, Result};
 const THREADS: usize = 4;
 /// A thread takes no further batch once it has this many lookups.
 const ENOUGH_LOOKUPS: usize = 32;
-/// A disk that keeps up seldom has this many reads left by the time that these threads look for them.
-const LONG_QUEUE: usize = 8;
 /// A batch is cut short once its answers have this much.
 const MOST_ANSWER_BYTES: usize = 1 << 20;
-
-/// How many of a tree's lookups these threads have found to need the disk, and are waiting for.
-#[derive(Default)]
-pub(super) struct DiskQueue(CachePadded<AtomicUsize>);
-
-impl DiskQueue {
-    #[inline]
-    pub(super) fn is_long(&self) -> bool {
-        self.0.load(Relaxed) >= LONG_QUEUE
-    }
-}
 
 struct Batch {
     tree: Arc<Tree>,
@@ -62,7 +48,7 @@ fn serve(queue: &Receiver<Batch>) {
         while let Some(batch) = next {
             let answers = start(&batch);
             let on_disk = answers.iter().filter(|answer| matches!(answer, Ok(None))).count();
-            batch.tree.pool.disk_queue.0.fetch_add(on_disk, Relaxed);
+            batch.tree.pool.awaited_reads.fetch_add(on_disk, Relaxed);
             taken += batch.lookups.len();
             started.push((answers, on_disk, batch));
             next = if taken < ENOUGH_LOOKUPS { queue.try_recv().ok() } else { None };
@@ -74,7 +60,7 @@ fn serve(queue: &Receiver<Batch>) {
             };
             let found = answers.into_iter().zip(&lookups).map(finish);
             let found = until_large(found, Found::bytes).collect();
-            tree.pool.disk_queue.0.fetch_sub(on_disk, Relaxed);
+            tree.pool.awaited_reads.fetch_sub(on_disk, Relaxed);
             drop(tree);
             done(lookups, found);
         }
