@@ -11,16 +11,12 @@ history and logs. It needs root, loop devices, etcd, mkfs.ext4, ip, unshare and 
 import argparse
 import json
 import os
-import shutil
-import subprocess
 import sys
-import tempfile
 import traceback
 from concurrent.futures import ProcessPoolExecutor
-from typing import Any
+from itertools import repeat
 
-from promise_checker import queue_judge, queue_selftest, zone_run
-from promise_checker.judge import load
+from promise_checker import queue_judge, queue_selftest, recording, zone_run
 
 
 def arguments() -> argparse.Namespace:
@@ -46,35 +42,7 @@ def arguments() -> argparse.Namespace:
 
 
 def report(folder: str, title: str) -> int:
-    events = load(folder)
-    complaints = queue_judge.judge(events)
-    lines = [f"{title}: {json.dumps(queue_judge.count(events))}"]
-    for name, found in complaints.items():
-        lines += [f"BROKEN {name}, {len(found)} times:", *(f"  {text[:1500]}" for text in found[:4])]
-    defects = [f"a recording client failed: {event}" for event in events if event["event"] == "client_bug"]
-    if not complaints and not defects:
-        defects = [f"the judge missed a doctored record: {name}" for name in queue_selftest.missed(events)]
-    print(*lines, *defects, sep="\n", flush=True)
-    return 2 if defects else 1 if complaints else 0
-
-
-def check(binary: str, settings: dict[str, Any]) -> int:
-    """Records as the first process of new namespaces, which end with it, and then judges."""
-    folder = tempfile.mkdtemp(prefix=f"zones-{settings['zones']}-", dir="/dev/shm")
-    unshare = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
-    try:
-        run = subprocess.run(
-            [*unshare, sys.executable, "-B", __file__, binary, "--record", folder, json.dumps(settings)]
-        )
-    finally:
-        for entry in os.scandir(folder):
-            if entry.is_dir():
-                shutil.rmtree(entry.path)
-    if code := 2 if run.returncode else report(folder, settings["seed"]):
-        print(f"The history of {settings['seed']} is in {folder}", flush=True)
-    else:
-        shutil.rmtree(folder)
-    return code
+    return recording.report(folder, title, queue_judge, queue_selftest)
 
 
 def main() -> int:
@@ -91,7 +59,7 @@ def main() -> int:
         for layout in options.layouts.split(",")
     ]
     with ProcessPoolExecutor(len(runs)) as pool:
-        codes = list(pool.map(check, [os.path.abspath(options.abreast)] * len(runs), runs))
+        codes = list(pool.map(recording.check, repeat(os.path.abspath(options.abreast)), runs, repeat(report)))
     if not any(codes):
         print(f"Every promise held, and the judge caught {len(queue_selftest.CASES)} doctored copies of each record.")
     return 1 if 1 in codes else max(codes)

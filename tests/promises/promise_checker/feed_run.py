@@ -1,0 +1,219 @@
+"""One run with writers under ONCE, consumers of the feed and a follower. It ends with a FLUSHALL, and with restores."""
+
+import contextlib
+import datetime
+import functools
+import multiprocessing
+import re
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from . import zone_run
+from .faults import Faults
+from .feed_clients import TEXTS, Answered, Command, FeedClient, feed_process, read_everything
+from .run import RECOVERY_SECONDS
+from .testbed import SPARE_MACHINE, SceneFailed, ip, wait_for
+
+NODE_FAULTS = ["kill_primary", "restart_primary_at_once", "freeze", "stutter", "isolate", "cut_one_way", "halves"]
+NODE_FAULTS += ["storm", "kill_all", "switchover", "sigterm", "rebuild", "empty_disk", "damaged_disk"]
+FAULTS = [*NODE_FAULTS, *zone_run.FAULTS, "kill_follower"]
+LONGEST_SHORT_DEADLINE = 4
+
+
+class FeedRun(zone_run.ZoneRun):
+    def perform(self) -> None:
+        if not wait_for(self.bed.settled, 60):
+            raise SceneFailed("the cluster did not start")
+        self.client = FeedClient("operator", self.note, self.bed.access, self.settings)
+        self.archive, self.follower_log = f"{self.folder}/archive", Path(f"{self.folder}/follower.txt")
+        self.catch_up()
+        self.fill(range(TEXTS // 2))
+        self.start_follower()
+        self.fill(range(TEXTS // 2, TEXTS))
+        if not wait_for(lambda: "Following the log" in self.follower_log.read_text(), 120):
+            raise SceneFailed(f"the follower did not begin: {self.follower_log.read_text()}")
+        roles = {"writer": 4, "consumer": 2, "reader": self.settings["nodes"]}
+        shared = (self.folder, self.bed.access, self.settings, self.stop)
+        workers: list[Any] = [
+            multiprocessing.Process(target=feed_process, args=(role, number, *shared))
+            for role, count in roles.items()
+            for number in range(count)
+        ]
+        workers.append(threading.Thread(target=self.crowd, daemon=True))
+        for worker in workers:
+            worker.start()
+        try:
+            recovered = self.play_faults()
+        finally:
+            self.stop.set()
+        for worker in workers:
+            worker.join()
+        if recovered and self.settle("the load"):
+            self.finish()
+        self.bed.stop(list(self.bed.nodes))
+
+    def write(self, *commands: Command) -> None:
+        client = self.client
+        client.highest += 1
+        client.begin("block", [["INCR", f"l:write:operator/{client.highest}"], *commands])
+        client.repeat(lambda _: client.finish(), None, Answered(client))
+
+    def fill(self, numbers: range) -> None:
+        for start in numbers[::1000]:
+            self.write(*(["SET", f"l:text:{n}", self.client.draw.text()] for n in range(start, start + 1000)))
+
+    def catch_up(self) -> int:
+        """Reads all that each node has of the feed since the last call, and returns where it ends."""
+
+        def read(slot: int) -> list[int]:
+            with contextlib.suppress(OSError), client.connect(slot, 30):
+                after, end, client.first = client.after, client.connection("CHANGES", "$"), 0
+                while isinstance(end, list) and not client.refused:
+                    if (after := client.changes(after, "l:*")) >= end[0] and not client.refused:
+                        return [after]
+                    if client.first > after + 1:
+                        after, client.refused = client.first - 1, False
+            return []
+
+        client = self.client
+        ends = [wait_for(functools.partial(read, slot), RECOVERY_SECONDS) for slot in self.bed.members]
+        if not all(ends):
+            self.note("broken", promise="recovers", text=f"not every node gives its feed: {ends}")
+        client.after = max(end[0] for end in ends if end)
+        return client.after
+
+    def start_follower(self) -> None:
+        address = f"{ip(self.random.choice(self.bed.members))}:{self.bed.port}"
+        with self.follower_log.open("a") as log:
+            line = self.bed.command_line("backup", address, self.archive, "--follow")
+            self.follower = subprocess.Popen(**{**line, "stdout": log})
+
+    def stop_follower(self, how: signal.Signals) -> None:
+        ended_early = self.follower.poll() is not None
+        self.follower.send_signal(how)
+        if self.follower.wait(120) not in (0, -signal.SIGKILL) or ended_early:
+            self.note("broken", promise="follower", text=self.follower_log.read_text()[-1000:])
+
+    def play_faults(self) -> bool:
+        player, name, names = Faults(self.bed, self.random), "the start", self.settings["faults"]
+        self.moments: list[float] = []
+        for fault in self.random.sample(names, len(names)):
+            if not self.settle(name):
+                return False
+            self.catch_up()  # before later faults have emptied every disk that has those records
+            time.sleep(self.random.uniform(1.5, 2.5))
+            if not (settled := self.settle(name)):
+                return False
+            name, self.primary = fault, settled[0]
+            self.moments.append(time.time() + self.random.uniform(0, 1.5))
+            self.note("fault_begins", name=fault)
+            if fault in NODE_FAULTS:
+                player.play(fault, self.primary)
+            else:
+                self.play(fault, self.settings["zones"][self.primary])
+        return bool(self.settle(name))
+
+    def kill_follower(self) -> None:
+        """It misses a failover, and may then be given the dead node's address."""
+        self.stop_follower(signal.SIGKILL)
+        self.bed.stop([self.primary])
+        time.sleep(2)
+        self.start_follower()
+
+    def upgrade(self) -> None:
+        """To the next release one node at a time, back, and forth again for good. The follower goes first."""
+        old, new = self.bed.binary, self.settings["next"]
+        self.stop_follower(signal.SIGTERM)
+        self.bed.binary = new
+        self.start_follower()
+        for self.bed.binary in new, old, new:
+            for slot in sorted(self.bed.members, key=lambda slot: slot == self.primary):
+                if self.bed.binary == new and self.bed.cli("finish-upgrade", self.primary)[0] == 0:
+                    self.note("broken", promise="upgrade", text=f"it was finished while n{slot} ran the old release")
+                self.bed.stop([slot], signal.SIGTERM)
+                if not (settled := self.settle("a restart with another release")):
+                    return
+            self.primary = settled[0]
+        code, text = self.bed.cli("finish-upgrade", self.primary)
+        if code != 0:
+            self.note("broken", promise="upgrade", text=text)
+        self.bed.stop([slot], signal.SIGTERM)
+        self.bed.binary = old
+        self.bed.start(slot)
+        if not wait_for(self.bed.nodes[slot].poll, 30):
+            self.note("broken", promise="upgrade", text="the old release starts after the upgrade was finished")
+        self.bed.stop([slot], excused=[slot])
+        self.bed.binary = new
+
+    def finish(self) -> None:
+        """Once the short deadlines have passed, nothing changes, so every node must show the same."""
+        time.sleep(LONGEST_SHORT_DEADLINE + 2)
+        code, text = self.bed.cli("verify", 0, timeout=180)
+        if code != 0:
+            self.note("broken", promise="identical", text=text)
+        position = self.catch_up()
+        for slot in self.bed.members:
+            self.dump("final", slot, None, position=position)
+        self.write(["FLUSHALL"])
+        self.client.unanswered = list(self.client.writes)[-3:]
+        self.client.repeat(lambda _: self.client.finish(), None, Answered(self.client))
+        self.write()
+        self.catch_up()
+        self.stop_follower(signal.SIGTERM)
+        self.bed.stop(list(self.bed.nodes))
+        self.try_archive(position)
+
+    def try_archive(self, position: int) -> None:
+        self.settings["name_zones"] = False  # a restored cluster is on one machine
+        result = subprocess.run(**self.bed.command_line("check-backup", self.archive))
+        if result.returncode or not (covered := re.search(r"covers positions (\d+) to (\d+)", result.stdout)):
+            self.note("broken", promise="follower", text=result.stdout)
+            return
+        first, last = map(int, covered.groups())
+        flushes = [int(found) for found in re.findall(r"Record (\d+), .* flushes", result.stdout)]
+        self.note("covered", first=first, last=last, flushes=flushes)
+        for until in first - 1, last + 1, None, self.random.randint(first, position), *(n - 1 for n in flushes):
+            self.restore_until(until, start=True)
+        for moment in self.random.sample(self.moments, min(len(self.moments), 6)):
+            self.restore_until(round(moment, 3), start=False)
+
+    def dump(self, event: str, slot: int, port: int | None, **fields: object) -> None:
+        def read() -> bool:
+            with contextlib.suppress(OSError):
+                sent, connection = time.time(), self.bed.access.connect(slot, timeout=60, port=port)
+                with contextlib.closing(connection):
+                    self.note(event, node=slot, sent=sent, state=read_everything(connection), **fields)
+                return True
+            return False
+
+        if not wait_for(read, RECOVERY_SECONDS):
+            self.note("broken", promise="recovers", text=f"{event}: n{slot} could not be read back: {fields}")
+
+    def restore_until(self, until: float | None, start: bool) -> None:
+        """`until` is a position or, as a float, a time. With `start`, the restored cluster is read back whole."""
+        bed, home = self.bed, f"{self.folder}/restored"
+        ports, url = [bed.port + 10, bed.port + 14], f"file://{home}/coordinator"
+        members = ",".join(f"r{i}={ip(SPARE_MACHINE)}:{port + 1}" for i, port in enumerate(ports))
+        options = ["--dir", f"{home}/r0", "--members", members, "--coordinator", url, "--memory", "64MiB"]
+        if isinstance(until, float):
+            options += ["--until", datetime.datetime.fromtimestamp(until, datetime.timezone.utc).isoformat()]
+        elif until is not None:
+            options += ["--until", str(until)]
+        result = subprocess.run(**bed.command_line("restore", self.archive, *options))
+        position = None if result.returncode else int(re.findall(r"(?m)^position (\d+):", result.stdout)[-1])
+        self.note("restore", until=until, position=position, text=result.stdout)
+        if start and position is not None:
+            nodes = [
+                bed.spawn(SPARE_MACHINE, f"r{i}", f"{home}/r{i}", url, port, f"restored{i}.txt")
+                for i, port in enumerate(ports)
+            ]
+            self.dump("restored", SPARE_MACHINE, ports[1], position=position)
+            for node in nodes:
+                node.kill()
+                node.wait()
+        shutil.rmtree(home, ignore_errors=True)
