@@ -27,6 +27,7 @@ test: test-tools test-programs next-release
 	@$(STAGE) "doc tests" cargo test --release --locked --workspace --doc --quiet
 	@$(STAGE) "promise checker's tests" python3 -B tests/promises/promise_check.py --self-test
 	@$(STAGE) "zones and queues" python3 -B tests/promises/zone_check.py target/release/abreast
+	@$(STAGE) "ONCE, feed and restore" python3 -B tests/promises/feed_check.py target/release/abreast --faults destroy,kill_follower --doctor
 	@$(STAGE) "bug runner's tests" env -C tests/bugs python3 -B -m unittest runner.test_runner
 	@$(STAGE) "bug scripts" tests/bugs/run target/release/abreast
 
@@ -39,11 +40,13 @@ next-release: tools python
 
 # Real nodes under load and faults, judged by the promises of tests/promises/PROMISES.md.
 SEED ?= 1
-promises: build test-tools
+promises: build test-tools next-release
 	python3 tests/promises/promise_check.py target/release/abreast --seed $(SEED)
 	PYTHONPATH=clients/python target/test-clients/venv/bin/python tests/promises/spot_checks.py target/release/abreast
 	python3 tests/promises/feature_checks.py target/release/abreast
 	python3 tests/promises/zone_check.py target/release/abreast --seed $(SEED) --rounds 3 --crowd 5000
+	python3 tests/promises/data_checks.py target/release/abreast
+	python3 tests/promises/feed_check.py target/release/abreast --seed $(SEED) --crowd 5000 --next target/next-release/target/quick/abreast
 
 # Clippy has a folder of its own, so that it can run beside a build.
 lint: tools lint-text

@@ -132,8 +132,8 @@ class FeedRun(zone_run.ZoneRun):
         self.bed.binary = new
         self.start_follower()
         for self.bed.binary in new, old, new:
-            for slot in sorted(self.bed.members, key=lambda slot: slot == self.primary):
-                if self.bed.binary == new and self.bed.cli("finish-upgrade", self.primary)[0] == 0:
+            for done, slot in enumerate(sorted(self.bed.members, key=lambda slot: slot == self.primary)):
+                if done and self.bed.binary == new and self.bed.cli("finish-upgrade", self.primary)[0] == 0:
                     self.note("broken", promise="upgrade", text=f"it was finished while n{slot} ran the old release")
                 self.bed.stop([slot], signal.SIGTERM)
                 if not (settled := self.settle("a restart with another release")):

@@ -1,5 +1,6 @@
 """Doctors a real record that has passed, as a faulty store would have changed it. The named check must then fail."""
 
+import multiprocessing
 from collections.abc import Callable
 from typing import Any
 
@@ -7,6 +8,7 @@ from .feed_judge import CHECKS, History
 from .queue_judge import Event
 
 Records = list[list[Any]]
+RECORD: list[Event] = []  # which the workers inherit
 
 
 def edit_feed(h: History, position: int, keys: list[str]) -> None:
@@ -119,11 +121,16 @@ CASES: list[tuple[str, str, Callable[[History], object]]] = [
 ]
 
 
+def is_caught(case: int) -> bool:
+    """A doctor replaces an event's fields, and never changes what is in them."""
+    check, _, doctor = CASES[case]
+    doctor(history := History([dict(event) for event in RECORD]))
+    return any(CHECKS[check](History(history.events)))
+
+
 def missed(events: list[Event]) -> list[str]:
-    """The cases that the judge let pass. A doctor replaces an event's fields, and never changes what is in them."""
-    names = []
-    for check, name, doctor in CASES:
-        doctor(history := History([dict(event) for event in events]))
-        if not any(CHECKS[check](History(history.events))):
-            names.append(name)
-    return names
+    """The cases that the judge let pass."""
+    RECORD[:] = events
+    with multiprocessing.get_context("fork").Pool(6) as pool:
+        caught = pool.map(is_caught, range(len(CASES)), chunksize=1)
+    return [name for (_, name, _), was_caught in zip(CASES, caught, strict=True) if not was_caught]
