@@ -22,6 +22,7 @@ from slow_seconds import Recorder
 TIMELINE_ROW = re.compile(r" *(-?\d+) +(\d+) +(\d+) +\d+ ")
 # Threads that spend less than this many microseconds a write are only added up.
 LEAST_SHOWN = 0.05
+WHOLE_PROCESS = "the whole process"
 
 Usage = dict[tuple[int, str, str], int]
 """Nanoseconds of CPU time, by process id, thread id and thread name."""
@@ -60,15 +61,23 @@ def sample(pids: list[int]) -> Usage:
     return {
         (pid, task.name, read(task / "comm").strip()): int(read(task / "schedstat").partition(" ")[0] or 0)
         for pid, task in tasks
-    }
+    } | {(pid, "", WHOLE_PROCESS): process_time(pid) for pid in pids}
+
+
+def process_time(pid: int) -> int:
+    """Nanoseconds of CPU time, which include those of threads that have ended."""
+    user_and_system = read(Path(f"/proc/{pid}/stat")).rpartition(")")[2].split()[11:13]
+    return sum(map(int, user_and_system)) * 10**9 // os.sysconf("SC_CLK_TCK")
 
 
 def print_costs(names: dict[int, str], spent: Counter[tuple[int, str]], writes: int) -> None:
     print("µs of CPU a write, with its reads:")
     for pid, name in names.items():
-        costs = [(thread, time / 1000 / writes) for (owner, thread), time in spent.most_common() if owner == pid]
-        parts = ", ".join(f"{thread} {cost:.2f}" for thread, cost in costs if cost >= LEAST_SHOWN)
-        print(f"  {name}: {sum(cost for _, cost in costs):.2f} = {parts}")
+        costs = {thread: time / 1000 / writes for (owner, thread), time in spent.most_common() if owner == pid}
+        total = costs.pop(WHOLE_PROCESS)
+        costs["short-lived threads"] = total - sum(costs.values())
+        parts = ", ".join(f"{thread} {cost:.2f}" for thread, cost in costs.items() if cost >= LEAST_SHOWN)
+        print(f"  {name}: {total:.2f} = {parts}")
 
 
 def main() -> int:

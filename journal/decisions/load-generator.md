@@ -84,3 +84,23 @@ In a profile at 140,000 writes a second, 21% of the generator's time went on mak
 - It was held to a third of the cores, which at 10 µs is about 1,000,000 writes a second with no slack. It now takes up to half.
 
 Not done: fewer threads or a longer tick, since deeper pipelines would lighten the server's work too; and texts that carry a checksum of themselves, which would change what the store has to compress.
+
+## A third round
+
+In a ten-minute run on four nodes the generator took 9.2 µs a write in the first minute and 12.5 in the ninth. The kernel had about 3 of those. Making texts had 1.5 and then 2.5, since pages of comments fill up.
+The aim was to halve the whole, with the same traffic. **It fell by 18%.**
+
+| change | µs a write, in profiles with full pages |
+| --- | --- |
+| [a hash of each text that was made](../../crates/bench/src/workload/fingerprints.rs), so that checking seldom makes it again | about 2.5 to 1.3, of which 0.3 is waiting for the table |
+| the same for captions | not measured apart |
+| [Zipf's ranks without `pow`](../../crates/bench/src/workload/zipf.rs) | 0.3 to 0.1 |
+| keys and commands built by copies of a fixed size | no gain that could be told from noise |
+| **all, against one server, in turn** | **9.1 and 9.0 to 7.3 and 7.6** |
+
+The last row is at 133,000 writes a second with two reads each, on 40,000 albums after 1.5 million writes. The hashes take 4 bytes for each comment or picture, and a wrong text passes once in 2^32 times.
+
+What is left has no part over 0.5 µs but the kernel's, which goes with the number of ticks. Fewer threads or a longer tick would cut that, and would also make the server's work easier, so they were again not used.
+Parsing each answer once instead of twice might save 0.4 µs. It was not built.
+
+The new sampler first skipped a random number for rank 1. A test of the churn workload, whose bound of 2% fits its seed, then failed. The sampler now draws the same numbers as the library's did.

@@ -26,3 +26,17 @@ requests that are not pipelined, deadlines, `WATCH` and a script. It has no TLS,
 | in `make up` and `make test` | Two builds and the training take 7 minutes on 32 cores, and need `llvm-profdata` in rustc's version. That is too much for a first try, and for CI. |
 | a profile kept in the repository | It would cost nothing to use. But it names functions by hashes that change with the compiler and the dependencies, so it would go stale without a sign. Not tried. |
 | **a target of its own** | Chosen. The price is that the Rust tests run the same source with other inlining. `tests/bugs/run target/pgo/abreast` tests the program itself. |
+
+## With data beyond memory
+
+Three pairs of 400 MiB nodes ran at once on eight cores, at 35,000 writes a second each, with full pages of comments. The cores were overloaded. One run, in µs a write:
+
+| build | the primary | its client threads | the backup | its client threads |
+| --- | --- | --- | --- | --- |
+| no PGO, a few commits older | 47.0 | 27.5 | 35.1 | 14.3 |
+| **PGO** | 40.7 | 23.1 | 30.5 | 10.5 |
+| PGO, also trained for 40 s on 30,000 albums | 40.7 | 22.9 | 28.8 | 10.3 |
+
+We had guessed that the training's nearly empty albums would leave the paths of a long run cold. They do not, so the training stays as it is.
+
+`-Ctarget-cpu=x86-64-v3` gained nothing without PGO: a primary took 27.3 and 28.3 µs with it, and 28.1 and 26.2 without.

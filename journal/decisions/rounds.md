@@ -65,3 +65,21 @@ A review found this, and a slow `EVAL` on a subscribed connection showed it. Now
   `--huge-share 0.0003` at 130,000 had 12, 8 and 18 ms before, and 38, 18 and 16 after. That may be a loss, and its cause was not found. The later build also has the new write set and table, and its blocking threads took 2.6 to 3.1 µs a write, against 1.3 to 2.1.
 - A rush on a node that has been lightly loaded for seconds takes up to 0.1 s to spread over all threads (in the unit test's model).
 - Connections that share a thread also share its stalls: up to 5 ms for a request that turns out slow, and 50 ms for a shard's lock. More of them now do.
+
+## Later attempts
+
+**Connections that do not pipeline.** With 10,000 of them, four nodes and the load on eight cores, and 55,000 writes a second, a write and its reads cost the generator 46 µs and all client threads 63.
+The kernel has 39 and 40 of those. So loopback TCP alone would take 20 cores at 250,000 a second. Reno in place of this machine's BBR changed the total by under 3%.
+
+**Huge requests.** An import of 500 pictures takes about 9 ms of CPU on a blocking thread. On the viral album it reserves that album for its second run, and within a millisecond every writing connection has come to a request that must wait for it.
+Three changes were switched at random each second of one run: a primary and a backup on eight cores, at 133,000 a second with `--huge-share 0.0003`, twelve seconds each.
+
+| | writes over 20 ms | the median second's p99, ms | the primary's client and blocking threads, µs a write |
+| --- | --- | --- | --- |
+| as it is | 3.8% | 27 | 15.9 |
+| a small write that meets a slow one polls for 210 ms, not 10, before it takes a thread | 3.5% | 31 | 14.9 |
+| a write of 256 keys or more validates and encodes before it locks | 6.7% | 27 | 15.0 |
+| a slow write prefetches its keys | 4.9% | 24 | 15.4 |
+| all three | 4.0% | 21 | 14.4 |
+
+None was kept: they save some CPU, and no fewer writes are slow. The rest needs a slow write that does not reserve a hot key for all of its run, such as one that runs that key's commands last, as quick ones do.
