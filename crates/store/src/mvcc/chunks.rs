@@ -14,8 +14,6 @@ use crate::mvcc::versions::{Address, Buffer, Links, MAX_CHUNKS, Stored, Version}
 const MIN_CHUNK: usize = 256;
 pub(crate) const MAX_CHUNK: usize = 32 << 10;
 const MOST_IN_A_TURN: usize = 16;
-/// See [`Chunks::weight`].
-const MARKS: u32 = 16;
 const NO_CHUNK: u32 = u32::MAX;
 
 #[derive(Debug, Default)]
@@ -24,7 +22,7 @@ pub(crate) struct Chunk {
     buffer: Buffer,
     /// No version here is from a later batch than this position is.
     newest: Position,
-    /// About the size of the versions that have been replaced.
+    /// The size of the versions that have been replaced.
     replaced_bytes: u32,
     /// Rises from one chunk to the next, and may wrap around. It is odd if the chunk is of
     /// [`Kind::Kept`].
@@ -129,13 +127,10 @@ impl Chunks {
         self.get(at.chunk()).buffer.at(at.offset())
     }
 
-    /// What a version of `size` counts for in [`Chunk::replaced_bytes`]. Updating that is a cache miss,
-    /// so it is a systematic sample: the chunk has evenly spaced marks, and each one within the version
-    /// counts as the distance between two.
+    /// The address of one of their versions.
     #[inline(always)]
-    fn weight(&self, at: Address, size: usize) -> u32 {
-        let round_up = |offset: usize| (offset as u32).wrapping_sub(1) | (self.usual / MARKS - 1);
-        round_up(at.offset() + size).wrapping_sub(round_up(at.offset()))
+    pub(crate) fn address_of(&self, version: Stored<'_>) -> Address {
+        Address::new(version.chunk(), self.get(version.chunk()).buffer.offset_of(version))
     }
 
     /// Returns the version's address, and what an index holds for it.
@@ -144,12 +139,10 @@ impl Chunks {
         let (size, open) = (version.size(), self.open[kind as usize]);
         let fits = open != NO_CHUNK && self.get(open as usize).buffer.has_room_for(size);
         let number = if fits { open as usize } else { self.begin_chunk(size, kind) };
-        let at = Address::new(number, self.get(number).buffer.len());
-        let weight = if version.links.is_replaced() { self.weight(at, size) } else { 0 };
         let Chunk { buffer, newest, replaced_bytes, .. } = self.get_mut(number);
         *newest = version.position.max(*newest);
-        *replaced_bytes += weight;
-        (at, buffer.push(number, version).to_bits())
+        *replaced_bytes += if version.links.is_replaced() { size as u32 } else { 0 };
+        (Address::new(number, buffer.len()), buffer.push(number, version).to_bits())
     }
 
     /// Makes a chunk with room for a version of `size`.
@@ -176,23 +169,16 @@ impl Chunks {
     /// Changes the links of the version `at`.
     #[inline(always)]
     pub(crate) fn relink(&mut self, at: Address, change: impl FnOnce(&mut Links)) {
-        let version = self.read(at);
-        let (size, mut links) = (version.size(), version.links());
+        let chunk = self.get_mut(at.chunk());
+        let version = chunk.buffer.at(at.offset());
+        let (size, mut links) = (version.size() as u32, version.links());
         let was_replaced = links.is_replaced();
         change(&mut links);
-        version.set_links(at, links);
+        version.set_links(links);
         match (was_replaced, links.is_replaced()) {
-            (false, true) => self.count_replaced(at, size),
-            (true, false) => self.get_mut(at.chunk()).replaced_bytes -= self.weight(at, size),
+            (false, true) => chunk.replaced_bytes += size,
+            (true, false) => chunk.replaced_bytes -= size,
             _ => {}
-        }
-    }
-
-    /// Notes that the version `at`, which was not replaced, now is.
-    #[inline(always)]
-    pub(crate) fn count_replaced(&mut self, at: Address, size: usize) {
-        if let weight @ 1.. = self.weight(at, size) {
-            self.get_mut(at.chunk()).replaced_bytes += weight;
         }
     }
 
@@ -264,10 +250,8 @@ impl Chunks {
     /// Prefetches what changes in a version's chunk when the version is replaced.
     #[inline(always)]
     pub(crate) fn prefetch_chunk_of(&self, version: Stored<'_>, burst: &mut Burst) {
-        if self.weight(version.address(), version.size()) > 0 {
-            let chunk = self.rest.as_ptr().wrapping_add(version.chunk());
-            burst.add_bytes(chunk, size_of::<Chunk>(), Intent::Write);
-        }
+        let chunk = self.rest.as_ptr().wrapping_add(version.chunk());
+        burst.add_bytes(chunk, size_of::<Chunk>(), Intent::Write);
     }
 
     /// Prefetches the open chunk of [`Kind::Kept`], and not its versions.

@@ -100,8 +100,6 @@ struct Gap {
     /// The last version at or before the position, and the first after it, with their positions.
     older: Option<(Address, Position)>,
     newer: Option<(Address, Position)>,
-    /// If `older` is the newest, what the index holds for it, or else 0.
-    newest_bits: u64,
 }
 
 impl Headers {
@@ -177,11 +175,10 @@ impl Headers {
 
     #[inline(always)]
     fn gap(&self, key: Key<'_>, position: Position) -> Gap {
-        let mut gap = Gap { place: None, older: None, newer: None, newest_bits: 0 };
+        let mut gap = Gap { place: None, older: None, newer: None };
         let Some((place, mut version)) = self.find(key) else { return gap };
         gap.place = Some(place);
-        let mut at = version.address();
-        gap.newest_bits = if version.position() <= position { version.to_bits() } else { 0 };
+        let mut at = self.chunks.address_of(version);
         steps::take(1);
         while version.position() > position {
             gap.newer = Some((at, version.position()));
@@ -214,7 +211,6 @@ impl Headers {
             if unsafe { outdone.overwrite(position, value) } {
                 return;
             }
-            gap.newest_bits = 0;
             gap.older = outdone.links().older.map(|at| (at, self.chunks.read(at).position()));
             self.chunks.relink(at, |links| *links = Links::VOID);
         }
@@ -225,7 +221,7 @@ impl Headers {
     /// than its own, with the shard locked, and a hot key gains one with every batch.
     pub(crate) fn unlink_unread(&mut self, key: Key<'_>, checkpointed: Position, prefix: &Prefix) {
         let Some(newest) = self.newest(key) else { return };
-        let (mut kept_at, mut kept) = (newest.address(), newest.position());
+        let (mut kept_at, mut kept) = (self.chunks.address_of(newest), newest.position());
         let mut next = newest.links().older;
         while kept > checkpointed
             && let Some(at) = next
@@ -261,7 +257,6 @@ impl Headers {
     }
 
     #[inline(always)]
-    #[expect(unsafe_code, reason = "the index holds pointers")]
     fn link(
         &mut self,
         key: Key<'_>,
@@ -276,20 +271,10 @@ impl Headers {
             self.chunks.append(Version { key: key.bytes, value, position, links }, kind);
         if let Some(older) = older {
             let was_read = gap.place.is_some_and(|place| self.index.is_used(place));
-            let replace = |links: &mut Links| {
+            self.chunks.relink(older, |links| {
                 (links.replaced, links.newer) = (position, Some(at));
                 links.stamp.note_read(was_read);
-            };
-            // By its address it would cost another cache miss, to find its chunk.
-            // SAFETY: the index still holds these bits, and appending has moved no version.
-            if let Some(newest) = unsafe { Stored::from_bits(gap.newest_bits) } {
-                let mut links = newest.links();
-                replace(&mut links);
-                newest.set_links(older, links);
-                self.chunks.count_replaced(older, newest.size());
-            } else {
-                self.chunks.relink(older, replace);
-            }
+            });
         }
         match (newer, gap.place) {
             (Some(newer), _) => self.chunks.relink(newer, |links| links.older = Some(at)),
@@ -325,7 +310,7 @@ impl Headers {
         let undone = self.written_between(position, Position::MAX);
         let keys: Vec<_> = undone.map(|version| version.key().to_vec()).collect();
         for key in keys.iter().map(|key| Key::new(secret, key)) {
-            let Gap { place, older, newer, .. } = self.gap(key, position);
+            let Gap { place, older, newer } = self.gap(key, position);
             let mut undone = newer.map(|(at, _)| at);
             while let Some(at) = undone {
                 self.chunks
@@ -396,9 +381,7 @@ impl Headers {
                 its_own.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.version.size()));
             let (its_own, is_whole) = (&rest[..count], chunk.is_filled_by(bytes));
             match is_whole {
-                true => its_own
-                    .iter()
-                    .for_each(|it| it.version.set_links(it.version.address(), it.next_links())),
+                true => its_own.iter().for_each(|it| it.version.set_links(it.next_links())),
                 false => self.move_out(its_own, kind_of(chunk)),
             }
             stay_whole.push(is_whole);

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use crate::key::Tag;
 use crate::mvcc::burst::Burst;
-use crate::mvcc::collection::{Collection, Collections};
+use crate::mvcc::collection::Collection;
 use crate::mvcc::shard::Shard;
 use crate::mvcc::tree::{Branch, Node};
 use crate::mvcc::versions::Stored;
@@ -33,7 +33,7 @@ pub(crate) enum Goal {
 #[derive(Clone, Copy)]
 enum Step<'a> {
     Bucket(&'a Shard, Tag),
-    Collection(&'a Collections, &'a Option<Collection>),
+    Collection(&'a Option<Collection>),
     Heads(&'a Branch),
     Node(&'a Node),
 }
@@ -81,7 +81,10 @@ impl<'a> Trails<'a> {
                 return self.buckets.push((shard, tag));
             }
             Goal::Member(head) => (head, Intent::Read),
-            Goal::Insert(head) => (head, Intent::Write),
+            Goal::Insert(head) => {
+                self.burst.add_bytes(shard.collections.listed.as_ptr_range().end, 1, Intent::Write);
+                (head, Intent::Write)
+            }
         };
         shard.collections.buckets().prefetch(tag, Intent::Read, &mut self.burst);
         self.members.push((Step::Bucket(shard, tag), head, intent));
@@ -135,15 +138,9 @@ impl Step<'_> {
                 let number = collections.buckets().likely(tag)?;
                 let slot = collections.slot(number as u32);
                 burst.add(slot, intent);
-                return Some(Self::Collection(collections, slot));
+                return Some(Self::Collection(slot));
             }
-            Self::Collection(collections, slot) => {
-                let collection = slot.as_ref()?;
-                if intent == Intent::Write && !collection.listed {
-                    burst.add_bytes(collections.listed.as_ptr_range().end, 1, Intent::Write);
-                }
-                &collection.generations.last()?.pages.root
-            }
+            Self::Collection(slot) => &slot.as_ref()?.generations.last()?.pages.root,
             Self::Heads(branch) => {
                 let child = &branch.children()[branch.index_of_head(head)];
                 if branch.children().len() > FEW_CHILDREN {

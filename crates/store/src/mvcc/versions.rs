@@ -27,6 +27,8 @@ const LINK_BITS: u32 = 40;
 const NO_LINK: u64 = (1 << LINK_BITS) - 1;
 /// The links from here on are in no chunk, and their offsets hold something else.
 const NO_CHUNK: u64 = (MAX_CHUNKS as u64) << OFFSET_BITS;
+/// In place of `newer`: the version is not replaced.
+const NEWEST: u64 = NO_CHUNK;
 /// A shard has fewer chunks than this.
 pub(crate) const MAX_CHUNKS: usize = (1 << (LINK_BITS - OFFSET_BITS)) - 1;
 /// In place of the key's length: the lengths are two `u32`s after the front.
@@ -76,13 +78,13 @@ impl Links {
         self.replaced != Position::MAX
     }
 
-    /// What the [`Front`] holds of them. One that is not replaced has its own `offset` in place of `newer`.
+    /// What the [`Front`] holds of them.
     #[inline(always)]
-    fn encode(self, offset: usize) -> [u64; 3] {
+    fn encode(self) -> [u64; 3] {
         let older = self.older.map_or(NO_CHUNK | u64::from(self.stamp.0), |at| at.0 & NO_LINK);
         match self.is_replaced() {
             true => [self.replaced.0, older, self.newer.map_or(NO_LINK, |at| at.0 & NO_LINK)],
-            false => [self.hash, older, NO_CHUNK | offset as u64],
+            false => [self.hash, older, NEWEST],
         }
     }
 }
@@ -235,11 +237,7 @@ impl<'a> Stored<'a> {
         let (older, newer) = (older.load(Relaxed) & NO_LINK, newer.load(Relaxed) & NO_LINK);
         let (link, hash) = (|to| (to < NO_CHUNK).then_some(Address(to)), replaced.load(Relaxed));
         Links {
-            replaced: if (NO_CHUNK..NO_LINK).contains(&newer) {
-                Position::MAX
-            } else {
-                Position(hash)
-            },
+            replaced: if newer == NEWEST { Position::MAX } else { Position(hash) },
             older: link(older),
             newer: link(newer),
             hash,
@@ -254,16 +252,9 @@ impl<'a> Stored<'a> {
         if links.is_replaced() { Key::new(secret, bytes) } else { Key { bytes, hash: links.hash } }
     }
 
-    /// Where it lies, if it is not replaced.
     #[inline(always)]
-    pub(crate) fn address(self) -> Address {
-        Address::new(self.chunk(), Address(self.front().newer.load(Relaxed)).offset())
-    }
-
-    /// It must be `at` that address, unless the links say that it is replaced.
-    #[inline(always)]
-    pub(crate) fn set_links(self, at: Address, links: Links) {
-        let (front, [replaced, older, newer]) = (self.front(), links.encode(at.offset()));
+    pub(crate) fn set_links(self, links: Links) {
+        let (front, [replaced, older, newer]) = (self.front(), links.encode());
         front.replaced.store(replaced, Relaxed);
         front.older.store(front.older.load(Relaxed) & !NO_LINK | older, Relaxed);
         front.newer.store(front.newer.load(Relaxed) & !NO_LINK | newer, Relaxed);
@@ -333,7 +324,7 @@ impl Buffer {
         assert!(self.has_room_for(lengths.size()));
         let short =
             if lengths.are_long() { LONG } else { (lengths.value << 8 | lengths.key) as u64 };
-        let [replaced, older, newer] = links.encode(self.len());
+        let [replaced, older, newer] = links.encode();
         let front = Front {
             position: position.0.into(),
             replaced: replaced.into(),
@@ -377,6 +368,12 @@ impl Buffer {
             "a link is sound"
         );
         version
+    }
+
+    /// Where one of its versions starts.
+    #[inline(always)]
+    pub(crate) fn offset_of(&self, version: Stored<'_>) -> usize {
+        version.0.addr().get() - self.start.addr().get()
     }
 
     /// Each version says where the next begins, so this prefetches ahead of them.
