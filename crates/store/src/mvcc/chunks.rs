@@ -149,8 +149,7 @@ impl Chunks {
     #[cold]
     fn begin_chunk(&mut self, size: usize, kind: Kind) -> usize {
         let is_shared = size <= self.usual as usize / 4;
-        let capacity = if is_shared { self.usual as usize } else { size };
-        let buffer = Buffer::with_capacity(capacity, self.last_serial / 2);
+        let buffer = Buffer::with_capacity(if is_shared { self.usual as usize } else { size });
         let number = self.rest.len().min(self.free as usize);
         self.free = self.rest.get(number).map_or(NO_CHUNK, |free| free.serial);
         // That many would be far more than the budget, all in one shard of 4,096.

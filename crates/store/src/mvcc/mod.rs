@@ -22,7 +22,6 @@ pub(crate) mod prefetch;
 pub(crate) mod prefix;
 pub(crate) mod rows;
 pub(crate) mod shard;
-mod slabs;
 pub(crate) mod steps;
 pub(crate) mod trail;
 pub(crate) mod tree;

@@ -7,6 +7,7 @@
 #![expect(unsafe_code, reason = "one allocation is read and appended to by different threads")]
 
 use std::marker::PhantomData;
+use std::mem::MaybeUninit;
 use std::ptr::{self, NonNull};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -18,7 +19,6 @@ use crate::key::Key;
 use crate::mvcc::burst::Burst;
 use crate::mvcc::history::Stamp;
 use crate::mvcc::index::VALUE_BITS;
-use crate::mvcc::slabs::{self, LANES};
 
 const WORD: usize = 8;
 const USUAL_KEY: usize = 32;
@@ -285,11 +285,8 @@ impl<'a> Stored<'a> {
 pub(crate) struct Buffer {
     start: NonNull<u8>,
     len: u32,
-    /// The capacity is whole words, which leaves the low bits for the lane that it was [allocated](slabs) in.
-    capacity_and_lane: u32,
+    capacity: u32,
 }
-
-const _: () = assert!(LANES == WORD);
 
 // SAFETY: it owns its memory, and through a shared reference only atomic words change.
 unsafe impl Send for Buffer {}
@@ -297,13 +294,12 @@ unsafe impl Send for Buffer {}
 unsafe impl Sync for Buffer {}
 
 impl Buffer {
-    /// Any `serial` will do that differs from one buffer to the next.
-    pub(crate) fn with_capacity(bytes: usize, serial: u32) -> Self {
-        let (bytes, lane) = (bytes.next_multiple_of(WORD), serial as usize % LANES);
-        let capacity_and_lane = (bytes + lane).try_into().expect("a record is far below 4 GiB");
-        let start = slabs::allocate(bytes, lane);
+    pub(crate) fn with_capacity(bytes: usize) -> Self {
+        let words = Box::<[u64]>::new_uninit_slice(bytes.div_ceil(WORD));
+        let capacity = size_of_val(&*words).try_into().expect("a record is far below 4 GiB");
+        let start = NonNull::from(Box::leak(words)).cast::<u8>();
         assert!(((start.addr().get() + bytes) / WORD) >> VALUE_BITS == 0, "an address has 48 bits");
-        Self { start, len: 0, capacity_and_lane }
+        Self { start, len: 0, capacity }
     }
 
     #[inline(always)]
@@ -313,7 +309,7 @@ impl Buffer {
 
     #[inline(always)]
     pub(crate) fn capacity(&self) -> usize {
-        self.capacity_and_lane as usize / WORD * WORD
+        self.capacity as usize
     }
 
     #[inline(always)]
@@ -412,19 +408,19 @@ impl Buffer {
 
 impl Default for Buffer {
     fn default() -> Self {
-        Self { start: NonNull::<u64>::dangling().cast(), len: 0, capacity_and_lane: 0 }
+        Self::with_capacity(0)
     }
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        // SAFETY: this is what `with_capacity` allocated, or is empty, and nothing borrows it now.
-        unsafe {
-            if cfg!(test) {
-                self.start.write_bytes(0, self.capacity());
-                std::hint::black_box(self.start);
-            }
-            slabs::free(self.start, self.capacity(), self.capacity_and_lane as usize % LANES);
+        let words = self.start.cast::<MaybeUninit<u64>>().as_ptr();
+        let words = ptr::slice_from_raw_parts_mut(words, self.capacity() / WORD);
+        // SAFETY: this is the box that `with_capacity` leaked.
+        let mut words = unsafe { Box::from_raw(words) };
+        if cfg!(test) {
+            words.fill(MaybeUninit::new(0));
+            std::hint::black_box(&words);
         }
     }
 }
