@@ -96,7 +96,7 @@ impl Judge for HeaderJudge<'_, '_> {
     #[inline]
     fn note_replaced(&mut self, version: Stored<'_>) {
         let stamp = version.links().stamp;
-        if let Some(class) = stamp.class().filter(|_| stamp != Stamp::UNINDEXED) {
+        if let Some(class) = stamp.class() {
             self.appraiser.learn(class, stamp.was_read().into());
         }
         self.appraiser.note_garbage(version.size());

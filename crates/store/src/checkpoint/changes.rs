@@ -57,8 +57,6 @@ impl Span {
 struct Run {
     hash: u64,
     is_clear: bool,
-    /// Of a header, or else 0.
-    position: Position,
     /// Where in [`Changes::bytes`] its key lies, followed by a [`pair`] for each object.
     place: Range<usize>,
 }
@@ -118,7 +116,6 @@ impl Changes {
             if span.saves(position, version.links().replaced) && position >= span.wiped {
                 self.begin_run(version.hashed_key(&self.secret), false);
                 self.push(HEADER, version.value());
-                self.runs.last_mut().expect("it has begun").position = position;
             }
         }
     }
@@ -207,12 +204,7 @@ impl Changes {
     fn begin_run(&mut self, Key { bytes, hash }: Key<'_>, is_clear: bool) {
         let start = self.bytes.len();
         varint::put_bytes(&mut self.bytes, bytes);
-        self.runs.push(Run {
-            hash,
-            is_clear,
-            position: Position::ZERO,
-            place: start..self.bytes.len(),
-        });
+        self.runs.push(Run { hash, is_clear, place: start..self.bytes.len() });
     }
 
     fn push(&mut self, field: &[u8], value: Option<&[u8]>) {
@@ -232,19 +224,12 @@ impl Changes {
             (abreast_engine::Key { hash: run.hash, bytes }, rest)
         };
         // A clear has no pairs, and a header's pair starts with a zero, so they sort in that order.
-        let order = in_order(&self.runs, |run| (split(run).0, !run.is_clear, !run.position.0));
+        let order = in_order(&self.runs, split);
         for (at, run) in order.iter().enumerate() {
             if let Some(later) = order.get(at + RUNS_AHEAD) {
                 Intent::Read.prefetch_bytes(&raw const self.bytes[later.place.start], USUAL_RUN);
             }
             let (key, mut pairs) = split(run);
-            if at > 0
-                && run.position > Position::ZERO
-                && order[at - 1].position > Position::ZERO
-                && order[at - 1].hash == run.hash
-            {
-                continue;
-            }
             if run.is_clear {
                 digest.add_clear(&self.secret, key);
                 output.add(key, [Edit::ClearMembers].into_iter())?;

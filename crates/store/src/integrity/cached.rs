@@ -77,7 +77,6 @@ impl<'a, P: Pace> Comparison<'a, P> {
             Some(true) if self.matched.len() < MAX_MATCHED => {
                 self.matched.push(self.name(key, field));
             }
-            Some(false) if key.bytes.get(7..11) == Some(b"user") => {}
             Some(false) => self.look_up(key, field)?,
             Some(true) | None => {}
         }
@@ -113,7 +112,6 @@ impl<'a, P: Pace> Comparison<'a, P> {
                 let chunk = chunks.numbers().contains(&number).then(|| chunks.get(number));
                 (chunk.into_iter().flat_map(|chunk| chunk.versions()))
                     .filter(|it| it.value().is_some() && !it.links().is_replaced())
-                    .filter(|it| it.links().stamp != crate::mvcc::history::Stamp::UNINDEXED)
                     .filter(|it| it.position() <= self.checkpoint)
                     .map(|version| version.hashed_key(&self.store.memory.secret))
                     .filter(|key| hashes.contains(&key.hash) && !self.has_matched(*key, HEADER))

@@ -217,23 +217,6 @@ impl Headers {
         self.link(key, (position, value), &gap, Kind::Written);
     }
 
-    /// Adds a version that only the checkpoint will find.
-    #[inline]
-    pub(crate) fn append_unindexed(
-        &mut self,
-        key: Key<'_>,
-        position: Position,
-        value: Option<&[u8]>,
-    ) {
-        let links = Links {
-            replaced: Position::MAX,
-            hash: key.hash,
-            stamp: Stamp::UNINDEXED,
-            ..Links::VOID
-        };
-        self.chunks.append(Version { key: key.bytes, value, position, links }, Kind::Written);
-    }
-
     /// Unlinks the versions of `key` that nobody can read. A reader goes through all that are newer
     /// than its own, with the shard locked, and a hot key gains one with every batch.
     pub(crate) fn unlink_unread(&mut self, key: Key<'_>, checkpointed: Position, prefix: &Prefix) {
@@ -362,13 +345,10 @@ impl Headers {
         for (_, chunk) in &taken {
             for version in chunk.versions() {
                 let links = version.links();
-                if let Some(judge) = judge
-                    .as_mut()
-                    .filter(|_| links.is_replaced() || links.stamp == Stamp::UNINDEXED)
-                {
+                if let Some(judge) = judge.as_mut().filter(|_| links.is_replaced()) {
                     judge.note_replaced(version);
                 }
-                if links.replaced > checkpointed && links.stamp != Stamp::UNINDEXED {
+                if links.replaced > checkpointed {
                     let (key, verdict) = (version.hashed_key(secret), Some(links.stamp));
                     match links.newer {
                         Some(newer) => self.chunks.prefetch_links(newer, &mut burst),

@@ -109,7 +109,6 @@ pub(crate) struct Stamp(pub(super) u16);
 
 impl Stamp {
     pub(crate) const NONE: Self = Self(u16::MAX);
-    pub(crate) const UNINDEXED: Self = Self(u16::MAX >> 1);
     const READ: u16 = 1 << 15;
 
     #[inline]

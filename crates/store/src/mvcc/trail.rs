@@ -23,8 +23,6 @@ const FEW_CHILDREN: usize = 8;
 pub(crate) enum Goal {
     /// A header, to be replaced by a version with this many bytes of key and value.
     Replace(usize),
-    /// The same, for one that is not indexed.
-    Append(usize),
     /// The page of a field with this [`head`](crate::mvcc::tree::head).
     Member(u64),
     /// The same, to be written.
@@ -81,9 +79,6 @@ impl<'a> Trails<'a> {
                 shard.headers.chunks().prefetch_end(payload, &mut self.burst);
                 shard.headers.buckets().prefetch(tag, Intent::Write, &mut self.burst);
                 return self.buckets.push((shard, tag));
-            }
-            Goal::Append(payload) => {
-                return shard.headers.chunks().prefetch_end(payload, &mut self.burst);
             }
             Goal::Member(head) => (head, Intent::Read),
             Goal::Insert(head) => {
