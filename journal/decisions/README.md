@@ -3,6 +3,7 @@
 <!-- Written by scripts/index-journal.py. -->
 
 - [Admission control](admission.md)
+- [No append buffers: backups replay into the table](append-buffers.md)
 - [The size of the allocator's arenas](arenas.md)
 - [Checkpoints and merges beside the log](background-work.md)
 - [What a backup is, and where it goes](backup.md)

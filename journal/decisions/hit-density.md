@@ -40,7 +40,8 @@ The cheaper cleaning is three changes, measured together. A key's newest version
 ## Limits
 
 - It helps only where keys have patterns, or histories, that differ in how they are read. Names with no digit, as in `user:alice`, scatter over all families and blur them.
-- A class that saves under 0.04 misses a lap is never kept, since copying it would cost more. So far beyond memory it should do little. That was not measured.
+- A class that saves under 0.04 misses a lap is never kept, since copying it would cost more.
+- The further beyond memory, the less it gains. With 120 MiB of table after 4 million writes, lookups were 2.24 / 0.85 against 2.59 / 0.98 on `28b61ec7`, and eviction cost **more:** 4.3 / 4.8 µs against 3.3 / 3.4. That build also had other changes. Ten times memory was not measured.
 - A page is judged in the same way, but its weights are guesses: a scan counts as three lookups, and a read of an incomplete page as an eighth of one.
 
 ## Wrong guesses

@@ -69,3 +69,17 @@ The reserve and the log come on top of the pool, and about 240 MiB of them stay 
 
 Two things do grow while keys come and go. The store's filter of evicted keys fills up, and then a new key costs a look at the engine's filters, as it does after any restart.
 And deletions stay in the table until they are evicted, so such a load comes to use all of `--memory`, however little is live.
+
+## Padding for alignment
+
+Nodes of 12.6 GiB still ended the main job at their bound, with 14.4 GB resident for about 10.7 counted. So they purged again and again, and only 8.7 GB were left in huge pages.
+
+**The cause was the `mimalloc` crate, which calls `mi_malloc_aligned` for everything.** That adds bytes to any size over 4 KiB, in case the block is not aligned. A chunk of 32 KiB therefore took a block of 40, and likewise for 8 and 16.
+By arithmetic that was about 1.8 GB a node. Tests never showed it, since nodes under about 2 GiB have chunks of 4 KiB or less. We saw it when a count of the heap by size class had the filters, of 8 KiB each, in the class of 10.
+`63c60304` asks for alignment only beyond a word's, and a test holds the store's usual sizes to their classes. A full-size run has yet to confirm the gain.
+
+**A wrong guess:** that the table leaves holes in the allocator's pages as it shrinks. `e1137c18` built an address-ordered slab allocator for chunks. On nodes of 2 GiB after 23 million writes, mimalloc alone had left 4 to 6% of the chunks' pages empty.
+Resident memory was 2,232 and 2,332 MiB without the slabs, and 2,217 to 2,314 with them. Pages of members do have holes: 20% on a primary, and nearly half on a backup, which is about 120 MiB.
+
+**The filter of evicted keys** had a sixteenth of `--memory`, and now has half of that (`e60d96c8`). On nodes of 512 MiB that saved a tenth of the engine's lookups over the first 3.2 million writes: 656,000 against 726,000 on the primary, and 219,000 against 242,000 on the backup.
+It now fills twice as soon. At ten times memory, by arithmetic, nearly half of new keys will have to ask the engine's own filters, and not an eighth. A store that has been restarted always asks those.

@@ -1,7 +1,7 @@
 # Caching on the second miss
 
 **Decision, in force: a miss is answered straight from the engine, and an object enters the MVCC table only when it is missed again.**
-Eviction is S3-FIFO over chunks, on several threads. This replaces the frequency sketch and the price of memory in [misses.md](misses.md).
+Eviction is S3-FIFO over chunks, on several threads, and has since [learnt to keep more](hit-density.md). This replaces the frequency sketch and the price of memory in [misses.md](misses.md).
 
 **Problem.** Every miss was copied into the table, read back from there, and evicted soon after. Beyond memory that was 5.8 evictions for each write,
 and the one evictor was the limit near 300,000 writes a second. An object takes three times the room in the table that it takes in a block.

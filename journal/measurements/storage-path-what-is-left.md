@@ -61,4 +61,4 @@ The third and fourth rows need no new format. They have not been tried on real n
 ## Smaller things
 
 - The reserve counts all of a checkpoint's log until it commits, though most of its runs are written by then. Subtracting those would save about 2.5 bytes held.
-- The scrub took 0.2 µs a write in the run above. It scans its slice twice, and reads the clock for every object.
+- The scrub took 0.2 µs a write in the run above. It scanned its slice twice, and read the clock for every object. [That is mended](../decisions/append-buffers.md#smaller-steps).
