@@ -184,7 +184,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
             threads: args.replay_threads.map_or((machine::cores() / 4).max(2), usize::from),
             ..Default::default()
         },
-        peer_secret: args.security.peer_secret()?,
+        peer_secret: reloader.peer_secret(),
         peer_tls: tls(Ports::Peers).map(Into::into),
         storage: Default::default(),
         free_bytes: None,

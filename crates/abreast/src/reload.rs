@@ -1,10 +1,11 @@
-//! Keeps a node's users and certificates in step with their files.
+//! Keeps a node's users, peer secret and certificates in step with their files.
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use abreast_cluster::Node;
+use abreast_cluster::{Node, Secret};
 use abreast_security::{FileWatch, Live, SecurityHealth, TlsFiles, TlsSettings, Users};
+use anyhow::Context;
 
 use crate::security::{Coordinator, Security};
 
@@ -42,6 +43,7 @@ impl Watched<TlsSettings> {
 pub(crate) struct Reloader {
     security: Security,
     users: Watched<Users>,
+    peer_secret: Option<Watched<Secret>>,
     tls: Option<Watched<TlsSettings>>,
     etcd_tls: Option<Watched<TlsSettings>>,
     health: SecurityHealth,
@@ -51,14 +53,22 @@ impl Reloader {
     pub(crate) fn load(security: &Security, coordinator: &Coordinator) -> anyhow::Result<Self> {
         let files = FileWatch::new(security.user_files());
         let users = Watched { name: "users", value: security.users()?.into(), files };
+        let files = FileWatch::new(security.peer_secret_file());
+        let peer_secret = security.peer_secret()?;
+        let peer_secret =
+            peer_secret.map(|it| Watched { name: "peer secrets", value: it.into(), files });
         let tls = security.tls_files()?.map(|it| Watched::tls("TLS settings", it)).transpose()?;
         let etcd_tls = coordinator.tls_files()?.map(|it| Watched::tls("etcd TLS settings", it));
         let (security, health) = (security.clone(), SecurityHealth::default());
-        Ok(Self { security, users, tls, etcd_tls: etcd_tls.transpose()?, health })
+        Ok(Self { security, users, peer_secret, tls, etcd_tls: etcd_tls.transpose()?, health })
     }
 
     pub(crate) fn users(&self) -> Live<Users> {
         self.users.value.clone()
+    }
+
+    pub(crate) fn peer_secret(&self) -> Option<Live<Secret>> {
+        self.peer_secret.as_ref().map(|secret| secret.value.clone())
     }
 
     pub(crate) fn tls(&self) -> Option<Live<TlsSettings>> {
@@ -88,6 +98,15 @@ impl Reloader {
             status.member(&status.name).map(|own| own.peer_address.clone())
         };
         let mut reload_errors = Vec::from_iter(self.users.poll(|_| self.security.users()));
+        if let Some(secret) = &mut self.peer_secret {
+            // Open connections would hide a mismatch until a failover needed new ones.
+            reload_errors.extend(secret.poll(|old| {
+                self.security.peer_secret()?.filter(|new| new.overlaps(old)).context(
+                    "--peer-secret-file has none of them. First give every node both the old \
+                     secret and the new, with an empty line between them",
+                )
+            }));
+        }
         if let Some(tls) = &mut self.tls {
             reload_errors.extend(tls.poll(|old| Ok(old.reload(now, peer_address().as_deref())?)));
         }

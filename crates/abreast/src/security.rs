@@ -117,13 +117,13 @@ impl Security {
         self.tls.access(least.map(|(credentials, _)| credentials))
     }
 
+    pub(crate) fn peer_secret_file(&self) -> Option<&Path> {
+        self.peer_secret_file.as_deref()
+    }
+
     pub(crate) fn peer_secret(&self) -> anyhow::Result<Option<Secret>> {
-        match SecretText::find(self.peer_secret_file.as_deref(), "ABREAST_PEER_SECRET")? {
-            Some(text) if text.expose().len() < MIN_PEER_SECRET_BYTES => {
-                bail!("the peer secret must have at least {MIN_PEER_SECRET_BYTES} characters")
-            }
-            found => Ok(found.map(|text| Secret::new(text.expose()))),
-        }
+        let text = SecretText::find(self.peer_secret_file(), "ABREAST_PEER_SECRET")?;
+        text.map(|text| parse_peer_secret(text.expose())).transpose()
     }
 
     pub(crate) fn encrypts(&self, ports: Ports) -> bool {
@@ -204,4 +204,17 @@ impl Coordinator {
         };
         Ok(Some(TlsFiles { authority: self.etcd_ca.clone(), identity }))
     }
+}
+
+/// One secret, or two with an empty line between them. A secret may have several lines.
+fn parse_peer_secret(text: &str) -> anyhow::Result<Secret> {
+    let checked = |secret: &str| match secret.len() >= MIN_PEER_SECRET_BYTES {
+        true => Ok(secret.to_owned()),
+        false => bail!("the peer secret must have at least {MIN_PEER_SECRET_BYTES} characters"),
+    };
+    let Some((first, second)) = text.split_once("\n\n").or(text.split_once("\n\r\n")) else {
+        return checked(text).map(Secret::new);
+    };
+    let [first, second] = [first, second].map(|it| checked(it.trim_matches(['\r', '\n'])));
+    Ok(Secret::new(first?).or(second?))
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use abreast_security::Live;
 use abreast_store::Backend;
 use abreast_vfs::Vfs;
 
@@ -37,7 +38,7 @@ pub struct Options {
     /// How a backup replays.
     pub replay: abreast_replay::Options,
     /// The same on every node. Without one, whoever reaches the peer port is believed.
-    pub peer_secret: Option<Secret>,
+    pub peer_secret: Option<Live<Secret>>,
     /// Without it, peers talk in the clear.
     pub peer_tls: Option<PeerTls>,
     /// None on a real node. Tests put this in the place of what the disk has free.

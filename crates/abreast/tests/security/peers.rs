@@ -29,6 +29,29 @@ fn exchange(address: SocketAddr, bytes: &[u8]) -> String {
 }
 
 #[test]
+fn the_peer_secret_is_changed_without_a_restart() {
+    let mut cluster = start_guarded(3, &[]);
+    let (old, new) = ("sesame-for-the-peers", "a new secret\nof two lines");
+    let change_to = |text: &str, outcome: &str, times| {
+        write(cluster.dir(), "peer-secret", text);
+        wait_until(outcome, || (0..3).all(|it| cluster.log(it).matches(outcome).count() == times));
+    };
+    change_to(new, "--peer-secret-file has none of them", 1);
+    change_to(&format!("{old}\n\nshort"), "at least 16 characters", 1);
+    change_to(&format!("\u{feff}{old}\r\n\r\n{new}\r\n"), "reloaded the peer secrets", 1);
+    change_to(new, "reloaded the peer secrets", 2);
+
+    let late = cluster.backups()[0];
+    cluster.kill(late);
+    let its_file = write(cluster.dir(), "late", old);
+    cluster.options.push(format!("--peer-secret-file={its_file}"));
+    cluster.start_node(late);
+    wait_until("it is turned away", || cluster.log(late).contains("the peer secrets differ"));
+    write(cluster.dir(), "late", &format!("{old}\n\n{new}\n"));
+    cluster.wait_ready();
+}
+
+#[test]
 fn a_node_with_the_wrong_secret_gets_none_of_the_log() {
     let mut cluster = start_guarded(3, &[]);
     let impostor = cluster.backups()[0];

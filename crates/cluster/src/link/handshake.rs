@@ -14,6 +14,7 @@ use std::{fmt, io};
 
 use abreast_lobby::{Admitted, Guest, Limits, Lobby, share_of_descriptors};
 use abreast_replication::Name;
+use abreast_security::Live;
 use bytes::BytesMut;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -39,16 +40,33 @@ const OTHER_TRANSPORT: &str = "only one of the two uses TLS";
 const TLS_GREETING: [u8; 2] = [22, 3];
 const TLS_ALERT: [u8; 2] = [21, 3];
 
-/// What the nodes of a cluster know, and strangers do not.
+/// What the nodes of a cluster know, and strangers do not. While it is being changed there are several
+/// secrets, and two nodes must have one of them in common.
 #[derive(Clone)]
-pub struct Secret([u8; 32]);
+pub struct Secret(Vec<Key>);
 
 impl Secret {
     /// Any bytes will do, if they are hard to guess.
     pub fn new(bytes: impl AsRef<[u8]>) -> Self {
-        Self(blake3::derive_key("abreast 2027 peer secret", bytes.as_ref()))
+        Self(Vec::new()).or(bytes)
     }
 
+    /// Adds another that is as good.
+    pub fn or(mut self, bytes: impl AsRef<[u8]>) -> Self {
+        self.0.push(Key(blake3::derive_key("abreast 2027 peer secret", bytes.as_ref())));
+        self
+    }
+
+    /// Whether a node with this could talk to one with `other`.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.0.iter().any(|key| other.0.contains(key))
+    }
+}
+
+#[derive(Clone, PartialEq)]
+struct Key([u8; 32]);
+
+impl Key {
     /// The secret for one session.
     fn bound_to(&self, session: &Binding) -> Self {
         Self(blake3::keyed_hash(&self.0, session).into())
@@ -140,7 +158,7 @@ pub(crate) struct Identity {
     pub(crate) hash_fingerprint: u64,
     pub(crate) name: Name,
     /// The empty secret, if none was given.
-    pub(crate) secret: Secret,
+    pub(crate) secret: Live<Secret>,
     pub(crate) tls: Option<PeerTls>,
 }
 
@@ -161,6 +179,23 @@ impl Identity {
         purpose: Purpose,
         delay: Duration,
     ) -> io::Result<Link> {
+        for key in &self.secret.get().0 {
+            match self.call_with(key, to, address, purpose, delay).await {
+                Err(error) if error.to_string() == OTHER_SECRET => {}
+                outcome => return outcome,
+            }
+        }
+        Err(refused(OTHER_SECRET.into()))
+    }
+
+    async fn call_with(
+        &self,
+        key: &Key,
+        to: Name,
+        address: &str,
+        purpose: Purpose,
+        delay: Duration,
+    ) -> io::Result<Link> {
         let Self { cluster, hash_fingerprint, name: from, .. } = *self;
         let hello = Hello { cluster, hash_fingerprint, from, to, purpose, nonce: rand::random() };
         let limit = TIMEOUT + delay;
@@ -175,7 +210,7 @@ impl Identity {
             }
             transport => transport?,
         };
-        let secret = self.secret.bound_to(&transport.binding);
+        let secret = key.bound_to(&transport.binding);
         let mut link = Link::new(&socket, transport);
         link.sender.put(&VERSION);
         let greet = async {
@@ -197,7 +232,7 @@ impl Identity {
 
     /// Takes a call, and admits it if it is a member's.
     pub(crate) async fn examine(&self, guest: Guest) -> io::Result<Call> {
-        let secret = self.secret.bound_to(&guest.tls().map_or(Ok([0; 32]), |tls| binding(tls))?);
+        let session = guest.tls().map_or(Ok([0; 32]), |tls| binding(tls))?;
         let mut caller = Caller { guest, heard: BytesMut::new() };
         if caller.hear_version().await? != VERSION {
             return caller.refuse(format!("{OTHER_VERSION}{VERSION} is spoken here")).await;
@@ -210,9 +245,11 @@ impl Identity {
         let challenge: u128 = rand::random();
         caller.say(Answer::Ok(challenge)).await?;
         let proof: [u8; 32] = caller.hear().await?;
-        if secret.prove("caller", &hello, challenge) != proof {
+        let secrets = self.secret.get();
+        let mut keys = secrets.0.iter().map(|key| key.bound_to(&session));
+        let Some(secret) = keys.find(|key| key.prove("caller", &hello, challenge) == proof) else {
             return caller.refuse(OTHER_SECRET.into()).await;
-        }
+        };
         if (hello.cluster, hello.to) != (self.cluster, self.name) {
             let reason = format!("this is {} of cluster {:016x}", self.name, self.cluster);
             return caller.refuse(reason).await;

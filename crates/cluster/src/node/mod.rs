@@ -121,7 +121,7 @@ impl Node {
         tracing::info!(checkpoint = %start.checkpoint, log_end = %writer.end().position, "starting");
         let machine = abreast_replication::Node::new(clock::now(), start);
         let (coordinator, calls) = mpsc::unbounded_channel();
-        let secret = options.peer_secret.clone().unwrap_or_else(|| Secret::new([]));
+        let secret = options.peer_secret.clone().unwrap_or_else(|| Secret::new([]).into());
         let tail = Arc::new(Tail::new(Arc::clone(writer.log()), options.memory));
         events.services.reserve.get_or_init(|| Arc::clone(&reserve));
         let shared = Arc::new(Shared {

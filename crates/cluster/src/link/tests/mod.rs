@@ -56,7 +56,7 @@ impl Transport {
 }
 
 fn identity(cluster: u64, name: &str, secret: &str) -> Identity {
-    let (name, secret) = (name.parse().unwrap(), Secret::new(secret));
+    let (name, secret) = (name.parse().unwrap(), Secret::new(secret).into());
     Identity { cluster, hash_fingerprint: 1, name, secret, tls: None }
 }
 
