@@ -4,6 +4,7 @@
 usage: bench-reconnects.py [CLIENTS]   (default 10,000)
 
 The certificate's key is RSA-2048, and no session is resumed. It takes ABREAST and NODE_OPTIONS, as bench-local.sh does.
+CURVE, such as X25519, chooses the clients' key exchange. By default OpenSSL does.
 """
 
 import multiprocessing
@@ -54,6 +55,8 @@ def rush(certificate: str, clients: int, start: float) -> tuple[list[float], int
     With asyncio, which takes 256 KiB for each, the clients would be far slower than the node.
     """
     context, poller = ssl.create_default_context(cafile=certificate), select.epoll()
+    if curve := os.environ.get("CURVE"):
+        context.set_ecdh_curve(curve)
     talks: dict[int, Generator[int, None, ssl.SSLSocket]] = {}
     streams: list[ssl.SSLSocket] = []
     waits, failures = [], 0

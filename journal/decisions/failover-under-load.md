@@ -4,7 +4,7 @@
 
 The aims: at three quarters of the fresh rate, writes resume within 1 s (1.5 s after a silent fault), acknowledgements are fresh again within 3 s, and no surviving node refuses a read.
 The one earlier run, on separate machines, took 10 s to be fresh, and had 101 unexplained `TRYAGAIN`s. `scripts/bench-failover.py` now measures all three aims.
-[docs/performance.md](../../docs/performance.md#a-failover-under-load) has the final runs, which met them.
+[docs/performance.md](../../docs/performance.md#a-failover-under-load) has the latest runs.
 
 ## Where the time goes
 
@@ -39,5 +39,13 @@ A swap cannot be hedged, since a second try would look like a conflict. It follo
 
 At 35,000 and 70,000 a second, while compilers loaded the machine's other cores, no second was fresh even before the fault. Writes still resumed after 0.55 to 0.90 s. Two silent faults took 4 s to be fresh, and after two kills it never was.
 
-The load does not resend a write whose outcome is unknown. So after a freeze, the writes that went to the frozen primary are misses, and the new one meets less of a backlog than after a kill.
-Nothing was measured at hundreds of thousands of writes a second, or with a real distance between the zones.
+Nothing was measured with a real distance between the zones.
+
+## At 27,500 and at 180,000 writes a second
+
+At 27,500, on eight cores and a RAM disk, every fault met the aims twice: writes resumed after 0.55 to 0.93 s, and were fresh after 1 or 2 s. That load did not resend uncertain writes.
+
+At 180,000 with `--once`, on `23b7434d` without profile-guided optimization, three faults met them with nothing changed, and with no time to spare. A new primary served 7 to 14 ms after its election.
+It then took up to 300,000 writes a second, so the backlog lasted about twice as long as the gap. The fourth run says nothing of freshness: its cores waited 341 s for the host's, and it was seconds behind before the fault.
+
+In three of the four runs the seventh and eighth seconds after the fault were slow. A merge at that size of the store, or the scrub's slice that each epoch begins with, may be why. No run without a fault was made to tell.

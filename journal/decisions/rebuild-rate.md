@@ -26,6 +26,12 @@ A write passes that one queue four times, where on a real primary it would twice
 - **Noise can starve a rule that only multiplies.** In the model of `pace.rs`, a delay that jumps between 8 and 40 ms by itself left 2% of the link to a version that averaged the usual delay.
   It now learns the peaks, but only while its rate is a sixteenth of the best or less, so that it never takes its own queue for the usual. That leaves it 76%.
 
+## On 32 cores
+
+[docs/performance.md](../../docs/performance.md#rebuilding-a-node-under-load) has two runs of `23b7434d` at 120,000 writes a second. **The aim of 350 MB a second with the main job fresh was missed:** the better run had 315, with 2.6% of the writes slow.
+It took 3 s to reach 350, and later samples showed 350 to 640 but for one dip. Its first interval took 5 ms for the usual delay, where later ones showed 2 to 4, so it allowed itself 10.
+A longer first measurement and a smaller tolerance are the next things to try. The store was mostly random values, so checking it had few objects to a byte.
+
 ## Limits
 
 - If the spare capacity falls to under a sixteenth in mid-transfer, the queue is taken for the usual delay, and the link stays full.

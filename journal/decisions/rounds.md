@@ -39,6 +39,13 @@ At 62,500 both were overloaded, at 124 and 122 µs. At that cost 250,000 needs 3
 A node that shares its machine had four threads for handshakes on 32 cores, and a small one two. It now has up to half of the cores. 10,000 clients that connected at once, to an RSA-2048 key, were all served in 9.3 s before, and in 4.7 and 3.5 s after
 (`scripts/bench-reconnects.py`). Its Python clients run on the same cores, so that is an upper bound.
 
+The next guess was that asyncio, which takes 256 KiB for each client, was most of that. Plain sockets took 8.7 and 9.5 s on eight cores where it took 13.4, and 3.0 to 3.3 s on 32.
+A profile then showed the rest: this machine's OpenSSL offers P-384 first. That doubles the node's cost and quadruples the clients'. With X25519 the same eight cores took 2.7 and 3.0 s.
+The lobby itself is under 1% of the node's time, so it was left alone.
+
+- The node could refuse P-384, and such clients would then offer another. That would shut out those that allow nothing else.
+- `aws-lc-rs` should be quicker than `ring` at both P-384 and RSA, but needs more to build. It was not tried.
+
 ## Choices
 
 | | chosen | not chosen |
