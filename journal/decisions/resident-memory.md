@@ -72,7 +72,7 @@ And deletions stay in the table until they are evicted, so such a load comes to 
 
 ## Padding for alignment
 
-Nodes of 12.6 GiB still ended the main job at their bound, with 14.4 GB resident for about 10.7 counted. So they purged again and again, and only 8.7 GB were left in huge pages.
+Nodes of 12.6 GiB still ended the main job at their bound, with 13.8 GiB resident for about 10.3 counted. So they purged again and again, and only three fifths were left in huge pages.
 
 **The cause was the `mimalloc` crate, which calls `mi_malloc_aligned` for everything.** That adds bytes to any size over 4 KiB, in case the block is not aligned. A chunk of 32 KiB therefore took a block of 40, and likewise for 8 and 16.
 By arithmetic that was about 1.8 GB a node. Tests never showed it, since nodes under about 2 GiB have chunks of 4 KiB or less. We saw it when a count of the heap by size class had the filters, of 8 KiB each, in the class of 10.

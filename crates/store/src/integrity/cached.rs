@@ -13,7 +13,6 @@ use abreast_engine::{Engine, Found, Lookup, Target};
 use abreast_log::Position;
 use abreast_view::{Direction, HEADER};
 
-use crate::integrity::state::Pace;
 use crate::key::{Key, first_hash, shard_of};
 use crate::mvcc::pages::{Field, Window};
 use crate::mvcc::rows::compare;
@@ -25,6 +24,11 @@ use crate::{Error, Event, IoMode, Shared};
 const MAX_MATCHED: usize = 1 << 22;
 /// What a lookup, or a visit to a chunk or a page, counts as for the [`Pace`].
 const VISIT_BYTES: usize = 2 << 10;
+
+/// Is called after each step with about how many bytes that read. It may sleep, or end the work with an error.
+pub(crate) trait Pace: Fn(usize) -> Result<(), Error> {}
+
+impl<F: Fn(usize) -> Result<(), Error>> Pace for F {}
 
 /// Is shown a checkpoint's objects in order, and reports [`Event::CacheDiffers`] if the cache does.
 pub(crate) struct Comparison<'a, P> {

@@ -6,17 +6,12 @@ use abreast_engine::{Engine, Snapshot, hashes_of};
 use abreast_log::Mark;
 use abreast_view::HashSecret;
 
-use crate::integrity::cached::Comparison;
+use crate::integrity::cached::{Comparison, Pace};
 use crate::integrity::digest::Digest;
 use crate::key::Key;
 use crate::{Error, Event, Shared};
 
 const VERIFY_THREADS: usize = 4;
-
-/// Is called after each step with about how many bytes that read. It may sleep, or end the work with an error.
-pub(crate) trait Pace: Fn(usize) -> Result<(), Error> {}
-
-impl<F: Fn(usize) -> Result<(), Error>> Pace for F {}
 
 /// Digests the whole state from the engine, so that it pins no memory however long it takes.
 pub(crate) fn verify(
