@@ -2,8 +2,9 @@
 # Loads two billion objects into a primary and one backup, and runs `abreast bench load ARGS…` on them
 # (by default, 400,000 writes a second for two minutes). Then it kills both nodes, times how soon they
 # serve again, and verifies them. It prints each node's memory and disk once a minute.
+# The processes' costs at the end are those since that start.
 #
-#   MEMBERS  the likes, pictures and comments to load. Each is 1.5 objects, and takes about 21 bytes
+#   MEMBERS  the likes, pictures and comments to load. Each is 1.5 objects, and takes about 30 bytes
 #            of each node's disk; default 1,350 million
 #   MEMORY   each node's; default 20GiB
 #   NODE_OPTIONS, BACKUPS, PORT, TMPDIR, ABREAST   as for bench-local.sh

@@ -1,7 +1,7 @@
 # Templates for keys, ids and counters
 
 **Decision, in force: each part of a dictionary is a table of templates, unless symbols store that part in 8% less.**
-In the engine alone, writing a checkpoint's runs takes 27 to 50% less CPU, merges take 17 to 41% less, and the store is 2% smaller.
+On two real nodes, the engine takes about a third less CPU in checkpoints and in merges. In the engine alone, writing a checkpoint's runs takes 27 to 50% less CPU, merges take 17 to 41% less, and the store is 2% smaller.
 
 **Problem.** In the ninth minute of the main job on `1dd85c91`, checkpoints and merges took 7.7 µs a write on each of four nodes. A profile of the whole machine put 3.1 of that in the codec:
 
@@ -50,6 +50,24 @@ In pair 3 the checkpoints' code hardly changed, so their 11% is mostly noise, an
 | templates | Encoding entries and other values takes half the time. Decoding takes a fifth less. |
 | a loop of its own for the words' slots | 23% of the words' time. The load had stood among 50 instructions, so only a few misses were in flight. |
 | 15% for a later table | It spares one of the four changes of dictionary in this recording. Each makes merges encode every record again. |
+
+## Real nodes
+
+A primary and a backup of 512 MiB, on eight idle cores with their files in memory, took 2.5 million writes flat out and then 100,000 a second for 12 s. One build ran twice, once with a switch that kept it to symbols and to 6%.
+So both runs have the words' loop and the decoding of keys alone. The second also had [the log's new settings](../measurements/storage-path-what-is-left.md#packing-the-log). The times are from profiles of the whole runs, one each.
+
+| µs a write, both nodes together | symbols | templates |
+| --- | --- | --- |
+| the engine's part of checkpoints | 4.40 | **2.61** |
+| merges, with training | 4.05 | **2.58** |
+| client threads, which decode on a miss | 13.9 | 12.3 |
+
+Replay, which gained only by the log, took 9% less in the second run. So up to a tenth of each gain may be the host's. The gain at full size has not been measured by itself.
+
+## Other data
+
+Made-up stores of UUIDs with hexadecimal values, of JSON orders, of short prose and of longer prose were as small as before, or up to 5% smaller. They took no less time, and up to half as much again in merges.
+Those stores were of 12 to 20 MB, where a merge's time is probably mostly training, which now makes both kinds of table.
 
 ## Wrong guesses
 

@@ -9,6 +9,7 @@
 - [Runs of earlier builds](earlier-runs.md)
 - [What the first outside tests found](first-user.md)
 - [The leads of the review of a240445](leads.md)
+- [The disk that a store of level size takes](level-size.md)
 - [Thousands of connections](many-connections.md)
 - [Checks of the promises, after the fixes](promise-checks.md)
 - [Trials of recovery, copied folders and the clock, by somebody who wrote none of them](recovery-and-clock-trials.md)

@@ -1,6 +1,6 @@
 # What is left in the storage path
 
-These measurements were made beside [records and words](../decisions/records-and-words.md). **Nothing below has been built.**
+These measurements were made beside [records and words](../decisions/records-and-words.md). Only the log's settings have been taken up, and the scrub mended. [Templates](../decisions/templates.md) came later, and saved CPU but only 3 bytes.
 
 | bytes for one write of the main job's ten minutes | `b7ed51c` | with records and words, estimated | the aim |
 | --- | --- | --- | --- |
@@ -40,6 +40,7 @@ A checkpoint's runs could stay in memory until their first merge, with the log k
 
 Either way the kept log takes more disk than the runs would: about 7 more bytes held at *k* = 4. So young runs must give way as the disk fills. They would save next to no CPU: no function of the kernel's write path had over 0.2% of the checkpoints' threads.
 Even *k* = 8 writes about 245 bytes with the log, so 190 also needs a smaller log.
+They were left unbuilt for that reason, and since their memory would come out of the cache, whose misses cost more than any write.
 
 ## Packing the log
 
@@ -47,7 +48,7 @@ Even *k* = 8 writes about 245 bytes with the log, so 190 also needs a smaller lo
 
 | for one record | bytes | ns to pack | to unpack |
 | --- | --- | --- | --- |
-| Zstandard 2, as now | 132 | 1,235 | 413 |
+| Zstandard 2, as before | 132 | 1,235 | 413 |
 | Zstandard 1 | 138 | 1,140 | 395 |
 | the same, with matches of at least 5 bytes and a hash table of 2^13 | 135 | 973 | 357 |
 | with matches of at least 7 | 142 | **772** | 306 |
@@ -56,7 +57,8 @@ Even *k* = 8 writes about 245 bytes with the log, so 190 also needs a smaller lo
 | keys, short values, text and other values as four streams: Zstandard 2, less the splitting | **120** | 1,330 | 490 |
 | the same, at level 1 with matches of at least 7 | 125 | 869 | 366 |
 
-The third and fourth rows need no new format. They have not been tried on real nodes or on other data.
+The third and fourth rows need no new format, and **the fourth is now in use.** On two real nodes at 100,000 writes a second, in one run each, packing went from 1.29 to 0.92 µs a write, and unpacking from 0.38 to 0.29.
+In the main job's ninth minute the two had taken 3.5 µs over four nodes. The 10 more bytes take a node further from 190, but CPU limits that job and the disk's bandwidth does not. It has not been tried on other data.
 
 ## Smaller things
 
