@@ -168,12 +168,6 @@ impl Agreement {
         self.peers.get(&peer).is_some_and(|peer| peer.asked_at >= Some(moment))
     }
 
-    /// The peer whose last stamp had the shortest round trip.
-    pub(super) fn nearest_peer(&self) -> Option<Name> {
-        let heard = self.peers.iter().filter(|(_, peer)| self.is_heard(peer));
-        heard.min_by_key(|(_, peer)| peer.delay).map(|(name, _)| *name)
-    }
-
     /// How far the wall clock of `peer`, or else of this node, surely is ahead of the cluster clock.
     pub(super) fn skew(&self, peer: Option<Name>) -> Option<Micros> {
         let (now, offset) = (self.local.monotonic, self.estimate.offset);

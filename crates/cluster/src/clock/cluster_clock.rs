@@ -24,8 +24,6 @@ pub struct ClusterClock {
     pauses: PauseWatch,
     /// When the latest request came that has waited for a check. It only rises.
     wanted: AtomicI64,
-    /// The same, for requests that the nearest peer has kept waiting.
-    wanted_from_all: AtomicI64,
     on_heard: Notify,
 }
 
@@ -47,9 +45,6 @@ impl Moment {
 }
 
 impl ClusterClock {
-    /// A request that has waited for this long has all peers asked, and not only the nearest.
-    pub const WAIT_FOR_NEAREST: Duration = Duration::from_millis(2);
-
     /// For a node whose log ends at `end`.
     pub(crate) fn new(end: Mark) -> Self {
         let agreement = Agreement::new(rand::random(), local_clocks(), log_state(end, false));
@@ -58,7 +53,6 @@ impl ClusterClock {
             agreement: agreement.into(),
             pauses: PauseWatch::new(),
             wanted: Micros::MIN.into(),
-            wanted_from_all: Micros::MIN.into(),
             on_heard: Notify::new(),
         }
     }
@@ -106,20 +100,14 @@ impl ClusterClock {
 
     /// Notes that a request which had come by `arrival` waits for a check, and says whether it is the latest.
     pub(crate) fn want_check(&self, arrival: Moment) -> bool {
-        let raise = |wanted: &AtomicI64| wanted.fetch_max(arrival.0, Ordering::SeqCst) < arrival.0;
-        raise(&self.wanted)
-            | (arrival.elapsed() >= Self::WAIT_FOR_NEAREST && raise(&self.wanted_from_all))
+        self.wanted.fetch_max(arrival.0, Ordering::SeqCst) < arrival.0
     }
 
     /// Whether `peer` should get another question after the one that was `asked`. It has one at a
     /// time, so that a slow link is not flooded. Heartbeats stand in for any that is lost.
     pub(crate) fn is_question_due(&self, peer: Name, asked: Moment) -> bool {
-        self.wanted.load(Ordering::SeqCst) >= asked.0 && {
-            let agreement = self.agreement.lock();
-            agreement.has_answered(peer, asked.0)
-                && (self.wanted_from_all.load(Ordering::SeqCst) >= asked.0
-                    || agreement.nearest_peer() == Some(peer))
-        }
+        self.wanted.load(Ordering::SeqCst) >= asked.0
+            && self.agreement.lock().has_answered(peer, asked.0)
     }
 
     /// Whether the machine may have been paused since the last [`Self::watch_for_pauses`].

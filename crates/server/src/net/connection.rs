@@ -387,9 +387,7 @@ impl Link {
             Pause::Blocked(until) => deadline = until,
             Pause::Position(position, until) => return Next::Wait(Some(position), until),
             Pause::Check(arrival) => {
-                let poll =
-                    abreast_cluster::ClusterClock::WAIT_FOR_NEAREST.checked_sub(arrival.elapsed());
-                deadline = Some(now + time_for_check(arrival).min(poll.unwrap_or(CHECK_POLL)));
+                deadline = Some(now + time_for_check(arrival).min(CHECK_POLL));
                 let server = session.client.server.clone();
                 self.event = Some(Box::pin(async move { server.node.check_clock(arrival).await }));
             }
