@@ -143,6 +143,17 @@ fn moving_an_entry_is_no_change_to_its_key() {
     assert_eq!(primary.store.snapshot(IoMode::Blocking).changed_since(b"k", written), Ok(false));
 }
 
+#[test]
+fn members_that_a_key_gains_after_its_entry_has_moved_are_swept_too() {
+    let dir = tempfile::tempdir().unwrap();
+    let primary = Primary::open(dir.path());
+    primary.make_renewed_key();
+    assert_eq!(primary.sweep(START_MS + 10_500), (0, 1));
+    primary.write("SETRANGE k 200000 x", START_MS + 10_500);
+    assert_eq!(primary.sweep(START_MS + 12_000), (1, 0));
+    assert!(!primary.has_objects("k"));
+}
+
 /// The writer read the clock before the sweep did, and got the lock after it.
 #[test]
 fn a_write_that_relies_on_an_entry_which_has_moved_is_refused() {
