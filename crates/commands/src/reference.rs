@@ -51,7 +51,7 @@ These commands take Redis 7's arguments and give its replies and errors, in RESP
 - The first scan to meet a long stretch of deleted members steps over it once, as after `SSCAN` and `SREM` have drained part of a set.
 - Ranks and counts walk those members of a sorted set that share a score and their first kilobyte.
 - A hash's field is stored with its value. So a command that wants only the field, such as `HKEYS`, `HDEL` or `HSET`, reads the value too.
-- Setting or moving a deadline also writes an entry of the expiry index, which takes two to three times the CPU of a small write without one.
+- Setting or moving a deadline may also write an entry of the expiry index, which [costs CPU time](performance.md#the-cost-of-deadlines).
 - A key may have 64 KiB at most, and a new member of a sorted set 8 MiB.
 - A command, or a `MULTI` block, writes one record of at most {record} MiB. Its arguments, what it loads, its writes and its
   reply must together fit [the memory budget](operations.md#clients-memory). Beyond these it gets an error and writes nothing.
