@@ -3,6 +3,7 @@
 Decision, in force: each shard has an exact index of its deadlines, in hidden objects that are written in the same record as the key.
 The primary deletes expired keys from the index alone, without reading them, and moves an idle log's time on only around a deadline.
 The price is that a write which sets a deadline takes two to three times the CPU that it did. Other writes do no more work.
+Keys that are renewed often [have since been made cheaper](deadline-costs.md), and the sweep does read those.
 
 ## The problem
 

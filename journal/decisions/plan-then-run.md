@@ -63,7 +63,7 @@ Most of the difference is in the MVCC table. A new deadline adds an entry to the
 
 Not built:
 
-- *Leave the entry where it is when a deadline is put off,* and have the sweeper move it. Renewals would then cost little more than `SET`. But the sweeper would have to read every key that it meets, from the disk if need be, and a new key would still add its entry.
+- *Leave the entry where it is when a deadline is put off,* and have the sweeper move it. Renewals would then cost little more than `SET`. But the sweeper would have to read every key that it meets, from the disk if need be, and a new key would still add its entry. [It was built later](deadline-costs.md).
 - *Buffer each shard's changes to the index,* and merge them in bulk. Checkpoints, digests, eviction and roll-backs would all have to know of the buffer.
 
 A connection now reads ahead during a check of the clock, which ended [B242](../bugs/242-deadline-pipeline-crawls.md).
