@@ -15,6 +15,7 @@
 - [A change feed that keeps no state](change-feed.md)
 - [Invalidations are queued at the write, and sent at its commit](client-tracking.md)
 - [Large values and long histories](cliffs.md)
+- [The round trip before a write with a time to live](clock-check-round-trip.md)
 - [The time that keys expire by](cluster-clock.md)
 - [Serving Redis Cluster's clients](cluster-port.md)
 - [How a collection is stored](collections.md)
@@ -23,6 +24,7 @@
 - [Compaction leaves alone the runs that a transfer has sent](copies-and-compaction.md)
 - [A disk that tests can crash](crash-tests.md)
 - [Sixteen databases: stored keys, the catalog and counts](databases.md)
+- [What a deadline costs: renewed keys keep their entries](deadline-costs.md)
 - [The log on disk](disk-log.md)
 - [A reserve that is really held](disk-reserve.md)
 - [Large merges are divided among threads](divided-merges.md)
