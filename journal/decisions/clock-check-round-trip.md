@@ -41,7 +41,7 @@ The other cores were overloaded, and single runs were up to 30% lower or 70% hig
 | --- | --- | --- | --- | --- | --- |
 | before | | 343; 671 | 328 | 407; 735 | 328 |
 | **sent on the spot** | `4b2af7d6` | 351; 575 | 224 | 359; 567 | 208 |
-| and only the nearest peer is asked for the first 2 ms | `NEAREST` | 343; 575 | 232 | 399; 583 | 184 |
+| and only the nearest peer is asked for the first 2 ms | `eb1afc3a` | 343; 575 | 232 | 399; 583 | 184 |
 
 An earlier sitting of five runs gave 288 and 184 for the first two rows on two nodes, and 272 and 256 on four. So the gain on four nodes is uncertain.
 Asking only the nearest peer was dropped. Its gain is within the noise, it needs a timer, and a stalled peer costs each request 2 ms.
