@@ -6,6 +6,7 @@ With the path of release 0.2's program in $RELEASED_PROGRAM, it also checks the 
 """
 
 import contextlib
+import itertools
 import os
 import random
 import re
@@ -13,6 +14,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -115,6 +117,57 @@ def trimmed_log(bed: Bed) -> None:
 
 
 @scene(memory=32)
+def feed_of_databases(bed: Bed) -> None:
+    """Quick and slow writes race with swaps and flushes. The positions in their replies say what must be listed."""
+    start, numbers, records = bed.client()("CHANGES", "$")[0], itertools.count(), {}
+    slow = "redis.call('set', KEYS[1], 1) for _ = 1, ARGV[1] do end"
+
+    def step(database: int, replaces: bool) -> Callable[[], None]:
+        client = bed.client()
+        client("SELECT", database)
+
+        def send() -> None:
+            key = (b"%d" % next(numbers)).ljust(random.choice([0, 0, 500]), b"x")
+            writes: list[Any] = [("SET", key, 1), ("SADD", key, 1), ("EVAL", slow, 1, key, random.randrange(200_000))]
+            command = random.choice([("SWAPDB", 1, 2)] * 9 + [("FLUSHDB",)] if replaces else writes)
+            # The SET makes a record even of a flush that finds nothing.
+            block = [("MULTI",), ("SET", key, 1), command, ("AT", 0, 0, "EXEC")]
+            if not refused(reply := client.pipeline(block if "FLUSHDB" in command else [("AT", 0, 0, *command)])[-1]):
+                records[reply[0]] = database, command[0], key
+            time.sleep(0.005 * replaces)
+
+        return send
+
+    with repeating(*(step(1 + n % 2, n < 2) for n in range(8))):
+        assert wait_for(lambda: len(records) > 15_000, 120)
+    feeds: dict[int, list[Any]] = {1: [], 2: []}
+    keys: dict[int, set[bytes]] = {1: set(), 2: set()}
+    optional = set()  # a flush of one database may also be listed in another that is empty
+    for position, (database, name, key) in sorted(records.items()):
+        if name == "FLUSHDB" and not keys[3 - database]:
+            optional.add((3 - database, position))
+        if name == "SWAPDB":
+            keys = {1: keys[2], 2: keys[1]}
+        else:
+            keys[database] = set() if name == "FLUSHDB" else keys[database] | {key}
+        for listed in (1, 2) if name == "SWAPDB" else (database,):
+            feeds[listed].append([position, None if name in ("SWAPDB", "FLUSHDB") else [key]])
+    change_primary(bed, kill=True)
+    for slot, database in itertools.product(bed.members, feeds):
+        client, after, got = bed.client(slot), start, []
+        client("SELECT", database)
+        while after < max(records):
+            after, listed_records = client("CHANGES", after, "BLOCK", 1000)
+            got += [[position, plain(names)] for position, names in listed_records]
+        got = [[position, names] for position, names in got if names or (database, position) not in optional]
+        held = got == feeds[database] and set(client("KEYS", "*")) == keys[database]
+        listed_by, wanted_by = dict(got), dict(feeds[database])
+        wrong = [at for at in sorted(listed_by | wanted_by) if listed_by.get(at, []) != wanted_by.get(at, [])]
+        shown = [(at, listed_by.get(at, []), records.get(at)) for at in wrong]
+        expect("P187", held, f"n{slot} lists {len(got)} records in database {database}; wrong: {shown}")
+
+
+@scene(memory=32)
 def claimed_entries(bed: Bed) -> None:
     """The same commands go to Redis, while the primary changes."""
     redis, draw, wrong, last = start_redis(bed.folder, 6400, "model.rdb")(), random.Random(1), [], 0
@@ -206,7 +259,7 @@ def stored_numbers(bed: Bed) -> None:
 def renewed_deadlines(bed: Bed) -> None:
     """Keys on disk get other deadlines, names and databases, before their first deadline and a failover."""
     client, count, began = bed.client(), 30_000, time.time()
-    first, second, far = (int((began + seconds) * 1000) for seconds in (40, 55, 3600))
+    first, second, far = (int((began + seconds) * 1000) for seconds in (65, 77, 3600))
     changes: list[tuple[Any, int]] = [
         (lambda key: [], first),
         (lambda key: [("PEXPIREAT", key, far)], far),

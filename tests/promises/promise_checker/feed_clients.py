@@ -109,6 +109,9 @@ class Workload(random.Random):
         key, ms = self.key("session"), self.choice([50, 400, 1500, 4000, 3_600_000])
         choices: list[Command] = [["SET", key, self.text(), "PX", ms], ["PEXPIRE", key, ms]] * 4
         choices += [["PERSIST", key], ["DEL", key], ["SET", key, "kept", "KEEPTTL"]]
+        if self.random() < 0.3:  # often renewed by a little, so that it outlives many deadlines
+            key = f"l:session:sliding{self.randrange(30)}"
+            choices = [["SET", key, "x", "PX", 2000], ["PEXPIRE", key, 2000]]
         return [reader(key), self.choice(choices), reader(key)]
 
     def write(self, name: str) -> tuple[str, list[Command]]:
