@@ -49,6 +49,11 @@ impl Sources {
         Self { access, addresses, connection, has_begun, failures, failing_since, was_mentioned }
     }
 
+    /// The node in use.
+    pub(super) fn address(&self) -> &str {
+        &self.addresses[0]
+    }
+
     /// Asks one node for what follows the `writer`'s log. None if another node is to be asked.
     pub(super) fn fetch(&mut self, writer: &LogWriter) -> anyhow::Result<Option<LogPiece>> {
         for address in writer.addresses() {

@@ -26,18 +26,26 @@ fn word_after(text: &str, label: &str) -> String {
 }
 
 impl Archive {
-    fn following(cluster: &Cluster, node: usize) -> Self {
+    fn new() -> Self {
         let shelf = TempDir::new().unwrap();
         let folder = shelf.path().join("backup").to_str().unwrap().to_owned();
-        let mut archive = Self { shelf, folder, follower: None };
+        Self { shelf, folder, follower: None }
+    }
+
+    fn following(cluster: &Cluster, node: usize) -> Self {
+        let mut archive = Self::new();
         archive.start(cluster, node);
         wait_until("it follows", || archive.output().contains("Following the log"));
         archive
     }
 
     fn start(&mut self, cluster: &Cluster, node: usize) {
+        self.start_with(cluster, node, &[]);
+    }
+
+    fn start_with(&mut self, cluster: &Cluster, node: usize, options: &[&str]) {
         let (mut command, log) = (abreast(), File::create(self.output_path()).unwrap());
-        command.args(["backup", &cluster.address(node), &self.folder, "--follow"]);
+        command.args(["backup", &cluster.address(node), &self.folder, "--follow"]).args(options);
         self.follower = Some(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
     }
 
@@ -156,6 +164,48 @@ fn a_flushall_is_undone_though_the_primary_and_the_follower_were_killed_before_i
         let (restored, said) = archive.restore(&["--until", until]);
         assert!(said.failure().contains("It covers positions ") && !restored.node_dir(0).exists());
     }
+}
+
+/// A follower that has begun a copy from the primary, node 0, which takes four seconds at least.
+fn copying_slowly() -> (Cluster, Archive) {
+    let (cluster, mut archive) = (Cluster::start(3), Archive::new());
+    let primary = &mut cluster.connect_primary();
+    for key in 0..64 {
+        write(primary, &[&b"SET"[..], key.to_string().as_bytes(), &noise(key + 1, 64 << 10)]);
+    }
+    archive.start_with(&cluster, 0, &["--rate", "1MiB"]);
+    wait_until("the copy has begun", || {
+        let mut files = fs::read_dir(&archive.folder).into_iter().flatten().flatten();
+        files.any(|file| file.path().extension().is_some_and(|it| it == "run"))
+    });
+    (cluster, archive)
+}
+
+#[track_caller]
+fn assert_gets_everything(cluster: &Cluster, archive: &mut Archive) {
+    wait_until("it follows", || {
+        assert_eq!(archive.follower.as_mut().unwrap().try_wait().unwrap(), None);
+        archive.output().contains("Following the log")
+    });
+    archive.wait_for(position_of(&mut cluster.connect_primary(), "SET later 1"));
+    assert!(archive.restore(&[]).1.success().contains(": 65 keys at "));
+}
+
+#[test]
+fn a_follower_copies_from_another_node_if_its_own_dies_during_the_copy() {
+    let (mut cluster, mut archive) = copying_slowly();
+    cluster.kill(0);
+    assert_gets_everything(&cluster, &mut archive);
+    assert!(archive.output().contains("begun anew"));
+}
+
+#[test]
+fn a_follower_that_was_killed_during_the_copy_starts_again_though_its_node_is_down() {
+    let (mut cluster, mut archive) = copying_slowly();
+    assert!(!archive.end(Some(Signal::KILL)).stdout.contains("digest"));
+    cluster.kill(0);
+    archive.start(&cluster, 0);
+    assert_gets_everything(&cluster, &mut archive);
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub struct LogWriter {
     copy: Option<Manifest>,
     /// With all that has been appended. None before the first piece.
     state: Option<LogState>,
+    /// Those that an earlier follower had heard of, if its copy was cut short.
+    earlier_addresses: Vec<String>,
     /// The segment that this writer has begun, and its size.
     segment: Option<(Box<dyn File>, u64)>,
     pub(crate) segment_bytes: u64,
@@ -53,8 +55,16 @@ impl LogWriter {
         vfs.ensure_dir(dir)?;
         vfs.sync_dir(dir)?;
         let (dir, segment_bytes) = (dir.to_owned(), SEGMENT_BYTES);
-        let mut writer =
-            Self { vfs, dir, _lock, copy: None, state: None, segment: None, segment_bytes };
+        let mut writer = Self {
+            vfs,
+            dir,
+            _lock,
+            copy: None,
+            state: None,
+            earlier_addresses: Vec::new(),
+            segment: None,
+            segment_bytes,
+        };
         match Manifest::read(storage, &writer.dir) {
             Err(BackupError::Unfinished) => writer.remove_unfinished()?,
             Err(error) => return Err(error),
@@ -67,14 +77,23 @@ impl LogWriter {
         Ok(writer)
     }
 
-    fn remove_unfinished(&self) -> io::Result<()> {
+    fn remove_unfinished(&mut self) -> io::Result<()> {
+        // The log is dropped, so damage in it does not matter.
+        if let Ok(Some(state)) = LogState::read(&self.vfs, &self.dir) {
+            self.earlier_addresses = state.addresses;
+        }
+        if self.vfs.exists(&self.dir.join(LOG_DIR))? {
+            self.vfs.remove_dir_all(&self.dir.join(LOG_DIR))?;
+        }
+        self.remove_partial_copy()
+    }
+
+    /// Deletes the files of a copy that has failed. The log stays, and suits any later copy.
+    pub fn remove_partial_copy(&self) -> io::Result<()> {
+        assert!(self.copy.is_none(), "a whole copy is never deleted");
         for name in self.vfs.list(&self.dir)? {
-            match name.as_str() {
-                LOG_DIR => self.vfs.remove_dir_all(&self.dir.join(name))?,
-                _ if ["manifest", "backup.new"].contains(&&*name) || name.ends_with(".run") => {
-                    self.vfs.remove_file(&self.dir.join(name))?;
-                }
-                _ => {}
+            if ["manifest", "backup.new"].contains(&&*name) || name.ends_with(".run") {
+                self.vfs.remove_file(&self.dir.join(name))?;
             }
         }
         self.vfs.sync_dir(&self.dir)
@@ -116,7 +135,7 @@ impl LogWriter {
 
     /// The members' client addresses, as they were last heard of.
     pub fn addresses(&self) -> &[String] {
-        self.state.as_ref().map_or(&[], |state| &state.addresses)
+        self.state.as_ref().map_or(&self.earlier_addresses, |state| &state.addresses)
     }
 
     /// Returns where `piece` begins, if it continues the log.
