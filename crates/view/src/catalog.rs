@@ -88,8 +88,8 @@ pub type SpaceTotals = BTreeMap<Space, Totals>;
 pub struct Catalog {
     /// Each database's space. They all differ.
     spaces: [Space; Database::COUNT],
-    /// How often each database has been swapped, so that `WATCH` notices two swaps that cancel.
-    swaps: [u32; Database::COUNT],
+    /// How often each database has changed its space, so that `WATCH` knows if it has had others in between.
+    moves: [u32; Database::COUNT],
     /// Whether any key may lie outside space 0. If not, the log's totals are those of space 0.
     pub has_prefixed_keys: bool,
     /// The bits of `notify-keyspace-events`.
@@ -117,8 +117,8 @@ impl Catalog {
             spaces[number] = Space(number as u32);
             number += 1;
         }
-        let swaps = [0; Database::COUNT];
-        Self { spaces, swaps, has_prefixed_keys: false, notifications: 0, sole_writer: None }
+        let moves = [0; Database::COUNT];
+        Self { spaces, moves, has_prefixed_keys: false, notifications: 0, sole_writer: None }
     };
 
     /// Where the keys of `database` are.
@@ -132,14 +132,14 @@ impl Catalog {
         Database::all().find(|database| self.space(*database) == space)
     }
 
-    /// A number that changes whenever `database` is swapped.
-    pub fn swaps(&self, database: Database) -> u32 {
-        self.swaps[usize::from(database.0)]
+    /// A number that changes whenever `database` changes its space.
+    pub fn moves(&self, database: Database) -> u32 {
+        self.moves[usize::from(database.0)]
     }
 
-    /// Whether every database has the space that it has in `other`, and has been swapped as often.
+    /// Whether every database has the space that it has in `other`, and has moved as often.
     pub fn has_spaces_of(&self, other: &Self) -> bool {
-        self.spaces == other.spaces && self.swaps == other.swaps
+        self.spaces == other.spaces && self.moves == other.moves
     }
 
     /// A space for `database` to move to, which has no keys and no database. Its home comes first.
@@ -156,28 +156,36 @@ impl Catalog {
     /// Gives `database` a space that no other has.
     pub fn assign(&mut self, database: Database, space: Space) {
         assert_eq!(self.database_of(space), None, "two databases never share a space");
-        self.spaces[usize::from(database.0)] = space;
+        self.move_to(database, space);
+    }
+
+    fn move_to(&mut self, database: Database, space: Space) {
+        let at = usize::from(database.0);
+        self.moves[at] = self.moves[at].wrapping_add((self.spaces[at] != space).into());
+        self.spaces[at] = space;
     }
 
     /// Exchanges two databases' spaces.
-    pub fn swap(&mut self, databases: [Database; 2]) {
-        let [a, b] = databases.map(|database| usize::from(database.0));
-        self.spaces.swap(a, b);
-        [a, b].into_iter().for_each(|at| self.swaps[at] = self.swaps[at].wrapping_add(1));
+    pub fn swap(&mut self, [a, b]: [Database; 2]) {
+        let space_of_a = self.space(a);
+        self.move_to(a, self.space(b));
+        self.move_to(b, space_of_a);
     }
 
     /// What it becomes when every key is deleted.
     #[must_use]
     pub fn emptied(&self) -> Self {
-        Self { spaces: Self::INITIAL.spaces, has_prefixed_keys: false, ..*self }
+        let mut emptied = Self { has_prefixed_keys: false, ..*self };
+        Database::all().for_each(|database| emptied.move_to(database, database.home()));
+        emptied
     }
 
-    /// Its stored form: varints for the flag, the notifications, the spaces, the swaps and any sole writer.
+    /// Its stored form: varints for the flag, the notifications, the spaces, the moves and any sole writer.
     pub fn encode(&self) -> Vec<u8> {
         let (mut bytes, settings) =
             (Vec::new(), [self.has_prefixed_keys.into(), self.notifications]);
         let numbers =
-            settings.into_iter().chain(self.spaces.map(|space| space.0)).chain(self.swaps);
+            settings.into_iter().chain(self.spaces.map(|space| space.0)).chain(self.moves);
         numbers.for_each(|number| varint::put(&mut bytes, number.into()));
         self.sole_writer.into_iter().for_each(|import| varint::put(&mut bytes, import));
         bytes
@@ -191,7 +199,7 @@ impl Catalog {
         let mut next = || varint::take(&mut bytes).expect("a stored catalog is whole") as u32;
         let (has_prefixed_keys, notifications) = (next() != 0, next());
         let spaces = std::array::from_fn(|_| Space(next()));
-        let (swaps, sole_writer) = (std::array::from_fn(|_| next()), varint::take(&mut bytes));
-        Self { spaces, swaps, has_prefixed_keys, notifications, sole_writer }
+        let (moves, sole_writer) = (std::array::from_fn(|_| next()), varint::take(&mut bytes));
+        Self { spaces, moves, has_prefixed_keys, notifications, sole_writer }
     }
 }

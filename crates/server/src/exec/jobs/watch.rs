@@ -20,17 +20,17 @@ pub(crate) struct Seen {
     pub(crate) location: Location,
 }
 
-/// Where a database's keys are, and how often it has been swapped.
+/// Where a database's keys are, and how often it has moved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Location {
     space: Space,
-    swaps: u32,
+    moves: u32,
 }
 
 impl Location {
     fn of(view: &mut dyn Versioned, database: Database) -> Result<Self, Interrupted> {
         let catalog = view.catalog()?;
-        Ok(Self { space: catalog.space(database), swaps: catalog.swaps(database) })
+        Ok(Self { space: catalog.space(database), moves: catalog.moves(database) })
     }
 
     fn key<'a>(self, name: &'a [u8], context: &Context) -> Key<'a> {
@@ -59,8 +59,8 @@ impl Seen {
             let key = &location.key(name, context);
             view.declare(key.hashed())?;
             let has_changed = match (self.life, life(view, key)?) {
-                // What it was between two swaps is not known.
-                _ if location.swaps.wrapping_sub(self.location.swaps) > 1 => true,
+                // What it was between two moves is not known.
+                _ if location.moves.wrapping_sub(self.location.moves) > 1 => true,
                 (Life::Alive, _) | (_, Life::Alive) => true,
                 (_, Life::Absent) => view.came_and_went(key.hashed().bytes(), self.position)?,
                 (_, Life::Expired) => view.changed_since(key.hashed().bytes(), self.position)?,
