@@ -269,3 +269,4 @@
 | [B264](264-names-stop-failover.md) | a dead name server, a silent etcd address or a renewed certificate left no primary | mended | [1](../../tests/bugs/failover/names_stop_failover.py) |
 | [B265](265-followed-flush-deletes-own-keys.md) | a followed source's `FLUSHALL` deletes keys that others wrote to the cluster | mended | [1](../../tests/bugs/data_loss/followed_flush_deletes_own_keys.py) |
 | [B266](266-frequent-flushdb-is-slow.md) | an import cannot follow a source that runs `FLUSHDB` very often | mended | [1](../../tests/bugs/requests/frequent_flushdb_is_slow.py) |
+| [B267](267-saved-replies-block-flushall.md) | with `ONCE` in use, a full disk refuses `FLUSHALL` | mended | [1](../../tests/bugs/disk_space/saved_replies_block_flushall.py) [2](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |

@@ -46,6 +46,8 @@ pub struct Context {
     pub attempt: Attempt,
     /// What client tracking needs of it, if its client has that on.
     pub tracked: Option<Tracked>,
+    /// Whether the disks are so full that only deletions are taken.
+    pub is_disk_full: bool,
     /// The node's other clients. None outside a node.
     pub audience: Option<&'static dyn Audience>,
 }
@@ -59,6 +61,7 @@ impl Context {
         permission: Permission::Admin,
         attempt: Attempt::Only,
         tracked: None,
+        is_disk_full: false,
         audience: None,
     };
 

@@ -28,7 +28,7 @@ pub use catalog::{Catalog, Database, SPACE_MARKER, Space, SpaceTotals};
 pub use clock::ClockUse;
 pub use hash::{HashSecret, HashedKey};
 pub use map::MapView;
-pub use once::{ONCE_IN_USE, OnceTable};
+pub use once::{ONCE_IN_USE, OnceHead, OnceTable};
 
 /// The field that says what a key is. It is empty.
 // `&[]` has no real address, and glibc's AVX-512 `memcmp` takes over 100 ns to compare with that.

@@ -5,8 +5,9 @@
 `large`: the same, but that checkpoint is larger than what the reserve can give it.
 `stolen`: the other program also takes what the reserve releases for such a checkpoint. Should: FLUSHALL still frees the room.
 `merge`: half of the hash is deleted, and what is left of it does not fit in the free room. Should: the room of that half comes back.
+With `once`, ONCE has saved more replies than a FLUSHALL writes again.
 Needs root, for unshare -m.
-usage: full_disk_with_reserve_lost.py ABREAST flush|checkpoint|large|stolen|merge   (exit 1: the bug shows; 2: the scene could not be set)"""
+usage: full_disk_with_reserve_lost.py ABREAST flush|checkpoint|large|stolen|merge [once]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from cluster import *
 
@@ -52,7 +53,11 @@ class OwnDisks(Cluster):
 
 def main():
     cl = OwnDisks(sys.argv[1], 27960, n=2, memory="64MiB")
-    cl.ready()
+    primary = cl.ready()
+    if sys.argv[3:] == ["once"]:
+        for client in range(60):
+            replies = cl.conn(primary).pipe([("ONCE", client, number, "INCR", "n") for number in range(1, 1000)])
+            assert not isinstance(replies[-1], Err), replies[-1]
     for at in range(0, FIELDS, 100):
         cl.must(("HSET", "hash", *[x for i in range(at, at + 100) for x in (i, os.urandom(10_000))]))
     for at in range(0, SETS, 200):

@@ -5,7 +5,7 @@ use abreast_view::{Annotation, Database, Space, View};
 
 use super::wipe::delete_all_keys;
 use crate::args::keyword;
-use crate::context::NO_SUCH_DATABASE;
+use crate::context::{Context, NO_SUCH_DATABASE};
 use crate::failure::{Outcome, SYNTAX, error};
 use crate::request::Args;
 
@@ -31,7 +31,7 @@ pub(crate) fn swapdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
 
 pub(crate) fn flushall(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     check_flush_mode(args)?;
-    delete_all_keys(view)?;
+    delete_all_keys(view, args.context())?;
     reply.ok();
     Ok(())
 }
@@ -48,12 +48,12 @@ pub(crate) fn flushdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Ou
         return Ok(view.set_catalog(catalog)?);
     }
     if space == Space::ZERO && !catalog.has_prefixed_keys {
-        return flush_sole_database(view, database);
+        return flush_sole_database(view, args.context());
     }
     let totals = view.space_totals()?;
     let mut owners = totals.keys().filter_map(|space| catalog.database_of(*space));
     if owners.all(|owner| owner == database) {
-        return flush_sole_database(view, database);
+        return flush_sole_database(view, args.context());
     }
     if totals.contains_key(&space) {
         catalog.assign(database, catalog.spare_space(database, |it| totals.contains_key(&it)));
@@ -62,9 +62,9 @@ pub(crate) fn flushdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Ou
     Ok(())
 }
 
-fn flush_sole_database(view: &mut dyn View, database: Database) -> Outcome {
-    view.annotate(Annotation::SoleDatabase(database));
-    delete_all_keys(view)
+fn flush_sole_database(view: &mut dyn View, context: &Context) -> Outcome {
+    view.annotate(Annotation::SoleDatabase(context.database));
+    delete_all_keys(view, context)
 }
 
 fn check_flush_mode(args: &Args) -> Outcome {

@@ -162,7 +162,7 @@ impl BlockedRequest {
             let run = |job: &BlockingJob<'_>| match &self.ticket {
                 None => execute(job, service, admission, true, io_mode, reply),
                 Some(ticket) => {
-                    execute(&Once { job, ticket }, service, admission, true, io_mode, reply)
+                    execute(&Once::new(job, ticket), service, admission, true, io_mode, reply)
                 }
             };
             self.with_job(context, run)

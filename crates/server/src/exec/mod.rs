@@ -72,6 +72,10 @@ pub(crate) trait Job {
     fn only_wipes(&self) -> bool {
         false
     }
+    /// Whether it has a command that only reads, beside any that write.
+    fn also_reads(&self) -> bool {
+        false
+    }
     /// Whether a run with this effect has given the request its reply. A blocking command may wait instead.
     fn has_answered(&self, _effect: &Self::Effect) -> bool {
         true
@@ -321,6 +325,10 @@ fn closed<J: Job>(job: &J) -> Outcome<J::Effect> {
     Outcome::Refused(if job.writes() { errors::READ_ONLY } else { errors::ROLE_CHANGED })
 }
 
+/// A wipe writes the system tables again. So much of that needs no room beyond the log's reserve,
+/// or a full disk could refuse the one command that frees it.
+const FREE_WIPE_BYTES: usize = 4 << 20;
+
 /// Commits a transaction that has run and has its locks, if `is_due` agrees at the last moment.
 #[inline]
 fn commit<J: Job>(
@@ -342,7 +350,10 @@ fn commit<J: Job>(
             return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
         }
     }
-    let bytes = full.map_or(0, |_| transaction.record_bytes());
+    let bytes = full.map_or(0, |_| match job.only_wipes() && transaction.has_cleared_all() {
+        true => transaction.record_bytes().saturating_sub(FREE_WIPE_BYTES),
+        false => transaction.record_bytes(),
+    });
     if full.is_some_and(|service| !service.take_room(bytes)) {
         return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
     }

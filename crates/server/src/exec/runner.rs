@@ -250,7 +250,7 @@ impl Runner<'_> {
     ) -> Result<Option<(Position, J::Effect)>, Pause> {
         match self.ticket {
             None => self.run(job, load, how),
-            Some(ticket) => self.run(&Once { job, ticket }, load, how),
+            Some(ticket) => self.run(&Once::new(job, ticket), load, how),
         }
     }
 

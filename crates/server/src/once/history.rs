@@ -4,7 +4,7 @@
 //!
 //! | object | its value |
 //! | --- | --- |
-//! | the head | varints: its last use in seconds, its highest number, and twice its lowest plus 1 if it has had a long reply. Then the entries of the highest number's group. |
+//! | the head | a [`OnceHead`], and the entries of the highest number's group |
 //! | an earlier group, in a ring | the group's index as a varint, and its entries |
 //! | a long reply, in another ring | the reply |
 //!
@@ -20,17 +20,18 @@ use std::ops::ControlFlow;
 use abreast_log::varint;
 use abreast_resp::{Protocol, Reply};
 use abreast_store::Versioned;
-use abreast_view::{ByName, Direction, HashedKey, Interrupted, ONCE_IN_USE, OnceTable, View};
+use abreast_view::{
+    ByName, Direction, HashedKey, Interrupted, ONCE_IN_USE, OnceHead, OnceTable, View,
+};
 use arrayvec::ArrayVec;
 
 use super::ticket::{ClientId, Ticket};
 
 /// How many of a client's latest numbers are remembered.
 const WINDOW: u64 = 1024;
-/// A larger group makes fewer objects, but logs each reply more often.
-const GROUP: u64 = 4;
+const GROUP: u64 = OnceHead::GROUP;
 /// A longer reply is an object of its own.
-const MAX_SHORT_REPLY: usize = 48;
+pub(super) const MAX_SHORT_REPLY: usize = 48;
 const RESP3: u8 = 0x80;
 
 /// A repeat writes the time of last use again only if the stored one is this old.
@@ -38,8 +39,8 @@ const RENEW_SECONDS: u64 = 30;
 /// Ten minutes, and the most by which the stored time lags behind the last use.
 const KEEP_SECONDS: u64 = 600 + RENEW_SECONDS;
 
-/// The first byte of each kind's fields. Heads come first, so that a sweep reads nothing else.
-const HEAD: u8 = 0;
+/// The first byte of each kind's fields.
+const HEAD: u8 = OnceHead::KIND;
 const EARLIER_GROUP: u8 = 1;
 const LONG_REPLY: u8 = 2;
 /// The one field of [`ONCE_IN_USE`].
@@ -118,29 +119,8 @@ impl Entries {
     }
 }
 
-/// A client's head, without its entries. The default is that of an unknown client.
-#[derive(Clone, Copy, Default)]
-struct Head {
-    used_at_seconds: u64,
-    highest: u64,
-    /// These two tell which slots may have been written, so that they can be deleted unread.
-    lowest: u64,
-    has_long_replies: bool,
-}
-
-impl Head {
-    fn take(value: &mut &[u8]) -> Self {
-        let [used_at_seconds, highest, last] = [(); 3].map(|()| varint::take(value).expect(WHOLE));
-        Self { used_at_seconds, highest, lowest: last >> 1, has_long_replies: last & 1 == 1 }
-    }
-
-    fn numbers(self) -> [u64; 3] {
-        [self.used_at_seconds, self.highest, self.lowest << 1 | u64::from(self.has_long_replies)]
-    }
-
-    fn is_idle(self, now_ms: u64) -> bool {
-        now_ms / 1000 > self.used_at_seconds + KEEP_SECONDS
-    }
+fn is_idle(head: OnceHead, now_ms: u64) -> bool {
+    now_ms / 1000 > head.used_at_seconds + KEEP_SECONDS
 }
 
 /// Whether a number has been used.
@@ -154,7 +134,7 @@ pub(super) enum Seen {
 /// What one attempt has read of a ticket's client.
 pub(super) struct History<'a> {
     ticket: &'a Ticket,
-    head: Head,
+    head: OnceHead,
     /// The entries in the head.
     newest: Entries,
     /// Those of the ticket's group, if that is an earlier one.
@@ -163,7 +143,7 @@ pub(super) struct History<'a> {
 
 impl<'a> History<'a> {
     pub(super) fn new(ticket: &'a Ticket) -> Self {
-        Self { ticket, head: Head::default(), newest: Entries::default(), earlier: None }
+        Self { ticket, head: OnceHead::default(), newest: Entries::default(), earlier: None }
     }
 
     fn number(&self) -> u64 {
@@ -172,12 +152,13 @@ impl<'a> History<'a> {
 
     fn is_too_old(&self) -> bool {
         self.number() + WINDOW <= self.head.highest
+            || self.head.is_trimmed && self.number() < self.head.lowest
     }
 
     fn load(&mut self, view: &mut (impl View + ?Sized)) -> Result<(), Interrupted> {
         let (table, client) = (self.ticket.table(), self.ticket.client);
         view.read(table, &client.head_field(), &mut |mut value| {
-            self.head = Head::take(&mut value);
+            self.head = OnceHead::take(&mut value);
             self.newest.set(value);
         })?;
         let index = self.number() / GROUP;
@@ -215,7 +196,10 @@ impl<'a> History<'a> {
             Some((protocol, [])) => {
                 let field = self.ticket.client.reply_field(self.number());
                 let mut copy = |long: &[u8]| reply.translated(long, protocol);
-                assert!(view.read(self.ticket.table(), &field, &mut copy)?, "{WHOLE}");
+                if !view.read(self.ticket.table(), &field, &mut copy)? {
+                    assert!(self.head.is_trimmed, "{WHOLE}");
+                    return Ok(Seen::TooOld);
+                }
             }
             Some((protocol, short)) => reply.translated(short, protocol),
         }
@@ -230,6 +214,14 @@ impl<'a> History<'a> {
         protocol: Protocol,
     ) -> Result<(), Interrupted> {
         let (table, client, number) = (self.ticket.table(), self.ticket.client, self.number());
+        // The request's own flush may have trimmed what was read before it.
+        if view.has_cleared_all() {
+            *self = Self::new(self.ticket);
+            self.load(view)?;
+            if self.is_too_old() {
+                return Ok(());
+            }
+        }
         if self.head.highest == 0 {
             note_use(view)?;
             (self.head.lowest, self.head.highest) = (number, number);
@@ -296,7 +288,7 @@ pub(super) fn idle_clients(
     let heads = (start, Excluded(&[HEAD + 1][..]));
     view.scan(table.key(), heads, Direction::Forward, &mut |field, mut value| {
         let client = ClientId(field[1..].try_into().expect(WHOLE));
-        idle.extend(Head::take(&mut value).is_idle(now_ms).then_some(client));
+        idle.extend(is_idle(OnceHead::take(&mut value), now_ms).then_some(client));
         count -= 1;
         last = (count == 0).then_some(client);
         if count == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -311,8 +303,10 @@ pub(super) fn forget_if_idle(
     client: ClientId,
 ) -> Result<usize, Interrupted> {
     let mut head = None;
-    view.read(table, &client.head_field(), &mut |mut value| head = Some(Head::take(&mut value)))?;
-    let Some(head) = head.filter(|head| head.is_idle(view.now_ms())) else { return Ok(0) };
+    view.read(table, &client.head_field(), &mut |mut value| {
+        head = Some(OnceHead::take(&mut value))
+    })?;
+    let Some(head) = head.filter(|head| is_idle(*head, view.now_ms())) else { return Ok(0) };
     let groups = (head.lowest / GROUP..head.highest / GROUP).take((WINDOW / GROUP) as usize);
     let long_replies = if head.has_long_replies { WINDOW as usize } else { 0 };
     let numbers = (head.lowest..=head.highest).take(long_replies);

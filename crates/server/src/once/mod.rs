@@ -19,23 +19,36 @@ pub(crate) mod sweep;
 mod tests;
 mod ticket;
 
+use std::cell::Cell;
+
 use abreast_resp::Reply;
 use abreast_store::{IoMode, LockSet, Store, Transaction, Versioned};
 use abreast_view::Interrupted;
 
-use self::history::{History, Seen};
+use self::history::{History, MAX_SHORT_REPLY, Seen};
 pub(crate) use self::ticket::Ticket;
 use crate::exec::Job;
 
-const TOO_OLD: &str = "TOOOLD only a client's latest 1024 numbers are remembered";
+const TOO_OLD: &str =
+    "TOOOLD that number is no longer remembered: only a client's latest 1024 are, at most";
 
 /// Runs `job` unless its ticket has been used. A repeat has the default effect.
 pub(crate) struct Once<'a, E> {
-    pub(crate) job: &'a dyn Job<Effect = E>,
-    pub(crate) ticket: &'a Ticket,
+    job: &'a dyn Job<Effect = E>,
+    ticket: &'a Ticket,
+    has_long_reply: Cell<bool>,
 }
 
-impl<E: Default> Once<'_, E> {
+impl<'a, E: Default> Once<'a, E> {
+    pub(crate) fn new(job: &'a dyn Job<Effect = E>, ticket: &'a Ticket) -> Self {
+        Self { job, ticket, has_long_reply: false.into() }
+    }
+
+    /// Whether the saved reply may be a copy of data that stays. Such a request does not only delete.
+    fn adds_data(&self) -> bool {
+        self.has_long_reply.get() && self.job.also_reads()
+    }
+
     fn run_if_new<V: Versioned + ?Sized>(
         &self,
         view: &mut V,
@@ -49,6 +62,7 @@ impl<E: Default> Once<'_, E> {
                 view.defer_no_counts();
                 let effect = run(view, reply)?;
                 if self.job.has_answered(&effect) {
+                    self.has_long_reply.set(reply.since(start).len() > MAX_SHORT_REPLY);
                     history.save(view, reply.since(start), reply.protocol())?;
                 }
                 return Ok(effect);
@@ -72,7 +86,7 @@ impl<E: Default> Job for Once<'_, E> {
     }
 
     fn only_deletes(&self) -> bool {
-        self.job.only_deletes()
+        self.job.only_deletes() && !self.adds_data()
     }
 
     fn economize(&self) -> bool {
@@ -80,7 +94,7 @@ impl<E: Default> Job for Once<'_, E> {
     }
 
     fn only_wipes(&self) -> bool {
-        self.job.only_wipes()
+        self.job.only_wipes() && !self.adds_data()
     }
 
     fn lock_set(&self, store: &Store) -> LockSet {

@@ -5,6 +5,7 @@ use std::ops::Bound::Unbounded;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use abreast_commands::{Args, Context};
 use abreast_log::{Epoch, Point, Position, Sequencer};
 use abreast_resp::Protocol;
 use abreast_store::Options;
@@ -39,18 +40,22 @@ impl Primary {
 
     /// Logs a job's record, and does not commit it.
     fn log<J: Job>(&self, job: &J) -> (Position, J::Effect, String) {
+        self.log_in(IoMode::NonBlocking, job)
+    }
+
+    fn log_in<J: Job>(&self, io_mode: IoMode, job: &J) -> (Position, J::Effect, String) {
         let mut out = Vec::new();
         let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-        let (now_ms, quick) = (|| self.now_ms, IoMode::NonBlocking);
+        let now_ms = || self.now_ms;
         let outcome =
-            transact(job, &self.store, &self.sequencer, now_ms, quick, Limits::default(), reply);
+            transact(job, &self.store, &self.sequencer, now_ms, io_mode, Limits::default(), reply);
         let Ok(Outcome::Tentative(position, effect)) = outcome else { panic!("it was refused") };
         (position, effect, String::from_utf8(out).unwrap().trim_end().to_owned())
     }
 
     fn log_once(&self, ticket: &Ticket, request: &str) -> (Position, (), String) {
         let words = Vec::from_iter(request.split(' ').map(str::as_bytes));
-        self.log(&Once { job: &Single::of(&words), ticket })
+        self.log(&Once::new(&Single::of(&words), ticket))
     }
 
     fn commit(&self) {
@@ -161,4 +166,33 @@ fn a_sweep_reaches_every_idle_client_of_a_crowded_table() {
     primary.commit();
     primary.sweep();
     assert_eq!(primary.objects(), 1000);
+}
+
+#[test]
+fn a_flush_on_a_full_disk_drops_older_replies_and_lets_no_write_run_twice() {
+    let mut primary = Primary::new();
+    for client in ["other", "flusher"] {
+        (1..=9).for_each(|number| drop(primary.once(client, number, "INCR n")));
+    }
+    primary.once("long", 1, &format!("SET k {}", "x".repeat(10_000)));
+    (2..=40).for_each(|number| drop(primary.once("long", number, "GET k")));
+
+    let (words, context) = ([&b"FLUSHALL"[..]], Context { is_disk_full: true, ..Context::PUBLIC });
+    let flush = Single { args: Args::new(&words, &context), ..Single::of(&words) };
+    primary.log_in(IoMode::Blocking, &Once::new(&flush, &ticket("flusher", 10)));
+    primary.commit();
+    assert_eq!(primary.objects(), 3);
+
+    assert_eq!(primary.once("other", 20, "INCR n"), ":1");
+    for (client, number) in [("other", 7), ("flusher", 7), ("long", 39), ("long", 40)] {
+        assert!(primary.once(client, number, "INCR n").starts_with("-TOOOLD"), "{client} {number}");
+    }
+    assert_eq!(
+        [8, 9, 10].map(|number| primary.once("other", number, "INCR n")),
+        [":8", ":9", ":2"]
+    );
+    assert_eq!(primary.once("flusher", 10, "INCR n"), "+OK");
+    primary.now_ms += 11 * MINUTE_MS;
+    primary.sweep();
+    assert_eq!(primary.objects(), 0);
 }

@@ -3,7 +3,7 @@
 
 use abreast_budget::OverBudget;
 use abreast_commands::{
-    Access, ClientCommand, Command, Flags, KeyMiss, ServerCommand, unknown_command,
+    Access, ClientCommand, Command, Context, Flags, KeyMiss, ServerCommand, unknown_command,
     unknown_subcommand, wrong_arity,
 };
 use abreast_log::Position;
@@ -226,7 +226,7 @@ impl Session {
         args: &[&[u8]],
         flags: RequestFlags,
     ) -> Handled {
-        let context = self.client.context();
+        let context = Context { is_disk_full: self.node_state().is_full, ..self.client.context() };
         let job = Single { command, args: request.args(args, &context) };
         let ran = self.runner().run_unless_repeat(&job, load_of(request), flags)?;
         self.note_data_command(ran.map(|(position, ())| position), command.access == Access::Write);

@@ -156,7 +156,8 @@ impl Session {
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let (max_cpu, ticket) = (self.client.server.max_cpu, self.ticket.as_ref());
         let (client, node_state) = (&self.client, self.node_state());
-        let context = &client.context();
+        let context =
+            &abreast_commands::Context { is_disk_full: node_state.is_full, ..client.context() };
         let (queue, watched) = (&self.queue, &self.watched);
         let plan = whole.unwrap_or_else(|| queue.plan());
         let job = Block { plan, queue, watched, client, context, node_state };

@@ -54,6 +54,10 @@ impl Job for Block<'_> {
         self.all(|command| wipes(command) || !command.may_write())
     }
 
+    fn also_reads(&self) -> bool {
+        !self.all(Command::may_write)
+    }
+
     fn lock_set(&self, store: &Store) -> LockSet {
         let mut lock_set = store.lock_set();
         self.watched.stored_keys(self.context, |key| lock_set.add(key));

@@ -72,6 +72,11 @@ impl Versioned for Transaction<'_> {
         }
     }
 
+    #[inline]
+    fn has_cleared_all(&self) -> bool {
+        self.writes.wiped
+    }
+
     fn be_frugal(&mut self) {
         self.is_frugal = true;
     }
