@@ -18,8 +18,8 @@ from pathlib import Path
 
 from slow_seconds import Recorder
 
-# A line of the load's `--timeline` begins with its second, that second's writes, and how many were slow.
-TIMELINE_ROW = re.compile(r" *(-?\d+) +(\d+) +(\d+) +\d+ ")
+# A line of the load's `--timeline` begins with its second, that second's writes, and how many were slow and missed.
+TIMELINE_ROW = re.compile(r" *(-?\d+) +(\d+) +(\d+) +(\d+) ")
 # Threads that spend less than this many microseconds a write are only added up.
 LEAST_SHOWN = 0.05
 WHOLE_PROCESS = "the whole process"

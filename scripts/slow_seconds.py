@@ -40,6 +40,7 @@ class Second:
     number: int
     writes: int
     slow: int
+    missed: int
     growth: Readings
 
 
@@ -49,7 +50,8 @@ def row(label: str, seconds: list[Second]) -> str:
 
     writes = max(1, sum(second.writes for second in seconds))
     machine = [total(name) / total("time") for name in ("idle", "stolen", "read", "written", "discarded")]
-    cells = [f"{100 * sum(second.slow for second in seconds) / writes:.1f}"]
+    offered = writes + sum(second.missed for second in seconds)
+    cells = [f"{100 * sum(second.slow for second in seconds) / offered:.1f}"]
     cells += [f"{1000 * total(name) / writes:.1f}" for name in WAITS] + [f"{rate:.0f}" for rate in machine]
     return "".join(f"{cell:>7}" for cell in [label, *cells])
 
@@ -63,7 +65,7 @@ class Recorder:
     last: Readings = field(default_factory=dict)
     seconds: list[Second] = field(default_factory=list)
 
-    def end_second(self, number: int, writes: int, slow: int) -> None:
+    def end_second(self, number: int, writes: int, slow: int, missed: int) -> None:
         now = self.last | read_machine(self.folder)
         if self.metrics_url:
             direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -71,12 +73,12 @@ class Recorder:
                 now |= {name: float(total) for name, total in WAIT.findall(page.read().decode())}
         if self.last and number >= 0:
             growth = {name: now[name] - before for name, before in self.last.items()}
-            self.seconds.append(Second(number, writes, slow, growth))
+            self.seconds.append(Second(number, writes, slow, missed, growth))
         self.last = now
 
     def print_summary(self) -> None:
         worst = sorted((second for second in self.seconds if second.slow), key=lambda second: -second.slow)
-        print("% of writes over 20 ms; a write's mean waits in ms; % of the cores; the disk's MB/s:")
+        print("% of writes missed or over 20 ms; a write's mean waits in ms; % of the cores; the disk's MB/s:")
         print(
             "".join(
                 f"{name:>7}"
