@@ -90,3 +90,6 @@ Three changes were switched at random each second of one run: a primary and a ba
 | all three | 4.0% | 21 | 14.4 |
 
 None was kept: they save some CPU, and no fewer writes are slow. The rest needs a slow write that does not reserve a hot key for all of its run, such as one that runs that key's commands last, as quick ones do.
+
+Two runs of 6 s each on those cores do not show that huge requests have got worse. At 130,000 a second, acks' p99 was 74 and 103 ms on `b7ed51c`, and 19 and 221 after rounds.
+With threefold bursts and moving heat at a mean of 100,000, it was 42 and 34 ms before, and 34 and 29 after.

@@ -155,18 +155,19 @@ impl Dataset {
 
     /// Speeds up checking the texts of the comments or pictures with these `ids`, if that follows soon.
     pub fn prefetch_texts(&self, ids: &[u64]) {
-        ids.iter().for_each(|&id| self.fingerprints.prefetch(id));
+        ids.iter().for_each(|&id| self.fingerprints.prefetch(Self::serial_and_lane(id)));
     }
 
     fn text(&self, id: u64, seed: u64) -> Text {
         let text = self.vocabulary.text(seed);
-        self.fingerprints.insert(id, seed, &text);
+        self.fingerprints.insert(Self::serial_and_lane(id), seed, &text);
         text
     }
 
     #[inline]
     fn is_text(&self, id: u64, seed: u64, text: &[u8]) -> bool {
-        self.fingerprints.contains(id, seed, text) || *text == *self.text(id, seed)
+        self.fingerprints.contains(Self::serial_and_lane(id), seed, text)
+            || *text == *self.text(id, seed)
     }
 
     /// The user who uploaded a picture.

@@ -9,12 +9,13 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use abreast_view::prefetch::prefetch;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::dataset::Dataset;
-
 /// Room for ten minutes of the main job, in 512 MiB. After that, new ids replace the oldest.
-const SLOT_BITS: u32 = 27;
+pub(super) const SLOT_BITS: u32 = 27;
 /// So many slots are allocated together, when the first of them is used.
 const CHUNK: usize = 1 << 15;
+
+/// A comment's or picture's serial number, and the lane that made it.
+type Id = (u64, u32);
 
 /// One hash for each comment or picture, shared by all lanes.
 pub(super) struct Fingerprints(Box<[OnceLock<Box<[AtomicU32]>>]>);
@@ -25,23 +26,22 @@ impl Fingerprints {
     }
 
     /// Notes that `text` is what `seed` makes. It replaces the last text of `id`.
-    pub(super) fn insert(&self, id: u64, seed: u64, text: &[u8]) {
+    pub(super) fn insert(&self, id: Id, seed: u64, text: &[u8]) {
         self.slot(id).store(fingerprint(seed, text), Relaxed);
     }
 
     /// Whether `text` has been inserted for `id` and `seed`. Any other text passes once in 2^32 times.
-    pub(super) fn contains(&self, id: u64, seed: u64, text: &[u8]) -> bool {
+    pub(super) fn contains(&self, id: Id, seed: u64, text: &[u8]) -> bool {
         self.slot(id).load(Relaxed) == fingerprint(seed, text)
     }
 
-    pub(super) fn prefetch(&self, id: u64) {
+    pub(super) fn prefetch(&self, id: Id) {
         prefetch(self.slot(id));
     }
 
     /// A lane's ids take consecutive slots. However many lanes there are, they start far apart.
     #[inline]
-    fn slot(&self, id: u64) -> &AtomicU32 {
-        let (serial, lane) = Dataset::serial_and_lane(id);
+    fn slot(&self, (serial, lane): Id) -> &AtomicU32 {
         let start = lane.reverse_bits() >> (u32::BITS - SLOT_BITS);
         let index = (u64::from(start) + serial) as usize % (1 << SLOT_BITS);
         let allocate = || (0..CHUNK).map(|_| AtomicU32::new(0)).collect();
@@ -53,26 +53,4 @@ impl Fingerprints {
 #[inline]
 fn fingerprint(seed: u64, text: &[u8]) -> u32 {
     ((xxh3_64(text) ^ seed) as u32).max(1)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::workload::Shape;
-
-    #[test]
-    fn only_a_comments_own_text_passes_whether_or_not_it_is_cached() {
-        let (writer, stranger) = (Dataset::new(Shape::default()), Dataset::new(Shape::default()));
-        let [id, in_same_slot] = [7, 7 + (1 << SLOT_BITS)].map(|serial| Dataset::id(serial, 3, 5));
-        let (other_text, text) = (writer.comment(in_same_slot), writer.comment(id));
-        for data in [&writer, &stranger] {
-            assert!(!data.is_comment(in_same_slot, &text));
-            for at in 0..text.len() {
-                let mut damaged = text.to_vec();
-                damaged[at] ^= 1;
-                assert!(!data.is_comment(id, &damaged) && !data.is_comment(id, &text[..at]));
-            }
-            assert!(data.is_comment(id, &text) && data.is_comment(in_same_slot, &other_text));
-        }
-    }
 }

@@ -198,3 +198,20 @@ fn a_seed_fixes_the_stream() {
     assert_eq!(stream(7), stream(7));
     assert_ne!(stream(7), stream(8));
 }
+
+#[test]
+fn only_a_comments_own_text_passes_whether_or_not_it_is_cached() {
+    let (writer, stranger) = (Dataset::new(Shape::default()), Dataset::new(Shape::default()));
+    let [id, in_same_slot] =
+        [7, 7 + (1 << fingerprints::SLOT_BITS)].map(|serial| Dataset::id(serial, 3, 5));
+    let (other_text, text) = (writer.comment(in_same_slot), writer.comment(id));
+    for data in [&writer, &stranger] {
+        assert!(!data.is_comment(in_same_slot, &text));
+        for at in 0..text.len() {
+            let mut damaged = text.to_vec();
+            damaged[at] ^= 1;
+            assert!(!data.is_comment(id, &damaged) && !data.is_comment(id, &text[..at]));
+        }
+        assert!(data.is_comment(id, &text) && data.is_comment(in_same_slot, &other_text));
+    }
+}
