@@ -248,7 +248,7 @@ impl LowerBounds {
 pub struct Swept {
     /// How many keys it deleted.
     pub keys: usize,
-    /// How many early entries it made exact.
+    /// How many early entries it made exact, or dropped because their keys have no deadline.
     pub moved: usize,
     /// Whether it left entries that are due.
     pub has_more: bool,
@@ -326,7 +326,12 @@ impl DueEntries {
             let key = HashedKey::new(view.hash_secret(), &field[size_of::<Place>()..]);
             let mut exact = Entry { place: Place::of_field(field), kind: *kind };
             if exact.is_early() {
-                let expiry = expiry_of(view, key)?.expect("a key that has an entry has a deadline");
+                // No command leaves an entry without a deadline. But every node would have it, so
+                // stopping here would stop each next primary too. The header decides.
+                let Some(expiry) = expiry_of(view, key)? else {
+                    swept.moved += 1;
+                    continue;
+                };
                 exact = Entry::exact(Key::from(key).hash, expiry);
             }
             if !exact.place.is_due(view.now_ms()) {
@@ -343,7 +348,7 @@ impl DueEntries {
             view.count_key(key, Totals { keys: -1, expiring: -1 });
             swept.keys += 1;
         }
-        swept.moved = replacements.len();
+        swept.moved += replacements.len();
         // These come together, or the record would have to be encoded a second time.
         for (field, _) in &self.entries[..swept.keys + swept.moved] {
             view.erase(index, field);

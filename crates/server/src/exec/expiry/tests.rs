@@ -8,7 +8,7 @@ use std::path::Path;
 use abreast_log::{Draft, Epoch, Point, Refusal, Sequencer};
 use abreast_resp::{Protocol, Reply};
 use abreast_store::{Options, Store, Swept, Versioned};
-use abreast_view::{ByName, Direction, HEADER, RESERVED_PREFIX, Totals};
+use abreast_view::{ByName, Direction, HEADER, HashedKey, RESERVED_PREFIX, Totals, View};
 use rand::prelude::*;
 
 use super::*;
@@ -152,6 +152,27 @@ fn members_that_a_key_gains_after_its_entry_has_moved_are_swept_too() {
     primary.write("SETRANGE k 200000 x", START_MS + 10_500);
     assert_eq!(primary.sweep(START_MS + 12_000), (1, 0));
     assert!(!primary.has_objects("k"));
+}
+
+/// No command does this, so the headers are written behind the index's back.
+#[test]
+fn an_early_entry_without_a_deadline_is_dropped_and_its_key_is_left_alone() {
+    for keeps_key in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let primary = Primary::open(dir.path());
+        primary.make_renewed_key();
+        let mut damage = primary.begin("SETNX k v", START_MS + 2000, IoMode::Blocking).unwrap();
+        let key = HashedKey::new(primary.store.hash_secret(), b"k");
+        if keeps_key {
+            damage.write(key, HEADER, &[b"v\0"])
+        } else {
+            damage.erase(key, HEADER)
+        }
+        damage.commit().unwrap();
+        assert_eq!(primary.sweep(START_MS + 20_000), (0, 1));
+        assert!(primary.indexed_keys().is_empty());
+        assert_eq!(primary.has_objects("k"), keeps_key);
+    }
 }
 
 /// The writer read the clock before the sweep did, and got the lock after it.
