@@ -7,6 +7,7 @@ pub(crate) mod burst;
 pub(crate) mod chunks;
 pub(crate) mod collection;
 pub(crate) mod directory;
+mod empty_shards;
 pub(crate) mod filter;
 pub(crate) mod headers;
 pub(crate) mod heat;

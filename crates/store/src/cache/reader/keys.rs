@@ -6,6 +6,7 @@
 //! After a mass deletion, both layers are mostly tombstones, until a checkpoint and a compaction have
 //! dropped them. A step therefore counts only live keys, and it *memoizes* each shard that it finds to
 //! have few. Such a [`Memo`] is the base of later steps, so the tombstones before it are not met again.
+//! A shard whose memo is empty and up to date is marked as empty, and is passed over until it is written.
 //!
 //! Invariant: a base is no older than its shard's `checkpointed`, so that the table has every later
 //! write, and no newer than the reader.
@@ -61,6 +62,7 @@ impl Memos {
 /// One shard's keys, while they are being gathered.
 #[derive(Default)]
 struct ShardKeys {
+    index: usize,
     live: Vec<Listed>,
     /// The keys that have been written or deleted since the base, in order.
     overlaid: Vec<Listed>,
@@ -121,7 +123,12 @@ impl Reader<'_> {
     ) -> Result<u64, Interrupted> {
         // The table comes first, since a checkpoint may move keys from there to the engine.
         let (first, mut group, mut headers) = (shard_of(start), Vec::new(), 0);
+        let (mut last, is_snapshot) = (first, self.is_snapshot_of_table());
         for index in (first..SHARDS).take(width) {
+            last = index;
+            if is_snapshot && self.store.memory.is_known_empty(index, self.position) {
+                continue;
+            }
             let shard = self.keys_in_memory(index, start)?;
             headers += shard.overlaid.len() + shard.live.len();
             group.push(shard);
@@ -129,8 +136,11 @@ impl Reader<'_> {
                 break;
             }
         }
-        let end = self.add_keys_in_engine(&mut group, start, count.saturating_add(MEMO_KEYS))?;
-        for (index, ShardKeys { mut live, .. }) in (first..).zip(group) {
+        let stopped_at =
+            self.add_keys_in_engine(&mut group, start, count.saturating_add(MEMO_KEYS))?;
+        let end = stopped_at.unwrap_or(first_hash(last + 1));
+        self.spend(0)?;
+        for ShardKeys { index, mut live, .. } in group {
             live.retain(|(hash, _)| (start..end).contains(hash));
             live.sort_unstable();
             if start <= first_hash(index) && first_hash(index + 1) <= end {
@@ -141,12 +151,25 @@ impl Reader<'_> {
         Ok(end)
     }
 
+    /// Whether it reads the table at a published position, unlike a transaction or a pinned checkpoint.
+    fn is_snapshot_of_table(&self) -> bool {
+        self.position != Position::MAX && self.checkpoint.is_none()
+    }
+
     /// What the table and a memo know of a shard's keys from the hash `start` on.
     fn keys_in_memory(&mut self, index: usize, start: u64) -> Result<ShardKeys, Interrupted> {
         let keys = self.with_shard(index, |shard| {
-            let (memo, mut keys) = (self.store.key_memos.0[index].lock(), ShardKeys::default());
+            let (memo, mut keys) =
+                (self.store.key_memos.0[index].lock(), ShardKeys { index, ..ShardKeys::default() });
             let has_memo = (shard.checkpointed..=self.position).contains(&memo.position);
             let base = if has_memo { memo.position } else { shard.checkpointed };
+            if has_memo
+                && memo.keys.is_empty()
+                && self.is_snapshot_of_table()
+                && shard.headers.written_between(base, Position::MAX).next().is_none()
+            {
+                self.store.memory.empty_shards.mark(index, base);
+            }
             let wiped = shard.wiped_at(self.position);
             for version in shard.headers.written_between(base, self.position) {
                 let hash = self.key(version.key()).hash;
@@ -168,16 +191,20 @@ impl Reader<'_> {
     }
 
     /// Completes the `group` of shards that begins at the hash `start`, unless that takes more than
-    /// `limit` of the engine's keys. Returns the hash up to which the group is complete.
+    /// `limit` of the engine's keys. It then returns the hash up to which the group is complete.
     fn add_keys_in_engine(
         &mut self,
         group: &mut [ShardKeys],
         start: u64,
         limit: usize,
-    ) -> Result<u64, Interrupted> {
-        let (mut first, mut stopped_at) = (shard_of(start), None);
+    ) -> Result<Option<u64>, Interrupted> {
+        let mut stopped_at = None;
         let (mut added, mut last, mut charge) = (0, None, Charge::default());
-        for run in group.chunk_by_mut(|a, b| a.is_based_on_engine == b.is_based_on_engine) {
+        let go_together = |a: &ShardKeys, b: &ShardKeys| {
+            a.index + 1 == b.index && a.is_based_on_engine == b.is_based_on_engine
+        };
+        for run in group.chunk_by_mut(go_together) {
+            let first = run[0].index;
             let (hashes, mut bytes) =
                 (first_hash(first).max(start)..first_hash(first + run.len()), 0);
             if run[0].is_based_on_engine {
@@ -206,12 +233,11 @@ impl Reader<'_> {
                 self.spend(bytes)?;
                 self.check_not_overtaken()?;
             }
-            if let Some(end) = stopped_at {
-                return Ok(end);
+            if stopped_at.is_some() {
+                break;
             }
-            first += run.len();
         }
-        Ok(first_hash(first))
+        Ok(stopped_at)
     }
 
     /// Remembers all the `keys` of a shard, if they are few. A transaction's might yet be rolled back.
@@ -275,6 +301,31 @@ mod tests {
             write(&store, all - 10_000..all + gone, Some(b""), Point::Plain);
             assert!(scan(&store, count).0.into_iter().eq(gone..all + gone));
         }
+    }
+
+    #[test]
+    fn empty_shards_are_passed_over_until_they_are_written() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
+        for (round, point) in (1..).zip([Point::Plain, Point::Checkpoint, Point::Plain]) {
+            let keys = round * 100..round * 100 + 100;
+            write(&store, 0..keys.start, None, Point::Plain);
+            write(&store, keys.clone(), Some(b""), point);
+            for count in [1000, 7, 1, 1000] {
+                assert!(scan(&store, count).0.into_iter().eq(keys.clone()));
+            }
+            let (memory, position) = (&store.shared.memory, store.readable().position);
+            assert!((0..SHARDS).any(|shard| memory.is_known_empty(shard, position)));
+        }
+        let (mut older, mut keys) =
+            (Reader::new(&store.shared, None, IoMode::Blocking), Vec::new());
+        write(&store, 0..400, None, Point::Plain);
+        (0..3).for_each(|_| assert!(scan(&store, 10).0.is_empty()));
+        let mut cursor = 0;
+        while let next @ 1.. = older.keys(Cursor::of(cursor), 10, &mut keys).unwrap() {
+            cursor = next;
+        }
+        assert_eq!(keys.len(), 100);
     }
 
     #[test]
