@@ -81,11 +81,7 @@ impl Ticket {
         position: Position,
         record: Record<'a>,
     ) -> impl Iterator<Item = Change<'a>> {
-        let mut last: Option<Change<'a>> = None;
-        record.writes().map(move |write| {
-            let sibling = last.and_then(|last| last.sibling(write));
-            *last.insert(sibling.unwrap_or_else(|| self.change(position, write)))
-        })
+        self.window.store.changes(position, record)
     }
 
     pub(crate) fn install(&self, changes: &[Change<'_>]) {

@@ -67,12 +67,6 @@ impl Condvar {
 #[derive(Clone, Copy)]
 pub struct Change<'a>(PhantomData<Write<'a>>);
 
-impl<'a> Change<'a> {
-    pub fn sibling(&self, _: Write<'a>) -> Option<Self> {
-        None
-    }
-}
-
 /// Shuttle runs one thread at a time, and is not told of this lock, so it adds no interleavings.
 #[derive(Default)]
 pub struct Store(std::sync::Mutex<(Mark, Vec<Position>)>);
@@ -80,6 +74,10 @@ pub struct Store(std::sync::Mutex<(Mark, Vec<Position>)>);
 impl Store {
     pub fn change<'a>(&self, _: Position, _: Write<'a>) -> Change<'a> {
         Change(PhantomData)
+    }
+
+    pub fn changes<'a>(&self, _: Position, _: Record<'a>) -> impl Iterator<Item = Change<'a>> {
+        std::iter::empty()
     }
 
     pub fn install(&self, batch: &BatchHeader, _: &[Change<'_>]) {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use abreast_log::{Batch, BatchHeader, Point, Position, Write};
+use abreast_log::{Batch, BatchHeader, Point, Position, Record, Write};
 
 use crate::{Change, Event, Store, checkpoint, mvcc};
 
@@ -10,8 +10,35 @@ impl Store {
     /// Hashes the key of a write of the record at `position`, for [`Self::install`].
     #[inline(always)]
     pub fn change<'a>(&self, position: Position, write: Write<'a>) -> Change<'a> {
+        self.change_after(None, position, write)
+    }
+
+    /// The same for all the writes of a record.
+    #[inline(always)]
+    pub fn changes<'a>(
+        &self,
+        position: Position,
+        record: Record<'a>,
+    ) -> impl Iterator<Item = Change<'a>> {
+        let mut last = None;
+        record.writes().map(move |write| {
+            let change = self.change_after(last, position, write);
+            *last.insert(change)
+        })
+    }
+
+    /// Every replayed write passes through here. `last` is the one before it in its record, if known.
+    #[inline(always)]
+    fn change_after<'a>(
+        &self,
+        last: Option<Change<'a>>,
+        position: Position,
+        write: Write<'a>,
+    ) -> Change<'a> {
         self.shared.replay_catalog(position, &write);
-        Change::new(self.hash_secret(), position, write)
+        self.shared.count_cache.replay(position, &write);
+        let sibling = last.and_then(|last| last.sibling(write));
+        sibling.unwrap_or_else(|| Change::new(self.hash_secret(), position, write))
     }
 
     /// Installs some of the writes of a batch that is not yet published. Batches and writes may
@@ -90,7 +117,7 @@ impl Store {
 mod tests {
     use std::time::Duration;
 
-    use abreast_log::{Mark, Record};
+    use abreast_log::Mark;
 
     use super::*;
     use crate::Options;

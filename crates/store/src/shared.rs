@@ -93,6 +93,7 @@ pub(crate) struct Shared {
     pub(crate) awaited: crate::AwaitedKeys,
     pub(crate) catalogs: databases::catalog::Catalogs,
     pub(crate) newest_space_totals: CachePadded<databases::counts::NewestSum>,
+    pub(crate) count_cache: CachePadded<databases::count_cache::CountCache>,
     pub(crate) space_totals: CachePadded<databases::counts::LastSum>,
     pub(crate) reservations: CachePadded<txn::reservations::Reservations>,
     pub(crate) key_memos: cache::reader::keys::Memos,

@@ -112,6 +112,7 @@ impl Store {
                 false => Catalogs::new(None),
             },
             newest_space_totals: CachePadded::default(),
+            count_cache: crate::databases::count_cache::CountCache::new().into(),
             space_totals: CachePadded::default(),
             reservations: CachePadded::default(),
             key_memos: cache::reader::keys::Memos::new(),

@@ -11,8 +11,8 @@
 //!
 //! A space that has no keys in a shard has no member there.
 //!
-//! Adding up 4,096 shards takes milliseconds. So snapshots share their [last sum](LastSum), and the
-//! primary keeps a [running one](NewestSum) for transactions.
+//! Adding up 4,096 shards takes milliseconds. So snapshots share their [last sum](LastSum) and a
+//! [copy of the counts](super::count_cache), and the primary keeps a [running sum](NewestSum) for transactions.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::Included;
@@ -50,7 +50,7 @@ fn decode(mut value: &[u8]) -> Totals {
 }
 
 /// A space whose counts come to zero is left out.
-fn add(sums: &mut SpaceTotals, space: Space, change: Totals) {
+pub(super) fn add(sums: &mut SpaceTotals, space: Space, change: Totals) {
     let sum = sums.entry(space).or_default();
     *sum = *sum + change;
     if *sum == Totals::default() {
@@ -59,7 +59,7 @@ fn add(sums: &mut SpaceTotals, space: Space, change: Totals) {
 }
 
 /// Gives space 0 what the other `sums` leave of the `totals`.
-fn with_space_zero(mut sums: SpaceTotals, totals: Totals) -> SpaceTotals {
+pub(super) fn with_space_zero(mut sums: SpaceTotals, totals: Totals) -> SpaceTotals {
     let rest = sums
         .values()
         .fold(totals, |rest, it| rest + Totals { keys: -it.keys, expiring: -it.expiring });
@@ -87,6 +87,15 @@ impl Uncounted {
         self.0.iter().for_each(|((_, space), change)| add(sums, *space, *change));
     }
 
+    /// Adds its shards to a sorted list.
+    pub(crate) fn add_shards_to(&self, shards: &mut Vec<usize>) {
+        for (shard, _) in self.0.keys() {
+            if let Err(place) = shards.binary_search(shard) {
+                shards.insert(place, *shard);
+            }
+        }
+    }
+
     /// Writes the new counts.
     pub(crate) fn save(self, view: &mut dyn View) -> Result<(), Interrupted> {
         if !view.catalog()?.has_prefixed_keys {
@@ -109,10 +118,15 @@ impl Uncounted {
     }
 }
 
+/// Whether any shard may have a count.
+pub(super) fn has_counts(view: &mut dyn View) -> Result<bool, Interrupted> {
+    Ok(view.catalog()?.has_prefixed_keys && view.totals().keys > 0)
+}
+
 /// As [`View::space_totals`]. If any key has a prefix it reads every shard, which takes a thread.
 pub(crate) fn sum(view: &mut dyn View, io_mode: IoMode) -> Result<SpaceTotals, Interrupted> {
     let (mut sums, totals) = (SpaceTotals::new(), view.totals());
-    let shards = match view.catalog()?.has_prefixed_keys && totals.keys > 0 {
+    let shards = match has_counts(view)? {
         true if io_mode == IoMode::NonBlocking => return Err(Interrupted::TooMuchWork),
         true => SHARDS,
         false => 0,
@@ -147,7 +161,7 @@ pub(crate) fn skip_to(
 }
 
 /// Shows `visit` each count of one shard.
-fn read_shard(
+pub(super) fn read_shard(
     view: &mut dyn View,
     shard: usize,
     mut visit: impl FnMut(Space, Totals),

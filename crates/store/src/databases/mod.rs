@@ -2,4 +2,5 @@
 //! memory, and counts the keys of each space.
 
 pub(crate) mod catalog;
+pub(crate) mod count_cache;
 pub(crate) mod counts;

@@ -144,7 +144,10 @@ impl View for Snapshot<'_> {
         let Reader { store, position, io_mode, .. } = self.reader;
         match store.space_totals.get(Some(position)) {
             Some(sums) => Ok(sums),
-            None => counts::sum(self, io_mode).inspect(|it| store.space_totals.offer(position, it)),
+            None => store
+                .count_cache
+                .sum(self, position, io_mode)
+                .inspect(|it| store.space_totals.offer(position, it)),
         }
     }
 

@@ -74,10 +74,12 @@ impl Transaction<'_> {
         if self.writes.wiped {
             let Totals { keys, expiring } = self.sequencer.end().totals;
             change = change + Totals { keys: -keys, expiring: -expiring };
+            self.counted_shards = (0..crate::key::SHARDS).collect();
         }
         let record = self.writes.record();
         let slot = self.catalog.commit(store, locks.is_everything(), || {
-            let slot = self.sequencer.append(Draft { record, change, ..draft })?;
+            let append = || self.sequencer.append(Draft { record, change, ..draft });
+            let slot = store.count_cache.commit(&self.counted_shards, self.sequencer, append)?;
             store.newest_space_totals.commit(&self.counted, self.writes.wiped);
             Ok(slot)
         })?;

@@ -274,6 +274,7 @@ impl View for Transaction<'_> {
             Ok(())
         } else {
             self.uncounted.add_to(&mut self.counted);
+            self.uncounted.add_shards_to(&mut self.counted_shards);
             std::mem::take(&mut self.uncounted).save(self)
         }
     }
