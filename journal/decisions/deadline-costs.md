@@ -54,3 +54,12 @@ The profile of the extra cost is flat: no function has a tenth of it. Over half 
 | Have each checkpoint derive the entries from the headers that it saves. | Replay does not know the deadline that a write replaced, so every expiry would need a read. Nodes also take checkpoints of their own, so their digests would differ. |
 | Have the primary gather entries, and log many as one object. | It remains the likely cure. But a new primary must rebuild what was not yet logged, from headers that a checkpoint may have taken, and a lost cancellation deletes a live key. |
 | Index a distant deadline only when a scan finds it near. | It only puts the cost off, and needs a scan of all keys in every time to live. |
+
+## An early entry whose key has no deadline
+
+The sweep used to panic on one. Every node would have the entry, so each next primary would have stopped too.
+
+No order of commands was found that leaves one. A header names its early entry's place, and each write that changes that place deletes or overwrites the entry in the same record.
+Nor did 302,000 random commands on a real primary and backup. They mixed renewals with deletions, `RENAME`, `COPY`, `MOVE`, `RESTORE`, `STORE` forms, slow and failing scripts, `MULTI`, `SWAPDB` and flushes, on short and long keys.
+
+The sweep now drops such an entry and leaves its key alone. That loses nothing, since the header is what says when a key expires.

@@ -32,6 +32,29 @@ New beside old in the `quick` profile, with one connection and a pipeline of 256
 `PFADD` and `PFCOUNT` used to unpack all 16,384 registers. That was found by reading, and mended before the first timing, so it has no figure of its own.
 `PFADD` now touches one register, and each thread remembers the counts of eight dense values. Storing the count, as Redis does, would make `PFCOUNT` a write.
 
+## The worst cases
+
+Ratios to Redis at 1 × 1, 64 × 1 and 64 × 16, on small keys, in the `quick` profile. Each is one run of 250 ms, old and new in the same minute. Each change touches only its own rows.
+
+| change | command | before | after | CPU µs at 64 × 16 |
+| --- | --- | --- | --- | --- |
+| Snapshots keep a copy of each shard's counts, and read only the shards that have changed | `SET` and `DBSIZE` | 0.17; 0.55; 0.24 | 0.64; 2.54; 1.19 | 196 to 21 |
+| A listing marks empty shards in a bitmap, and passes over them until a writer removes the mark | `SCAN` | 0.29; 0.20; 0.14 | 0.58; 0.99; 1.12 | 409 to 50 |
+| | `RANDOMKEY` | 0.35; 0.81; 0.17 | 0.38; 1.10; 0.47 | 87 to 20 |
+| | `KEYS` | 0.04; 0.14; 0.13 | 0.25; 0.39; 0.53 | 856 to 189 |
+
+A second run, of 100 ms, gave `DBSIZE` 0.73, 2.37 and 1.55, but 0.23, 1.45 and 0.64 among 100,000 keys, where the first gave 0.66, 3.21 and 1.77.
+Its listings were mostly worse: 0.41, 0.23 and 1.13 for `SCAN`; 0.20, 0.73 and 0.52 for `RANDOMKEY`; 0.13, 0.29 and 0.46 for `KEYS`. A checkpoint locks every shard and so removes every mark, which may be why.
+
+A listing took three locks for each shard, about 200 ns. Now every writer reads one bit of 512 bytes as it unlocks a shard. That cost was not measured.
+Two simpler options were not built. One list of all keys for each position helps only while nothing is written. One position for all the counts helps only while no key outside database 0 comes or goes.
+
+**The first copy of the counts gave wrong answers on backups,** and passed every test. It watched `Store::change`, which the replayer skipped for a key's second write in a record, such as a count after an expiry entry.
+Comparing `DBSIZE` with `KEYS` in one `MULTI`, under writes with deadlines, showed it. Every replayed write now passes through one function of the store.
+
+**`BITOP` is left as it is.** It had 0.25 to 0.36, at up to 650 MB of log a second on each node. No function of the client threads had over 1.1% of the profile.
+Closing the gap would take logging the command, and backups could then no longer replay records in any order.
+
 ## Wrong guesses
 
 - *Writes to one key are slow because its lock passes between threads.* One connection with a pipeline of 512 had the rate of 16 with 32 each: 64,000 and 59,000 `ZINCRBY`s. The cost is each command's own, and its profile is flat.
