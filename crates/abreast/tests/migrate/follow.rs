@@ -23,7 +23,7 @@ fn wait_saved(client: &mut Connection) {
 }
 
 /// Writes whose result shows if one is repeated, lost or out of order.
-fn write_at_random(client: &mut Connection, rng: &mut StdRng) {
+fn write_at_random(client: &mut Connection, rng: &mut StdRng, may_flush: bool) {
     const SHAPES: &[&str] = &[
         "INCR n#",
         "APPEND t# #",
@@ -40,13 +40,25 @@ fn write_at_random(client: &mut Connection, rng: &mut StdRng) {
         "SELECT #;FLUSHDB;SELECT 0",
         "INCR brief#;PEXPIRE brief# 1#;PERSIST brief#",
     ];
-    let shapes = Vec::from_iter((0..20).map(|_| *SHAPES.choose(rng).unwrap())).join(";");
+    let mut allowed = SHAPES.to_vec();
+    allowed.retain(|shape| may_flush || !shape.contains("FLUSHDB"));
+    let shapes = Vec::from_iter((0..20).map(|_| *allowed.choose(rng).unwrap())).join(";");
     let digit = |c| if c == '#' { rng.random_range('2'..='9') } else { c };
     write(client, String::from_iter(shapes.chars().map(digit)).split(';'));
 }
 
 #[test]
 fn a_busy_source_is_copied_exactly_through_failovers_restarts_and_lost_links() {
+    follow_through_faults(false);
+}
+
+/// This cannot replace the test above: its flushes would erase a wrong write in any database but 0.
+#[test]
+fn a_busy_source_that_flushes_often_is_copied_exactly_through_the_same_faults() {
+    follow_through_faults(true);
+}
+
+fn follow_through_faults(flushes_often: bool) {
     let mut cluster = Cluster::start(3);
     let (redis, stop) =
         (source(&cluster, &["--repl-backlog-size", "512mb"]), AtomicBool::new(false));
@@ -55,7 +67,7 @@ fn a_busy_source_is_copied_exactly_through_failovers_restarts_and_lost_links() {
         scope.spawn(|| {
             let (mut client, mut rng) = (redis.connect(), StdRng::seed_from_u64(1));
             while !stop.load(Relaxed) {
-                write_at_random(&mut client, &mut rng);
+                write_at_random(&mut client, &mut rng, flushes_often);
                 // This leaves a starved machine able to catch up.
                 std::thread::sleep(std::time::Duration::from_millis(1));
             }

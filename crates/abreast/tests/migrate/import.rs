@@ -174,6 +174,31 @@ fn a_load_writes_nothing_twice_through_a_restart_and_a_failover() {
     assert_same(&redis, &cluster);
 }
 
+/// The importer pipelines its blocks, so one may follow a block or a `SELECT` that was refused.
+#[test]
+fn a_block_runs_only_in_its_turn_and_in_its_database() {
+    let cluster = Cluster::start(2);
+    let mut primary = cluster.connect_primary();
+    write(&mut primary, ["MULTI", "IMPORT END name 0 a", "EXEC"]);
+    for (before, after, database, count) in [
+        ("a", "b", 0, "1"),
+        ("a", "b", 0, "1"),
+        ("c", "d", 0, "1"),
+        ("b", "c", 1, "1"),
+        ("b", "c", 0, "2"),
+    ] {
+        let begin = format!("IMPORT BEGIN name 0 {before} {database}");
+        primary.pipeline(&[
+            "MULTI",
+            &begin,
+            "INCR n",
+            &format!("IMPORT END name 0 {after}"),
+            "EXEC",
+        ]);
+        assert_eq!(primary.ask("GET n"), count, "{begin}");
+    }
+}
+
 #[test]
 fn an_unfinished_copy_of_a_server_is_replaced_only_if_nobody_else_has_written() {
     let cluster = Cluster::start(2);

@@ -140,6 +140,31 @@ fn readers_get_the_models_answers_while_the_table_changes_under_them() {
         .for_each(|it| it.join().unwrap());
 }
 
+/// The test above does not meet this race, so it is staged.
+#[test]
+fn a_key_that_is_being_evicted_never_looks_absent() {
+    struct ReadsMeanwhile<'a>(&'a Memory);
+
+    impl Judge for ReadsMeanwhile<'_> {
+        fn keeps(&mut self, _: &Candidate<'_>) -> Option<Stamp> {
+            None
+        }
+
+        fn note_eviction(&mut self, key: Key<'_>, _: Stored<'_>) {
+            assert_ne!(LockFree::new(self.0).get(key, Position(1)), Some(None));
+            self.0.filters[key.shard()].add(key.tag());
+        }
+    }
+
+    let (memory, key, at) = (new_memory(), Key::public(b"key"), Position(1));
+    memory.write(key.shard()).headers.insert(key, (at, Some(b"value")), (at, at));
+    assert_eq!(LockFree::new(&memory).get(key, at), Some(Some(&b"value"[..])));
+    let mut shard = memory.write(key.shard());
+    let numbers = Vec::from_iter(shard.headers.chunks().numbers());
+    shard.headers.clean(&memory.secret, &numbers, at, Some(&mut ReadsMeanwhile(&memory)));
+    assert_eq!(LockFree::new(&memory).get(key, at), None);
+}
+
 #[test]
 fn a_transaction_or_a_wipe_sends_readers_to_the_lock() {
     let (memory, key, at) = (new_memory(), Key::public(b"key"), Position(1));
