@@ -3,6 +3,7 @@
   verify:     `abreast verify`, which needs its point on the right batch.
   switchover: `abreast switchover`, which needs every record in the log.
 Should: both succeed, the record is saved, and the old primary answers a small read until the copying has ended.
+Nor does a write get `-NOREPLICAS` meanwhile.
 Needs gcc, for a small LD_PRELOAD.
 usage: huge_record_meets_another_seal.py ABREAST verify|switchover   (exit 1: the bug shows)"""
 
@@ -46,13 +47,22 @@ def main():
         time.sleep(0.01)
     operator.start()
     refusals, end = set(), time.time() + 1.2
+
+    def write():
+        if str(reply := cl.conn(p, 60)("DEL", "nothing")).startswith("NOREPLICAS"):
+            refusals.add(reply)
+
+    # A read waits out a short lapse of the lease, and a write does not.
+    writes = [threading.Timer(tenths / 10, write) for tenths in range(1, 12)]
+    for timer in writes:
+        timer.start()
     while time.time() < end:
         refusals |= {reply for reply in [reader("GET", "caption")] if isinstance(reply, Err)}
         time.sleep(0.01)
-    writer.join()
-    operator.join()
+    for thread in writer, operator, *writes:
+        thread.join()
     size = cl.conn(cl.primary())("STRLEN", "video")
-    print("the reader was told:", refusals or "nothing amiss", "; the writer:", saved, size, "; the operator:", ordered)
+    print("the others were told:", refusals or "nothing amiss", "; the writer:", saved, size, "; the operator:", ordered)
     return int(bool(refusals) or saved != ["OK"] or size != 60_000_000 or ordered[0][0] != 0)
 
 
