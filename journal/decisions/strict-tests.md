@@ -586,3 +586,7 @@ Read by a reviewer who wrote none of them: `67c1135`, `658969e`, `c9e4f50`, `5eb
 - **`a_long_merge_makes_way…` was wrong.** It needed 400 steps of a merge, but a helper's slice is one step, and timing decides how many slices go to helpers.
   On a busy machine 19 of 40 release runs fell short, with 61 to 99 checkpoints of 100. None stalled, which is what the test is about. The `quick` profile never showed it in 200 runs.
   The test now needs all 100 on one thread, and makes the same checks on two and on eight, with the counts that those are sure to reach. It passed 60 of 60.
+
+## Later edits
+
+[Those were run on their bugs](../measurements/edited-tests-on-their-bugs.md), and so were many that are only read above.

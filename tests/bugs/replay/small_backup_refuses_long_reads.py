@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Under heavy writes, a backup of 64 MiB refuses most long reads, which outlast its checkpoints.
 Should: it refuses few, as 0.2 did.
-usage: SCRIPT ABREAST   (exit 1: over a quarter of the reads were refused)"""
+With `longer` each read takes several times as long, since the plain one seldom outlasts two checkpoints any more.
+usage: SCRIPT ABREAST [longer]   (exit 1: over a quarter of the reads were refused)"""
 
 import os
 import sys
@@ -12,6 +13,8 @@ from cluster import Cluster, Conn, Err
 from rewind import judge
 
 SECONDS, MEMBERS = 15, 200_000
+IS_LONGER = sys.argv[2:] == ["longer"]
+READ, LEAST_READS = (["SINTERCARD", "16", *"ab" * 8], 4) if IS_LONGER else (["SDIFF", "a", "b"], 9)
 
 
 def refusals(conn: Conn, *request: str | bytes) -> list[bool]:
@@ -31,11 +34,11 @@ def shows() -> bool:
     value, backup = os.urandom(1 << 20), (primary + 3) % 4
     with ThreadPoolExecutor(5) as pool:
         writers = [pool.submit(refusals, cluster.conn(primary), "SET", f"k{n}", value) for n in range(3)]
-        readers = [pool.submit(refusals, cluster.conn(backup), "SDIFF", "a", "b") for _ in range(2)]
+        readers = [pool.submit(refusals, cluster.conn(backup), *READ) for _ in range(2)]
     writes = sum(writer.result().count(False) for writer in writers)
     reads = [refused for reader in readers for refused in reader.result()]
     print(f"{sum(reads)} of {len(reads)} reads were refused, during {writes} writes")
-    assert writes > 100 and len(reads) > 8
+    assert writes > 100 and len(reads) >= LEAST_READS
     return sum(reads) > len(reads) / 4
 
 
