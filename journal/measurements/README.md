@@ -12,6 +12,7 @@
 - [The leads of the review of a240445](leads.md)
 - [The disk that a store of level size takes](level-size.md)
 - [Thousands of connections](many-connections.md)
+- [Outside checks of ONCE, the change feed and restores](once-and-feed-checks.md)
 - [Checks of the promises, after the fixes](promise-checks.md)
 - [Trials of recovery, copied folders and the clock, by somebody who wrote none of them](recovery-and-clock-trials.md)
 - [The replay stall, at full size](replay-stall-at-full-size.md)

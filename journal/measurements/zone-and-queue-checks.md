@@ -36,9 +36,19 @@ As a control, `--no-zones --layouts aabc --faults cut_then_destroy` failed as it
   These two and `slow_backups` failed within the same 15 s, when too many checks shared eight cores and the load was about 420. So starved CPUs are the likely cause, which is not proven.
   Six more such faults, at a load of about 50, met no refusal. The checks are unchanged. [The cause was found later](../decisions/lapsed-lease.md).
 
-## The runs that came before the last
+## The last runs
 
-[guarantees.md](../../docs/guarantees.md#results-on-this-build) has those of `1dd85c91`, whose seeds were 81751 to 81757.
+Their seeds were 81751 to 81757.
+
+| check | commit | size | result |
+| --- | --- | --- | --- |
+| `promise_check.py` | `1dd85c91` | 2 runs, 141,866 requests, 10 faults | no loss or wrong answer. **Both failed:** healthy nodes refused reads for up to 1 s, while other nodes failed and CPUs were starved |
+| `zone_check.py` | `1dd85c91` | 6 clusters, 204,234 requests, 36 faults | passed |
+| `spot_checks.py` | `1dd85c91` | 28 scenes | 27 held. **One failed,** for [large writes that were refused](../../docs/guarantees.md#what-is-known-not-to-hold) |
+| `feature_checks.py` | `1dd85c91` | 13 scenes | all held |
+| `abreast-check run` | `1dd85c91` | 3 runs, 1,548,896 operations, 48 faults | passed |
+
+## The runs that came before the last
 
 | check | seeds | size | result |
 | --- | --- | --- | --- |
