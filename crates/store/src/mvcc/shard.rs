@@ -235,8 +235,8 @@ impl Shard {
         self.wipe_unless(position, context, |_| false);
     }
 
-    /// The same, for a primary. No earlier write is still to come, so a collection that is known to
-    /// have no members needs no new generation. They would pile up for as long as commits are slow.
+    /// The same, when no earlier write is still to come. A collection that is known to have no
+    /// members then needs no new generation. They would pile up for as long as commits are slow.
     pub(crate) fn wipe_in_order(&mut self, position: Position, context: Context<'_>) {
         self.wipe_unless(position, context, |it| it.at(position).pages.are_known_empty());
     }
