@@ -22,5 +22,6 @@
 - [What holds up the slowest 1% of writes](slowest-requests.md)
 - [What is left in the storage path](storage-path-what-is-left.md)
 - [Two billion objects on the LSM engine](two-billion-objects.md)
+- [Two hours with a fault each minute](two-hours-of-faults.md)
 - [Outside checks of zones and queues, and of the rewritten main path](zone-and-queue-checks.md)
 - [Zones on separate machines](zones-on-separate-machines.md)

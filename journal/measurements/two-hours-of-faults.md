@@ -1,0 +1,21 @@
+# Two hours with a fault each minute
+
+Does anything drift while nodes keep failing? This is one run of `scripts/bench-soak.py --rate 6000 --threads 1` on `28b61ec7`, with seed 2434363566.
+Four nodes of 256 MiB in three zones held a store of level size. The 120 faults were 27 kills, 27 pauses, 33 emptied folders and 33 lost zones.
+
+| a node's median | first half hour | second | third | fourth |
+| --- | --- | --- | --- | --- |
+| resident, MiB | 250 | 250 | 256 | 253 |
+| store, MiB | 158 | 159 | 157 | 155 |
+| whole folder, MiB | 418 | 408 | 401 | 408 |
+| compaction's debt, MiB | 0 | 0 | 0 | 0 |
+| open files | 172 | 172 | 172 | 172 |
+| threads | 49 | 49 | 50 | 51 |
+| each second's p99 of acknowledgements, ms | 22 | 30 | 31 | 36 |
+| the same of reads, ms | 10 | 14 | 15 | 18 |
+
+43.5 million writes were acknowledged, no answer was wrong, and the nodes were identical at the end. Writes never stopped for more than 1.08 s.
+The load did not use `ONCE`, and 0.15% of its writes and 0.2% of its reads failed.
+
+**Memory, disk and files stayed level. Latency did not.** The run shared four cores with builds and tests, and the machine's load average went from about 60 to about 130. That is the likely cause, but only a run on a quiet machine can show it.
+A node's process lived about five minutes on average, so this run says little about slow leaks.
