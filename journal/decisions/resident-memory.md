@@ -76,7 +76,7 @@ Nodes of 12.6 GiB still ended the main job at their bound, with 13.8 GiB residen
 
 **The cause was the `mimalloc` crate, which calls `mi_malloc_aligned` for everything.** That adds bytes to any size over 4 KiB, in case the block is not aligned. A chunk of 32 KiB therefore took a block of 40, and likewise for 8 and 16.
 By arithmetic that was about 1.8 GB a node. Tests never showed it, since nodes under about 2 GiB have chunks of 4 KiB or less. We saw it when a count of the heap by size class had the filters, of 8 KiB each, in the class of 10.
-`63c60304` asks for alignment only beyond a word's, and a test holds the store's usual sizes to their classes. A full-size run has yet to confirm the gain.
+`63c60304` asks for alignment only beyond a word's, and a test holds the store's usual sizes to their classes. In [full-size runs of four minutes](../measurements/main-job-four-minutes.md) with this and other changes, nodes peaked at 13,506 MiB or less, where they had reached 14,843. Ten minutes have not been run.
 
 **A wrong guess:** that the table leaves holes in the allocator's pages as it shrinks. `e1137c18` built an address-ordered slab allocator for chunks. On nodes of 2 GiB after 23 million writes, mimalloc alone had left 4 to 6% of the chunks' pages empty.
 Resident memory was 2,232 and 2,332 MiB without the slabs, and 2,217 to 2,314 with them. Pages of members do have holes: 20% on a primary, and nearly half on a backup, which is about 120 MiB.

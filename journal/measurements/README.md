@@ -11,6 +11,7 @@
 - [What the first outside tests found](first-user.md)
 - [The leads of the review of a240445](leads.md)
 - [The disk that a store of level size takes](level-size.md)
+- [The main job's first four minutes, on `28b61ec7` and `49b7921f`](main-job-four-minutes.md)
 - [Thousands of connections](many-connections.md)
 - [Outside checks of ONCE, the change feed and restores](once-and-feed-checks.md)
 - [Checks of the promises, after the fixes](promise-checks.md)
