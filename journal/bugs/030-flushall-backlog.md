@@ -39,3 +39,11 @@ The primary had the same bug. With its only backup stopped, 200 `FLUSHALL`s from
 A primary installs in order, so its wipe now passes over a collection that has no rows and is known to have none in the engine. It then peaked at 341 MiB.
 Replay still may not, since an earlier write may be yet to come. The digests do not differ, as a wipe's own clears were never in them.
 `wipes_that_a_primary_has_not_committed_take_no_more_memory_than_one` (`store/tests/store/bound.rs`) failed without that, and the model agreed for over 100 seeds with frequent wipes.
+
+## Repeated wipes on a backup
+
+On `d69fb746` the script often could not set its scene: after about 33 `FLUSHALL`s the primary answered `-TRYAGAIN`, because its one running backup was seconds behind.
+A repeated wipe took the primary about 25 ms, since it skips collections that are known to be empty. A backup gave each of the 400,000 a new generation, in case an earlier write was still to come.
+
+No earlier write can come if the wipe directly follows the readable position, so replay now skips them in that case too. The unchanged script then passed ten times of ten, in 10 s rather than 16.
+A wipe that follows other records in its batch still takes the slow way.
