@@ -22,6 +22,7 @@
 - [Noticing a restored coordinator, and recovering its value](coordinator-recovery.md)
 - [Noticing a folder that was put back from a copy](copied-folders.md)
 - [Compaction leaves alone the runs that a transfer has sent](copies-and-compaction.md)
+- [What a miss costs, and which engine stays](cost-of-a-miss.md)
 - [A disk that tests can crash](crash-tests.md)
 - [Sixteen databases: stored keys, the catalog and counts](databases.md)
 - [What a deadline costs: renewed keys keep their entries](deadline-costs.md)
@@ -30,6 +31,7 @@
 - [Large merges are divided among threads](divided-merges.md)
 - [Only the driver takes the driver's lock](driver-lock.md)
 - [Driving replication](driver.md)
+- [Which engine under the memory layer](engine-bake-off.md)
 - [Testing the engine](engine-tests.md)
 - [RocksDB, once the data outgrows memory](engine.md)
 - [Telling this cluster's history from any other](epoch-ids.md)
@@ -69,6 +71,8 @@
 - [ONCE: writes that are safe to send again](once.md)
 - [One handover, decided by the state machine](one-handover.md)
 - [One miss path](one-miss-path.md)
+- [The field in January 2027, and where Abreast should go next](one-primary-or-shards.md)
+- [Designing out the open bugs](open-bugs-by-design.md)
 - [Checking histories from outside](outside-check.md)
 - [Packaging](packaging.md)
 - [Profile-guided optimization](pgo.md)
@@ -106,6 +110,7 @@
 - [Each backup is waited for out of a credit](straggler-credit.md)
 - [How a stream is stored](streams.md)
 - [Two fault tests that had been eased](strict-tests.md)
+- [Structure, and readiness for the coming work](structure.md)
 - [Templates for keys, ids and counters](templates.md)
 - [Tests that failed now and then](tests-that-raced.md)
 - [Three workers at one claim](three-workers-at-one-claim.md)

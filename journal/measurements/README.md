@@ -5,6 +5,7 @@
 - [The baseline](baseline.md)
 - [The commit path's cost and tail](commit-path.md)
 - [What the fixes since a240445 cost](cost-of-the-fixes.md)
+- [Why the disk stops, and how not to make it](disk-stalls.md)
 - [What the outside check saw on earlier builds](earlier-checks.md)
 - [Runs of earlier builds](earlier-runs.md)
 - [Edited tests, run on their bugs](edited-tests-on-their-bugs.md)
@@ -17,10 +18,14 @@
 - [Checks of the promises, after the fixes](promise-checks.md)
 - [Trials of recovery, copied folders and the clock, by somebody who wrote none of them](recovery-and-clock-trials.md)
 - [The replay stall, at full size](replay-stall-at-full-size.md)
+- [Replay stops for a merge](replay-stall.md)
+- [The request path against its roofline](request-path-roofline.md)
 - [RocksDB at its best](rocksdb-tuned.md)
 - [Saturated disks](saturated-disks.md)
 - [What the simulator found](simulator.md)
+- [What makes acknowledgements slow](slow-acks.md)
 - [What holds up the slowest 1% of writes](slowest-requests.md)
+- [The storage path against its roofline](storage-path-roofline.md)
 - [What is left in the storage path](storage-path-what-is-left.md)
 - [Two billion objects on the LSM engine](two-billion-objects.md)
 - [Two hours with a fault each minute](two-hours-of-faults.md)
