@@ -1,4 +1,4 @@
-# Prometheus rules. Each `see` is a heading in docs/operations.md.
+# Prometheus rules. Each `see` is a heading in docs/runbooks.md.
 # Also alert on abreast_disk_free_bytes, at a level that suits the disk, on etcd's health and on abreast-backup.service.
 groups:
   - name: abreast
@@ -26,13 +26,13 @@ groups:
         expr: avg_over_time(abreast_throttled[2m]) > 0.25
         for: 1m
         labels: { severity: page }
-        annotations: { summary: The primary is holding writes back, see: Writes are refused }
+        annotations: { summary: The primary is holding writes back, see: Writes are slow }
 
       - alert: AbreastTrouble
         expr: max by (job) (abreast_troubles) > 0
         for: 2m
         labels: { severity: page }
-        annotations: { summary: "`abreast status` says what is wrong", see: When something fails }
+        annotations: { summary: "`abreast status` says what is wrong", see: Runbooks }
 
       - alert: AbreastZoneRisk
         expr: abreast_zone_risk == 1 and abreast_primary == 1

@@ -270,7 +270,7 @@ The primary sends the log to three backups, and [they pass it on](../decisions/s
 The primary used 6.3 cores and sent about 300 MB/s, replies included, whatever the number. The aim of losing under 10% is missed with fifteen and one far away.
 
 **The distant backup did not keep up** at those rates, and fell 2 s behind within the run. In runs of 8 s on `9aa1605`, with three backups and writes only, lag was 45 ms at the median and 143 at p99 at 150,000 a second,
-but 699 and 910 at 300,000. The likely limit was the socket's send buffer of 4 MiB. Nodes now [ask for a larger one](../../docs/operations.md#a-distant-backup), which [cured the same lag on one machine](../decisions/shipping.md#a-distant-backup); these runs were not repeated.
+but 699 and 910 at 300,000. The likely limit was the socket's send buffer of 4 MiB. Nodes now [ask for a larger one](../../docs/deploying.md#a-distant-backup), which [cured the same lag on one machine](../decisions/shipping.md#a-distant-backup); these runs were not repeated.
 
 **Reads grow with the backups, up to a point.** Each node had `--threads 1`, so that four generators could saturate it.
 `--preload 100000 --ceiling --reads-per-write 200 --backup-share 1 --connections 6 --threads 6`, with 2,048 in flight for each backup:

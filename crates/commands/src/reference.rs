@@ -54,7 +54,7 @@ These commands take Redis 7's arguments and give its replies and errors, in RESP
 - Setting or moving a deadline may also write an entry of the expiry index, which [costs CPU time](performance.md#the-cost-of-deadlines).
 - A key may have 64 KiB at most, and a new member of a sorted set 8 MiB.
 - A command, or a `MULTI` block, writes one record of at most {record} MiB. Its arguments, what it loads, its writes and its
-  reply must together fit [the memory budget](operations.md#clients-memory). Beyond these it gets an error and writes nothing.
+  reply must together fit [the memory budget](limits.md#client-memory). Beyond these it gets an error and writes nothing.
 - A cursor of `SCAN`, `HSCAN`, `SSCAN` or `ZSCAN` is good on any node, for ever. It is below 2^32, so a signed 64-bit integer or a double holds it.
 ",
         PACKING.members, PACKING.bytes, HASH_PACKING.members, HASH_PACKING.bytes,

@@ -3,7 +3,7 @@
 writes (B85). Then the nodes that hold the true history start, halt, and stop the cluster. `status` and `accept-loss` now say that the
 loss "may be any write after position N", where N is the end of the second history. But the two histories parted long before N, and
 the acknowledged writes of the first, at positions far below N, are all given up.
-Should: no acknowledged write through the printed position is lost (operations.md, There is no primary; B10).
+Should: no acknowledged write through the printed position is lost (runbooks.md, Accepting a loss; B10).
 With `control` the true history had no election after the snapshot. Its nodes then dissent, and the position is right.
 usage: accept_loss_names_position_of_other_history.py ABREAST [control]   (exit 1: the bug shows)"""
 

@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
 """The coordinator and two disks go back, and n2 and n3 serve history B on the old state. n0 and n1, which have history A, then halt.
-The operator wants A, and follows that trouble's row in docs/operations.md, which this script reads. If the row does not have the value
+The operator wants A, and follows the recipe in docs/runbooks.md, which this script reads. If the recipe does not have the value
 recovered, accepting the loss goes on from the emptied folders, with no data at all. Should: history A is served.
 usage: two_histories_recipe_keeps_neither.py ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from rewind import *
 from paths import ROOT
 
-GUIDE = open(f"{ROOT}/docs/operations.md").read()
-RECIPE = GUIDE.partition("| the coordinator holds an older state |")[2].partition("\n")[0].partition("To keep the other")[2]
+GUIDE = open(f"{ROOT}/docs/runbooks.md").read()
+RECIPE = GUIDE.partition("To keep the history of **the nodes that `status` names**")[2].partition("Start all nodes")[0]
 
 
 def shows():

@@ -3,7 +3,7 @@
 runs `trust n1`. It puts the absent n2 in doubt, and then fails, since n0 crashes before it is told. n0 restarts and leads again.
 n2 comes back. Being in doubt it has no vote, and is compared only with the nodes that serve: with n0. So its right data is replaced by
 a copy of n0's, and it serves the wrong value. Had nobody run `trust`, n1 and n2 would have outvoted n0.
-Should: "if `trust` fails halfway, wrong data does not spread" (operations.md, Digests differ).
+Should: "if `trust` fails halfway, wrong data does not spread" (runbooks.md, Digests differ).
 With `control` nobody runs `trust`. Needs the right to write /proc/PID/mem.
 usage: half_a_trust_spreads_wrong_data.py ABREAST [control]   (exit 1: the bug shows)"""
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The only backup's disk hangs, while its heartbeats go on. So the primary keeps its lease, and a write never commits.
-Should: after 30 s the write is `-UNCERTAIN`, what has read it is `-TRYAGAIN`, and the connection is closed (docs/operations.md).
+Should: after 30 s the write is `-UNCERTAIN`, what has read it is `-TRYAGAIN`, and the connection is closed (docs/limits.md).
 Needs gcc, for a small LD_PRELOAD.
 usage: write_held_by_hung_disk.py ABREAST   (exit 1: the bug shows)"""
 

@@ -75,7 +75,7 @@ def wait_for_sync_set(cl, *nodes):
 
 
 def recover(cl, node=0):
-    """Runs `abreast recover` on that node's folder, as docs/operations.md says."""
+    """Runs `abreast recover` on that node's folder, as docs/runbooks.md says."""
     members = ",".join(f"n{i}=127.0.0.1:{cl.base + 10 + i}" for i in range(cl.n))
     subprocess.run([cl.bin, "recover", "--coordinator", cl.url, "--dir", f"{cl.dir}/n{node}", "--members", members], check=True)
 

@@ -25,7 +25,7 @@ const COMMANDS: &[Command] = &[
     server("client", -2, Container, "Names, lists and closes connections.").with_subcommands(CLIENT),
     server("cluster", -2, Container, "On [the cluster port](clients.md#clients-for-redis-cluster), has INFO, KEYSLOT, MYID, NODES, REPLICAS, SHARDS and SLOTS.").with_subcommands(CLUSTER),
     server("command", -1, Describe, "Describes commands. Has COUNT, DOCS, GETKEYS, INFO and LIST.").with_subcommands(COMMAND),
-    server("config", -2, Container, "Reads settings, and sets [a few](monitoring.md#config). Only notify-keyspace-events needs the primary.").with_subcommands(CONFIG),
+    server("config", -2, Container, "Reads settings, and sets [a few](configuration.md#config-set). Only notify-keyspace-events needs the primary.").with_subcommands(CONFIG),
     server("echo", 2, Echo, "Answers with its argument."),
     server("hello", -1, Hello, "Chooses RESP2 or RESP3, and may sign in.").with(ALONE).with(SIGNS_IN),
     server("info", -1, Info, "Describes the node."),
