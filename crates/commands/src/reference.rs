@@ -40,22 +40,25 @@ fn introduction() -> String {
 These commands take Redis 7's arguments and give its replies and errors, in RESP2 and RESP3. Any other gets
 `ERR unknown command`. [Compatibility](compatibility.md) says how that is tested, and what differs.
 
-- A command costs what Redis documents, within a logarithm, in time and in bytes logged. That holds however large its key is, whatever was
-  deleted from it, and from disk too. The tables give the exceptions, and [`abreast bench commands`](benchmarking.md#every-command) measures it.
-- A collection of up to {} members and {} bytes (a hash: {} and {}) is stored as one object. Once it has been larger, each
-  member is stored by itself, and a hash's fields no longer come back in the order they were added.
-- A string of more than {piece} KiB is stored in pieces. The first change to part of a piece, or to the deadline of a shorter string, logs that once more.
-  The exception is a string within 128 KiB of the limit that was written at once: any command reads all of it, and any change logs all of it.
-- Now and then a deletion also moves a few dozen members away from deleted ones, which scans would have to step over. Members of more than
+[Limits](limits.md) has the bounds on sizes, memory and CPU time. In particular, a command or a `MULTI` transaction writes one record of at most {record} MiB.
+
+A cursor of `SCAN`, `HSCAN`, `SSCAN` or `ZSCAN` is valid on any node, and never expires. It is below 2^32, so a signed 64-bit integer or a double holds it.
+
+## Costs
+
+A command costs what Redis documents, within a logarithm, in both time and bytes logged. That holds however large its key is, whatever was
+deleted from it, and also when it reads from disk. [`abreast bench commands`](benchmarking.md#every-command) measures this. The exceptions are in the tables, and in this list:
+
+- A collection of up to {} members and {} bytes (for a hash, {} and {}) is stored as one object. Once it has been larger, each
+  member is stored by itself, and a hash's fields no longer come back in the order in which they were added.
+- A string of more than {piece} KiB is stored in pieces. The first change to part of a piece logs that whole piece once more, and so does the first change to the deadline of a shorter string.
+  A string that was written at once and is within 128 KiB of the limit is not divided: any command reads all of it, and any change logs all of it.
+- Scans have to step over deleted members. So now and then a deletion also moves a few dozen live members away from deleted ones. Members of more than
   {moved} KiB are not moved, so a scan of a collection that has one may meet all that was deleted since the last compaction.
 - The first scan to meet a long stretch of deleted members steps over it once, as after `SSCAN` and `SREM` have drained part of a set.
-- Ranks and counts walk those members of a sorted set that share a score and their first kilobyte.
-- A hash's field is stored with its value. So a command that wants only the field, such as `HKEYS`, `HDEL` or `HSET`, reads the value too.
+- In a sorted set, ranks and counts walk through the members that share both a score and their first kilobyte.
+- A hash's field is stored with its value. So a command that needs only the field, such as `HKEYS`, `HDEL` or `HSET`, reads the value too.
 - Setting or moving a deadline may also write an entry of the expiry index, which [costs CPU time](performance.md#the-cost-of-deadlines).
-- A key may have 64 KiB at most, and a new member of a sorted set 8 MiB.
-- A command, or a `MULTI` block, writes one record of at most {record} MiB. Its arguments, what it loads, its writes and its
-  reply must together fit [the memory budget](limits.md#client-memory). Beyond these it gets an error and writes nothing.
-- A cursor of `SCAN`, `HSCAN`, `SSCAN` or `ZSCAN` is good on any node, for ever. It is below 2^32, so a signed 64-bit integer or a double holds it.
 ",
         PACKING.members, PACKING.bytes, HASH_PACKING.members, HASH_PACKING.bytes,
     )
