@@ -46,6 +46,8 @@ promises: build test-tools next-release
 	python3 tests/promises/feature_checks.py target/release/abreast
 	python3 tests/promises/zone_check.py target/release/abreast --seed $(SEED) --rounds 3 --crowd 5000
 	python3 tests/promises/data_checks.py target/release/abreast
+	python3 tests/promises/client_checks.py target/release/abreast
+	python3 tests/promises/keyspace_check.py target/release/abreast --seed $(SEED)
 	python3 tests/promises/feed_check.py target/release/abreast --seed $(SEED) --crowd 5000 --next target/next-release/target/quick/abreast
 
 # Clippy has a folder of its own, so that it can run beside a build.

@@ -10,9 +10,6 @@ history and logs. It needs root, loop devices, etcd, mkfs.ext4, ip, unshare and 
 
 import argparse
 import json
-import os
-import sys
-import traceback
 from concurrent.futures import ProcessPoolExecutor
 from itertools import repeat
 
@@ -20,29 +17,17 @@ from promise_checker import queue_judge, queue_selftest, recording, zone_run
 
 
 def arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("abreast", nargs="?")
+    parser = recording.zone_parser(__doc__, zone_run.FAULTS)
     parser.add_argument("--layouts", default="aabc,aabbc,aabbcc", help="for each cluster, its nodes' zones")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--faults", default=",".join(zone_run.FAULTS), help="default: %(default)s")
-    parser.add_argument("--rounds", type=int, default=1, help="how often to play each fault")
-    parser.add_argument("--memory", type=int, default=32, metavar="MIB", help="the data is about 64 MiB")
-    parser.add_argument("--crowd", type=int, default=0, help="the load generator's rate")
     parser.add_argument("--no-zones", action="store_true", help="start the nodes without --zone, which must fail")
-    parser.add_argument("--judge", metavar="FOLDER", help="judge a kept history again")
-    parser.add_argument("--record", nargs=2, help=argparse.SUPPRESS)
     options = parser.parse_args()
-    if not (options.abreast or options.judge):
-        parser.error("name the program to test")
     if not all(len(layout) <= 6 and len(set(layout)) >= 3 for layout in options.layouts.split(",")):
         parser.error("a layout has at most six nodes, in at least three zones")
-    if not set(options.faults.split(",")) <= set(zone_run.FAULTS):
-        parser.error("unknown fault")
     return options
 
 
 def report(folder: str, title: str) -> int:
-    return recording.report(folder, title, queue_judge, queue_selftest)
+    return recording.report(folder, title, queue_judge.judge, queue_selftest)
 
 
 def main() -> int:
@@ -52,22 +37,16 @@ def main() -> int:
     if options.record:
         zone_run.ZoneRun(options.abreast, options.record[0], json.loads(options.record[1])).perform()
         return 0
-    common = dict(port=23000, coordinator="etcd3", tls="none", replay="sharded", flush=0, memory=options.memory)
-    common.update(faults=options.faults.split(","), rounds=options.rounds, crowd=options.crowd)
     runs = [
-        dict(common, zones=layout, nodes=len(layout), seed=f"{options.seed}/{layout}", name_zones=not options.no_zones)
+        dict(recording.zone_settings(options, layout), name_zones=not options.no_zones)
         for layout in options.layouts.split(",")
     ]
     with ProcessPoolExecutor(len(runs)) as pool:
-        codes = list(pool.map(recording.check, repeat(os.path.abspath(options.abreast)), runs, repeat(report)))
+        codes = list(pool.map(recording.check, repeat(options), runs, repeat(report)))
     if not any(codes):
         print(f"Every promise held, and the judge caught {len(queue_selftest.CASES)} doctored copies of each record.")
     return 1 if 1 in codes else max(codes)
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(main())
-    except Exception:
-        traceback.print_exc()
-        os._exit(2)  # without waiting for clients that are still running
+    recording.exit_with(main)

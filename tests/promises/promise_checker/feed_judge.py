@@ -4,6 +4,7 @@ import bisect
 import collections
 import fnmatch
 import functools
+import itertools
 import math
 from collections.abc import Callable
 from typing import Any
@@ -11,6 +12,7 @@ from typing import Any
 from . import queue_judge
 from .feed_clients import MARKERS, kind_of
 from .feed_model import EARLY, Model
+from .judge import LONGEST_GAP
 from .queue_clients import REFUSALS
 from .queue_judge import Complaints, Event
 
@@ -203,6 +205,20 @@ def misplaced_in_time(h: History, until: float, position: int) -> Complaints:
             yield f"--until {until} gave {position}, but {name} is at {place}: sent {sent}, answered {answered}"
 
 
+def upgrade_gaps(h: History) -> list[float]:
+    """For each rolling upgrade, the longest time in which no write was answered."""
+    gaps = []
+    for upgrade in h.of("upgraded"):
+        start, end = upgrade["sent"], upgrade["time"]
+        times = [start, *(answer["time"] for answer in h.answered("attempt") if start < answer["time"] < end), end]
+        gaps.append(round(max(later - earlier for earlier, later in itertools.pairwise(times)), 2))
+    return gaps
+
+
+def writes_go_on(h: History) -> Complaints:
+    yield from (f"a rolling upgrade stopped writes for {gap} s" for gap in upgrade_gaps(h) if gap > LONGEST_GAP)
+
+
 def found_by_replay(name: str) -> Callable[[History], Complaints]:
     return lambda h: iter(h.replayed[name])
 
@@ -210,14 +226,15 @@ def found_by_replay(name: str) -> Callable[[History], Complaints]:
 CHECKS: dict[str, Callable[[History], Complaints]] = {
     **{f.__name__: f for f in (exactly_once, same_reply, real_time, errors, one_feed, trimmed, restored_point)},
     **{name: found_by_replay(name) for name in ("one_prefix", "feed_keys", "deadlines", "saved", "restored_state")},
+    "writes_go_on": writes_go_on,
     "recovers": queue_judge.recovers,
 }
 
 
-def judge(events: list[Event]) -> dict[str, list[str]]:
+def judge(events: list[Event]) -> tuple[dict[str, list[str]], dict[str, Any]]:
     history = History(events)
     names = CHECKS if history.final else ["errors", "same_reply", "recovers"]
-    return {name: complaints for name in names if (complaints := list(CHECKS[name](history)))}
+    return {name: complaints for name in names if (complaints := list(CHECKS[name](history)))}, count(events)
 
 
 def count(events: list[Event]) -> dict[str, Any]:
@@ -234,6 +251,7 @@ def count(events: list[Event]) -> dict[str, Any]:
         "reads": len(h.answered("read")),
         "restores": sum(restore["position"] is not None for restore in h.of("restore")),
         "errors": collections.Counter(event["error"].split()[0] for event in requests if "error" in event),
+        "longest gap in an upgrade, s": upgrade_gaps(h),
         "faults": len(h.of("fault")),
         "writes of the load generator": sum(event["writes"] for event in h.of("crowd")),
     }

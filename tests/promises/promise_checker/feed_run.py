@@ -5,30 +5,23 @@ import datetime
 import functools
 import multiprocessing
 import re
-import shutil
 import signal
 import subprocess
-import threading
 import time
 from pathlib import Path
-from typing import Any
 
-from . import zone_run
-from .faults import Faults
+from . import mixed_run
 from .feed_clients import TEXTS, Answered, Command, FeedClient, feed_process, read_everything
 from .run import RECOVERY_SECONDS
 from .testbed import SPARE_MACHINE, SceneFailed, ip, wait_for
 
-NODE_FAULTS = ["kill_primary", "restart_primary_at_once", "freeze", "stutter", "isolate", "cut_one_way", "halves"]
-NODE_FAULTS += ["storm", "kill_all", "switchover", "sigterm", "rebuild", "empty_disk", "damaged_disk"]
-FAULTS = [*NODE_FAULTS, *zone_run.FAULTS, "kill_follower"]
+FAULTS = [*mixed_run.FAULTS, "kill_follower"]
 LONGEST_SHORT_DEADLINE = 4
 
 
-class FeedRun(zone_run.ZoneRun):
+class FeedRun(mixed_run.MixedRun):
     def perform(self) -> None:
-        if not wait_for(self.bed.settled, 60):
-            raise SceneFailed("the cluster did not start")
+        self.moments: list[float] = []
         self.client = FeedClient("operator", self.note, self.bed.access, self.settings)
         self.archive, self.follower_log = f"{self.folder}/archive", Path(f"{self.folder}/follower.txt")
         self.catch_up()
@@ -39,23 +32,12 @@ class FeedRun(zone_run.ZoneRun):
             raise SceneFailed(f"the follower did not begin: {self.follower_log.read_text()}")
         roles = {"writer": 4, "consumer": 2, "reader": self.settings["nodes"]}
         shared = (self.folder, self.bed.access, self.settings, self.stop)
-        workers: list[Any] = [
+        workers = [
             multiprocessing.Process(target=feed_process, args=(role, number, *shared))
             for role, count in roles.items()
             for number in range(count)
         ]
-        workers.append(threading.Thread(target=self.crowd, daemon=True))
-        for worker in workers:
-            worker.start()
-        try:
-            recovered = self.play_faults()
-        finally:
-            self.stop.set()
-        for worker in workers:
-            worker.join()
-        if recovered and self.settle("the load"):
-            self.finish()
-        self.bed.stop(list(self.bed.nodes))
+        self.record(workers)
 
     def write(self, *commands: Command) -> None:
         client = self.client
@@ -99,24 +81,11 @@ class FeedRun(zone_run.ZoneRun):
         if self.follower.wait(120) not in (0, -signal.SIGKILL) or ended_early:
             self.note("broken", promise="follower", text=self.follower_log.read_text()[-1000:])
 
-    def play_faults(self) -> bool:
-        player, name, names = Faults(self.bed, self.random), "the start", self.settings["faults"]
-        self.moments: list[float] = []
-        for fault in self.random.sample(names, len(names)):
-            if not self.settle(name):
-                return False
-            self.catch_up()  # before later faults have emptied every disk that has those records
-            time.sleep(self.random.uniform(1.5, 2.5))
-            if not (settled := self.settle(name)):
-                return False
-            name, self.primary = fault, settled[0]
-            self.moments.append(time.time() + self.random.uniform(0, 1.5))
-            self.note("fault_begins", name=fault)
-            if fault in NODE_FAULTS:
-                player.play(fault, self.primary)
-            else:
-                self.play(fault, self.settings["zones"][self.primary])
-        return bool(self.settle(name))
+    def before_pause(self) -> None:
+        self.catch_up()  # before later faults have emptied every disk that has those records
+
+    def before_fault(self) -> None:
+        self.moments.append(time.time() + self.random.uniform(0, 1.5))
 
     def kill_follower(self) -> None:
         """It misses a failover, and may then be given the dead node's address."""
@@ -128,6 +97,9 @@ class FeedRun(zone_run.ZoneRun):
     def upgrade(self) -> None:
         """To the next release one node at a time, back, and forth again for good. The follower goes first."""
         old, new = self.bed.binary, self.settings["next"]
+        if old == new:  # an earlier round has done it
+            return
+        began = time.time()
         self.stop_follower(signal.SIGTERM)
         self.bed.binary = new
         self.start_follower()
@@ -142,6 +114,7 @@ class FeedRun(zone_run.ZoneRun):
         code, text = self.bed.cli("finish-upgrade", self.primary)
         if code != 0:
             self.note("broken", promise="upgrade", text=text)
+        self.note("upgraded", sent=began)
         self.bed.stop([slot], signal.SIGTERM)
         self.bed.binary = old
         self.bed.start(slot)
@@ -150,12 +123,10 @@ class FeedRun(zone_run.ZoneRun):
         self.bed.stop([slot], excused=[slot])
         self.bed.binary = new
 
-    def finish(self) -> None:
+    def read_back(self) -> None:
         """Once the short deadlines have passed, nothing changes, so every node must show the same."""
         time.sleep(LONGEST_SHORT_DEADLINE + 2)
-        code, text = self.bed.cli("verify", 0, timeout=180)
-        if code != 0:
-            self.note("broken", promise="identical", text=text)
+        self.verify()
         position = self.catch_up()
         for slot in self.bed.members:
             self.dump("final", slot, None, position=position)
@@ -196,24 +167,14 @@ class FeedRun(zone_run.ZoneRun):
 
     def restore_until(self, until: float | None, start: bool) -> None:
         """`until` is a position or, as a float, a time. With `start`, the restored cluster is read back whole."""
-        bed, home = self.bed, f"{self.folder}/restored"
-        ports, url = [bed.port + 10, bed.port + 14], f"file://{home}/coordinator"
-        members = ",".join(f"r{i}={ip(SPARE_MACHINE)}:{port + 1}" for i, port in enumerate(ports))
-        options = ["--dir", f"{home}/r0", "--members", members, "--coordinator", url, "--memory", "64MiB"]
+        options = ["--memory", f"{max(64, self.settings['memory'])}MiB"]
         if isinstance(until, float):
             options += ["--until", datetime.datetime.fromtimestamp(until, datetime.timezone.utc).isoformat()]
         elif until is not None:
             options += ["--until", str(until)]
-        result = subprocess.run(**bed.command_line("restore", self.archive, *options))
+        result = self.run_restore(self.archive, *options)
         position = None if result.returncode else int(re.findall(r"(?m)^position (\d+):", result.stdout)[-1])
         self.note("restore", until=until, position=position, text=result.stdout)
         if start and position is not None:
-            nodes = [
-                bed.spawn(SPARE_MACHINE, f"r{i}", f"{home}/r{i}", url, port, f"restored{i}.txt")
-                for i, port in enumerate(ports)
-            ]
-            self.dump("restored", SPARE_MACHINE, ports[1], position=position)
-            for node in nodes:
-                node.kill()
-                node.wait()
-        shutil.rmtree(home, ignore_errors=True)
+            with self.restored_cluster() as port:
+                self.dump("restored", SPARE_MACHINE, port, position=position)

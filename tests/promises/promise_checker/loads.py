@@ -3,6 +3,8 @@
 import contextlib
 import itertools
 import multiprocessing
+import os
+import re
 import time
 
 from .testbed import SPARE_MACHINE
@@ -41,6 +43,35 @@ def hot_key(access, node, shape):
     finally:
         writer.kill()
         writer.join()
+
+
+class MarkedValues:
+    """Random values, which are stored as they are. Each has a mark in its middle, by which it is found in a node's files."""
+
+    SIZES, CHUNK = (300, 2000, 10_000, 100_000) * 8, 1 << 24
+
+    def __init__(self, access, random):
+        self.access, self.mark = access, random.randbytes(12)
+        self.values = {f"marked:{n}": random.randbytes(size) + self.mark + bytes([n]) + random.randbytes(size) for n, size in enumerate(self.SIZES)}
+
+    def write(self, node):
+        return self.access.ask(node, "MSET", *itertools.chain(*self.values.items()), timeout=5) == "OK"
+
+    def damage(self, paths):
+        """Changes a byte of each mark in those files, and returns the number of values that were hit."""
+        pattern, struck = re.compile(re.escape(self.mark) + b"(.)", re.DOTALL), set()
+        for path in filter(os.path.isfile, paths):
+            with open(path, "r+b") as file:
+                for start in range(0, os.path.getsize(path), self.CHUNK):
+                    for found in pattern.finditer(os.pread(file.fileno(), self.CHUNK + len(self.mark), start)):
+                        os.pwrite(file.fileno(), bytes([self.mark[0] ^ 0x55]), start + found.start())
+                        struck.add(found[1])
+        return len(struck)
+
+    def compare(self, node):
+        """For each value, whether the node gives it as it was written. None if the node refuses, or does not answer."""
+        replies = self.access.ask(node, "MGET", *self.values, timeout=5)
+        return [reply == value for reply, value in zip(replies, self.values.values())] if isinstance(replies, list) else None
 
 
 class Queue:

@@ -200,11 +200,11 @@ def recovers(h: History) -> Complaints:
         yield "not every node could be read back"
 
 
-def judge(events: list[Event]) -> dict[str, list[str]]:
-    """The complaints of each check that has any."""
+def judge(events: list[Event]) -> tuple[dict[str, list[str]], dict[str, Any]]:
+    """The complaints of each check that has any, and counts of what was seen."""
     history = History(events)
     names = CHECKS if history.final else ["writes_resume", "two_zones", "replies", "recovers"]
-    return {name: complaints for name in names if (complaints := list(CHECKS[name](history)))}
+    return {name: complaints for name in names if (complaints := list(CHECKS[name](history)))}, count(events)
 
 
 def count(events: list[Event]) -> dict[str, object]:

@@ -3,13 +3,14 @@
 import contextlib
 import fcntl
 import functools
+import itertools
 import json
 import multiprocessing
 import os
 import signal
 import struct
-import threading
 import time
+from collections.abc import Iterator
 from typing import Any
 
 from .queue_clients import GROUPS, Client, queue_process, roles
@@ -26,7 +27,7 @@ class ZoneBed(Testbed):
         disk, image = f"{self.folder}/disks/{slot}", f"{self.folder}/disks/{slot}.img"
         if not os.path.exists(disk):
             os.makedirs(disk)
-            shell("truncate", "-s", "8G", image)
+            shell("truncate", "-s", "64G" if self.settings.get("heavy") else "8G", image)
             shell("mkfs.ext4", "-q", "-m0", "-N", 4096, "-J", "size=16", image)
         if not os.path.ismount(disk):
             shell("mount", "-o", "loop,discard", image, disk)
@@ -66,24 +67,10 @@ class ZoneRun(Run):
 
     def perform(self) -> None:
         if not wait_for(self.create_groups, 60):
-            raise SceneFailed("the cluster did not start")
+            raise SceneFailed("the consumer groups could not be created")
         shared = (self.folder, self.bed.access, self.settings, self.stop)
-        workers: list[Any] = [
-            multiprocessing.Process(target=queue_process, args=(role, *shared))
-            for role in roles(self.settings["nodes"])
-        ]
-        workers.append(threading.Thread(target=self.crowd, daemon=True))
-        for worker in workers:
-            worker.start()
-        try:
-            recovered = self.play_faults()
-        finally:
-            self.stop.set()
-        for worker in workers:
-            worker.join()
-        if recovered and self.settle("the load"):
-            self.read_back()
-        self.bed.stop(list(self.bed.nodes))
+        names = roles(self.settings["nodes"])
+        self.record([multiprocessing.Process(target=queue_process, args=(role, *shared)) for role in names])
 
     def create_groups(self) -> bool:
         if not (settled := self.bed.settled()):
@@ -91,24 +78,31 @@ class ZoneRun(Run):
         replies = [self.bed.access.ask(settled[0], "XGROUP", "CREATE", "stream", g, 0, "MKSTREAM") for g in GROUPS]
         return all(str(reply).startswith(("OK", "BUSYGROUP")) for reply in replies)
 
+    def shuffled_faults(self) -> Iterator[tuple[int, str]]:
+        """Each fault once a round, with the round's number. Under a heavy load, rounds go on until that ends."""
+        for round_number in itertools.count() if self.heavy else range(self.settings["rounds"]):
+            for fault in self.random.sample(self.settings["faults"], len(self.settings["faults"])):
+                if self.heavy and time.time() > self.heavy.end:
+                    return
+                yield round_number, fault
+
     def play_faults(self) -> bool:
         """The first round always strikes the primary's zone, and later rounds do half the time."""
         zones, name = self.settings["zones"], "the start"
-        for round_number in range(self.settings["rounds"]):
-            for fault in self.random.sample(self.settings["faults"], len(self.settings["faults"])):
-                # A primary with a backup in its own zone is the one that could wrongly count that backup.
-                shared = [slot for slot, zone in enumerate(zones) if zones.count(zone) > 1]
-                host, other = self.random.choice(shared or self.bed.members), self.random.choice(zones)
-                aimed = round_number == 0 or self.random.random() < 0.5
-                if not self.settle(name):
-                    return False
-                if aimed:
-                    self.bed.cli("switchover", host, "--to", f"n{host}")
-                time.sleep(self.random.uniform(1.5, 2.5))
-                if not (settled := self.settle(name)):
-                    return False
-                name, self.primary = fault, settled[0]
-                self.play(fault, zones[self.primary] if aimed else other)
+        for round_number, fault in self.shuffled_faults():
+            # A primary with a backup in its own zone is the one that could wrongly count that backup.
+            shared = [slot for slot, zone in enumerate(zones) if zones.count(zone) > 1]
+            host, other = self.random.choice(shared or self.bed.members), self.random.choice(zones)
+            aimed = round_number == 0 or self.random.random() < 0.5
+            if not self.settle(name):
+                return False
+            if aimed:
+                self.bed.cli("switchover", host, "--to", f"n{host}")
+            time.sleep(self.random.uniform(1.5, 2.5))
+            if not (settled := self.settle(name)):
+                return False
+            name, self.primary = fault, settled[0]
+            self.play(fault, zones[self.primary] if aimed else other)
         return bool(self.settle(name))
 
     def play(self, fault: str, zone: str) -> None:
@@ -121,17 +115,16 @@ class ZoneRun(Run):
         self.etcd_member.send_signal(signal.SIGCONT)
         self.bed.network.heal()
 
+    def saved_by(self, slot: int) -> bool:
+        with contextlib.suppress(OSError), self.operator.connect(slot):
+            self.operator.put()
+            return not self.operator.refused
+        return False
+
     def await_writes(self) -> None:
         """Leaves the zone away until another has acknowledged a write. The judge looks for that write."""
-
-        def saved_by(slot: int) -> bool:
-            with contextlib.suppress(OSError), self.operator.connect(slot):
-                self.operator.put()
-                return not self.operator.refused
-            return False
-
         began = time.time()
-        wait_for(lambda: any(map(saved_by, self.others)), RECOVERY_SECONDS)
+        wait_for(lambda: any(map(self.saved_by, self.others)), RECOVERY_SECONDS)
         time.sleep(1)
         self.note("outage", sent=began, nodes=self.lost)
 
@@ -178,6 +171,11 @@ class ZoneRun(Run):
         self.bed.stop(self.lost, signal.SIGTERM)
         self.await_writes()
 
+    def verify(self) -> None:
+        code, text = self.bed.cli("verify", 0, timeout=180)
+        if code != 0:
+            self.note("broken", promise="identical", text=text)
+
     def read_back(self) -> None:
         def read(slot: int) -> bool:
             with contextlib.suppress(OSError):
@@ -185,9 +183,7 @@ class ZoneRun(Run):
                 return True
             return False
 
-        code, text = self.bed.cli("verify", 0, timeout=180)
-        if code != 0:
-            self.note("broken", promise="identical", text=text)
+        self.verify()
         time.sleep(2)  # the most that a read may be behind
         for slot in self.bed.members:
             wait_for(functools.partial(read, slot), RECOVERY_SECONDS)
