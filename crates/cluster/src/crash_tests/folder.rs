@@ -13,8 +13,7 @@ use abreast_vfs::{Open, Vfs};
 
 use super::{DIR, Member, SEGMENT_BYTES, Started, batch, checkpoint_files, mark};
 use crate::Error;
-use crate::data_dir::DataDir;
-use crate::recovery::loss::WayBack;
+use crate::data_dir::{DataDir, WayBack};
 use crate::recovery::loss::set_aside;
 
 /// All that a start finds, and tells the state machine or an operator.

@@ -10,8 +10,10 @@ use abreast_vfs::Vfs;
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 
+use super::json::{checksum_of, read_json, write_json};
+use super::label::Label;
 use super::seen::SeenFile;
-use super::{CONFIG_COPY, DataDir, Label, OWNER, checksum_of, read_json, write_json};
+use super::{CONFIG_COPY, DataDir, OWNER};
 use crate::Error;
 
 #[derive(Serialize, Deserialize)]

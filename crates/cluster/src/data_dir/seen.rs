@@ -12,7 +12,8 @@ use abreast_replication::{Config, Name, Seen};
 use abreast_vfs::{FileId, Vfs};
 use serde::{Deserialize, Serialize};
 
-use super::{DataDir, SEEN, checksum_of, read_json};
+use super::json::{checksum_of, read_json};
+use super::{DataDir, SEEN};
 
 /// A changed digit would keep the node from starting, so it has a checksum.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,17 +21,12 @@ use crate::admin::requests::{self, Request};
 use crate::admin::{trust, verify};
 use crate::backup::replayer::Replayer;
 use crate::balancer::Balancers;
-use crate::clock;
-use crate::coordinator;
 use crate::coordinator::watermark;
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, Loss};
 use crate::driver::{self, Driver, Senders};
 use crate::link::Identity;
 use crate::primary::group_commit;
-use crate::recovery::log_repair;
-use crate::recovery::loss::Loss;
-use crate::recovery::store_retry;
-use crate::recovery::{Recovered, Recovery, judge_of};
+use crate::recovery::{Recovered, Recovery, judge_of, log_repair, store_retry};
 use crate::runtime::events::Events;
 use crate::runtime::shared::Shared;
 use crate::runtime::worker::{Launcher, Worker, block_on};
@@ -44,7 +39,7 @@ use crate::wal::retention::Retention;
 use crate::wal::tail::Tail;
 use crate::{
     ClusterClock, CommandError, Error, Holding, LogGap, LogPiece, Options, RequestError, Secret,
-    Service, Status, Verification,
+    Service, Status, Verification, clock, coordinator,
 };
 
 /// How long a stopping primary tries to hand over.

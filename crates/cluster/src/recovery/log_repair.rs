@@ -21,10 +21,10 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::link::Flow;
-use crate::link::Link;
+use crate::data_dir::{Loss, Restoration, WayBack};
+use crate::link::{Flow, Link};
 use crate::peers::reverse_dial;
-use crate::recovery::loss::{Loss, Restoration, WayBack, set_aside};
+use crate::recovery::loss::set_aside;
 use crate::runtime::shared::Shared;
 use crate::wal::GROUP_BYTES;
 use crate::{Error, clock};

@@ -1,64 +1,14 @@
-//! What a data folder records of the log that damage has cost it.
+//! Works out which records damage has cost a log, and appends those that have been found again.
 
 use std::io;
 use std::path::{Path, PathBuf};
 
-use abreast_log::{DiskError, Ending, Epoch, Finds, Mark, Outline, Position, Writer};
+use abreast_log::{DiskError, Epoch, Finds, Mark, Outline, Position, Writer};
 use abreast_replication::{Config, Stamp};
-use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, Extent, Loss, Restoration, WayBack};
 use crate::wal::GROUP_BYTES;
-
-/// What the log had before damage ended it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Loss {
-    pub(super) outline: Outline,
-    pub(super) extent: Extent,
-    /// What the next start is to do.
-    pub(super) due: Option<Restoration>,
-}
-
-/// Whether the outline has all that the disk has lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Extent {
-    All,
-    /// All but a last group that passes for torn.
-    AllButTorn,
-    /// The end of the log could not be read. It is among the files that were set aside.
-    Unread,
-    Unknown,
-    /// Nothing is known to be lost. The outline ends before a last group that passes for torn.
-    Torn,
-}
-
-impl From<Ending> for Extent {
-    fn from(ending: Ending) -> Self {
-        match ending {
-            Ending::Clean => Self::All,
-            Ending::Stray => Self::AllButTorn,
-            Ending::Unread => Self::Unread,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Restoration {
-    /// Append what follows the log.
-    Extend,
-    /// Begin the log anew here. A record before that is in no log any more, but another node's store
-    /// and log reach this one, and can go on with the rest.
-    From(Mark),
-}
-
-/// How to undo [`Restoration::From`], if the other node is lost before it has sent a copy of its store.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct WayBack {
-    /// Of the log before it was begun anew.
-    pub(super) outline: Outline,
-    pub(super) is_due: bool,
-}
 
 impl WayBack {
     /// Has the next start go back, and says whether there is a way.
@@ -132,10 +82,6 @@ impl Loss {
 
     pub(super) fn torn_after(end: Mark) -> Self {
         Self { outline: Outline::of([end]), extent: Extent::Torn, due: None }
-    }
-
-    pub(crate) fn is_torn(&self) -> bool {
-        self.extent == Extent::Torn
     }
 
     /// See [`Start::torn`](abreast_replication::Start::torn).

@@ -21,8 +21,7 @@ use abreast_log::{DiskError, Mark, Position, Writer};
 use abreast_replication::{Config, LogId, Name, Seen};
 
 use crate::Error;
-use crate::data_dir::DataDir;
-use crate::recovery::loss::{Loss, WayBack};
+use crate::data_dir::{DataDir, Loss, WayBack};
 
 /// The start of a node on a folder that it has claimed.
 pub(crate) struct Recovery<'a> {
