@@ -6,9 +6,6 @@
 
 use std::time::Duration;
 
-use crate::failure::Failure;
-use crate::request::Args;
-
 /// Which run of a blocking command this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Attempt {
@@ -52,29 +49,5 @@ impl Wait {
     pub fn with_word(mut self, place: usize, word: Vec<u8>) -> Self {
         self.new_words.push((place, word));
         self
-    }
-}
-
-impl From<Wait> for Failure {
-    fn from(wait: Wait) -> Self {
-        Self::Wait(Box::new(wait))
-    }
-}
-
-impl Args<'_> {
-    /// The place of the key whose write has led to this attempt. The handler must look at no other
-    /// source. None unless it has waited.
-    pub fn ready_key(&self) -> Option<usize> {
-        match self.context().attempt {
-            Attempt::Ready(place) => Some(place as usize),
-            Attempt::Only | Attempt::First => None,
-        }
-    }
-
-    /// Whether this command has just arrived, and earlier ones with this `label` are waiting for the key
-    /// at `place`. It must then take nothing from that key, and wait behind them.
-    pub fn others_wait(&self, place: usize, label: &[u8]) -> bool {
-        let audience = self.context().audience.filter(|_| self.context().attempt == Attempt::First);
-        audience.is_some_and(|audience| audience.waits_for(self.key(place).hashed(), label))
     }
 }

@@ -32,6 +32,12 @@ impl From<OverBudget> for Failure {
     }
 }
 
+impl From<Wait> for Failure {
+    fn from(wait: Wait) -> Self {
+        Self::Wait(Box::new(wait))
+    }
+}
+
 pub(crate) const fn error(text: &'static str) -> Failure {
     Failure::Error(Cow::Borrowed(text))
 }

@@ -5,6 +5,7 @@ use std::ops::{Deref, Range};
 use abreast_view::Space;
 
 use crate::args::Words;
+use crate::blocking::Attempt;
 use crate::context::Context;
 use crate::layout::Key;
 
@@ -154,6 +155,25 @@ pub fn kept_hashes<'a>(
 ) -> Option<impl Iterator<Item = u64> + use<'a>> {
     let has_all = !hashes.is_empty() && argc <= MOST_HASHES + 1 && context.space == Space::ZERO;
     has_all.then(|| hashes.iter().copied().filter(|hash| *hash != UNKNOWN))
+}
+
+/// For blocking commands.
+impl Args<'_> {
+    /// The place of the key whose write has led to this attempt. The handler must look at no other
+    /// source. None unless it has waited.
+    pub fn ready_key(&self) -> Option<usize> {
+        match self.context().attempt {
+            Attempt::Ready(place) => Some(place as usize),
+            Attempt::Only | Attempt::First => None,
+        }
+    }
+
+    /// Whether this command has just arrived, and earlier ones with this `label` are waiting for the key
+    /// at `place`. It must then take nothing from that key, and wait behind them.
+    pub fn others_wait(&self, place: usize, label: &[u8]) -> bool {
+        let audience = self.context().audience.filter(|_| self.context().attempt == Attempt::First);
+        audience.is_some_and(|audience| audience.waits_for(self.key(place).hashed(), label))
+    }
 }
 
 impl<'a> Deref for Args<'a> {

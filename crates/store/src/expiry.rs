@@ -1,6 +1,6 @@
 //! The expiry index: every key that has a deadline, in the order of deadlines.
 //!
-//! It is a *local secondary index*. Each shard has one [reserved key](is_reserved), with no header,
+//! It is a *local secondary index*. Each shard has one [reserved key](abreast_view::is_reserved), with no header,
 //! whose members are the entries for that shard's keys. A transaction that has locked a key has
 //! therefore locked its entry too, and writes both in one record. To the log, replay, checkpoints and
 //! the engine, entries are ordinary members, so they survive restarts and failovers, and need not fit
@@ -34,13 +34,10 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use abreast_view::prefetch::prefetch;
-use abreast_view::{
-    Direction, Expiry, HEADER, HashSecret, HashedKey, Interrupted, RESERVED_PREFIX, Totals, View,
-    is_reserved,
-};
+use abreast_view::{Direction, Expiry, HEADER, HashSecret, HashedKey, Interrupted, Totals, View};
 use smallvec::SmallVec;
 
-use crate::key::{Key, SHARDS};
+use crate::key::{IndexShard, Key, SHARDS};
 use crate::mvcc::trail::Goal;
 
 /// A slot is two to this power milliseconds.
@@ -53,26 +50,6 @@ const KEYS_A_SWEEP: usize = 64;
 /// The most bytes of keys, unless it is one key. Each is logged twice, and a nearly full disk may let
 /// in no more than the longest key needs.
 const BYTES_A_SWEEP: usize = 32 << 10;
-
-/// One shard's part of the index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct IndexShard(pub(crate) usize);
-
-impl IndexShard {
-    /// The shard whose entries are the members of `key`, if that is a reserved key. Those
-    /// with higher numbers are [system tables](abreast_view::SYSTEM_TABLES).
-    #[inline]
-    pub(crate) fn of_reserved_key(key: &[u8]) -> Option<Self> {
-        let number = is_reserved(key).then(|| usize::from(u16::from_be_bytes([key[1], key[2]])));
-        number.filter(|&number| number < SHARDS).map(Self)
-    }
-
-    /// The reserved key, which a transaction must have in its scope in order to sweep this shard.
-    pub fn key(self) -> [u8; 3] {
-        let [high, low] = (self.0 as u16).to_be_bytes();
-        [RESERVED_PREFIX, high, low]
-    }
-}
 
 /// The first eight bytes of an entry's field: its slot, and a byte of its key's hash. That byte lets
 /// a sweep resume within a slot, without stepping over all the entries that it has deleted there.

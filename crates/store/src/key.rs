@@ -8,9 +8,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use abreast_engine::{MAX_PARTITIONS, RESERVED_HASH};
-use abreast_view::{HashSecret, HashedKey};
-
-use crate::expiry::IndexShard;
+use abreast_view::{HashSecret, HashedKey, RESERVED_PREFIX, is_reserved};
 
 /// Far more than there are threads, so that two rarely want the same one, and so that the work
 /// done under one lock (growing a table, a checkpoint's visit) stays short.
@@ -60,6 +58,26 @@ impl<'a> From<HashedKey<'a>> for Key<'a> {
             (hash, Some(IndexShard(shard))) => first_hash(shard) | u64::from(Tag::of(hash).bits()),
         };
         Self { bytes: key.bytes(), hash: hash.min(RESERVED_HASH - 1) }
+    }
+}
+
+/// One shard's part of the expiry index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IndexShard(pub(crate) usize);
+
+impl IndexShard {
+    /// The shard whose entries are the members of `key`, if that is a reserved key. Those
+    /// with higher numbers are [system tables](abreast_view::SYSTEM_TABLES).
+    #[inline]
+    pub(crate) fn of_reserved_key(key: &[u8]) -> Option<Self> {
+        let number = is_reserved(key).then(|| usize::from(u16::from_be_bytes([key[1], key[2]])));
+        number.filter(|&number| number < SHARDS).map(Self)
+    }
+
+    /// The reserved key, which a transaction must have in its scope in order to sweep this shard.
+    pub fn key(self) -> [u8; 3] {
+        let [high, low] = (self.0 as u16).to_be_bytes();
+        [RESERVED_PREFIX, high, low]
     }
 }
 

@@ -8,12 +8,17 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use super::stopwatch::time_of_day;
-use super::workload::{LARGE, any_life};
 use crate::command::{Command, Filler, Key, Span, Verb, score};
 use crate::history::MILLISECOND;
 
+/// The most members that one command adds.
+pub(super) const LARGE: u32 = 4000;
 /// Several of the store's pieces.
 const LONG: u32 = 70_000;
+
+pub(super) fn any_life(rng: &mut StdRng) -> u32 {
+    rng.random_range(300..4000)
+}
 
 /// From 1 to `most`, and more often small than large.
 fn any_size(most: u32, rng: &mut StdRng) -> u32 {

@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::large;
+use super::large::{self, LARGE, any_life};
 use crate::command::{Command, Key, Span, Verb};
 use crate::history::{Operation, Outcome};
 
@@ -18,8 +18,6 @@ const HOT_WRITES: u32 = 150;
 const MAX_WRITES: u32 = 600;
 /// Each bare write that may have been lost multiplies the judge's work on its album.
 const MAX_FLOATING_BARE: u32 = 2;
-/// The most members that one command adds.
-pub(super) const LARGE: u32 = 4000;
 
 #[derive(Clone, Copy, Default)]
 struct Usage {
@@ -143,10 +141,6 @@ fn any_span(rng: &mut StdRng) -> Span {
         _ => 2,
     };
     Span(any_member(rng), rng.random_range(1..=most))
-}
-
-pub(super) fn any_life(rng: &mut StdRng) -> u32 {
-    rng.random_range(300..4000)
 }
 
 /// A write that suits its key's type, and so cannot fail.

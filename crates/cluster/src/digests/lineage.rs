@@ -4,8 +4,6 @@ use abreast_log::Position;
 use abreast_replication::Name;
 use serde::{Deserialize, Serialize};
 
-use super::verdict::VerdictId;
-
 /// Older ancestors are forgotten.
 const MAX_GENERATIONS: usize = 32;
 
@@ -17,6 +15,10 @@ pub(crate) struct Lineage(Vec<Generation>);
 /// Random. A store keeps it across restarts, and a copy has another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct StoreId(u64);
+
+/// Random. It names one [verdict](super::Verdict).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VerdictId(pub(super) u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Generation {

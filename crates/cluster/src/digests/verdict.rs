@@ -10,12 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Lineage;
-use super::lineage::StoreId;
-
-/// Random.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct VerdictId(u64);
+use super::lineage::{Lineage, StoreId, VerdictId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Verdict {

@@ -10,6 +10,8 @@ use crate::{Batch, BatchHeader, Mark};
 const MAGIC: u64 = u64::from_le_bytes(*b"abrstlog");
 pub(super) const VERSION: u32 = 4;
 pub(super) const GROUP_HEADER_SIZE: usize = 32;
+/// A group takes no more batches once it is this large. It bounds the buffers of writer and readers.
+pub(super) const GROUP_SIZE: usize = 4 << 20;
 /// So many bytes of a group's checksum still vouch for it, by odds of more than 2^34 to one.
 const TELLING_BYTES: usize = 5;
 

@@ -9,10 +9,9 @@ use bytes::Bytes;
 
 use super::file::{BLOCK, BlockFile};
 use super::format::{
-    GROUP_HEADER_SIZE, Layout, SegmentHeader, decode_group, decode_group_header,
+    GROUP_HEADER_SIZE, GROUP_SIZE, Layout, SegmentHeader, decode_group, decode_group_header,
     decode_mended_group,
 };
-use super::writer::GROUP_SIZE;
 use super::{DiskError, Segment, segment_path, spare_path};
 use crate::{Batch, BatchHeader, Mark, Position};
 

@@ -9,13 +9,13 @@ use std::time::Instant;
 use abreast_vfs::Vfs;
 
 use super::file::{BLOCK, BlockFile, aligned};
-use super::format::{Layout, SegmentHeader, VERSION, copy_parts, encode_group, group_size};
+use super::format::{
+    GROUP_SIZE, Layout, SegmentHeader, VERSION, copy_parts, encode_group, group_size,
+};
 use super::spares::Spares;
 use super::{DiskError, Log, Segment, recover, segment_path, spare_path};
 use crate::{Batch, Mark, Position};
 
-/// A group takes no more batches once it is this large. It bounds the buffers of writer and readers.
-pub(super) const GROUP_SIZE: usize = 4 << 20;
 /// A group with a huge record is written in parts of this size, so that it is not held twice.
 const WRITE_SIZE: usize = GROUP_SIZE + (1 << 20);
 /// A small group that makes its file longer brings zeros with it, up to this size, so that those

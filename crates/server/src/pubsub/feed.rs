@@ -10,15 +10,12 @@ use abreast_cluster::{LogCursor, LogGap};
 use abreast_commands::{Message, Notification};
 use abreast_log::Position;
 
-use super::delay::Delay;
+use super::delay::{Delay, MAX_SUBSCRIBER_LAG};
 use crate::Server;
 use crate::client::registry::Entry;
 
 /// The feed pauses while the node's mailboxes hold more than this. The log keeps the rest meanwhile.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
-/// It then disconnects the subscribers that are this far behind, the furthest first. So a slow
-/// subscriber holds the others up for no longer than this, and only once.
-pub(super) const MAX_SUBSCRIBER_LAG: Duration = Duration::from_secs(1);
 const BACKLOG_POLL: Duration = Duration::from_millis(2);
 
 pub(crate) fn run(server: &Arc<Server>) {

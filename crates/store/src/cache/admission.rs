@@ -16,7 +16,7 @@ use abreast_view::prefetch::Intent;
 
 use crate::key::Tag;
 use crate::mvcc::burst::Burst;
-use crate::mvcc::tree;
+use crate::mvcc::rows;
 
 /// With fewer slots, a tiny node would forget nearly every miss before the next.
 const MIN_BYTES: usize = 4 << 10;
@@ -51,7 +51,7 @@ impl Doorkeeper {
     /// An object's slot, and the mark that it leaves there, which is never zero.
     #[inline]
     fn locate(&self, tag: Tag, field: &[u8]) -> (&AtomicU8, u8) {
-        let hash = tag.spread() ^ tree::head(field);
+        let hash = tag.spread() ^ rows::head(field);
         let hash = (hash ^ (hash >> 29)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         let slot = (u128::from(hash) * self.0.len() as u128) >> u64::BITS;
         (&self.0[slot as usize], ((hash >> 24) as u8).max(1))

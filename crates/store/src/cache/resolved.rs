@@ -18,7 +18,7 @@ use hashbrown::HashTable;
 
 use crate::Shared;
 use crate::key::{Key, are_equal};
-use crate::mvcc::tree;
+use crate::mvcc::rows;
 
 /// A generation is full at either limit. A thread has two, so an answer outlasts several groups.
 const GENERATION_ANSWERS: usize = 192;
@@ -70,7 +70,7 @@ struct Generation {
 /// Tells an object from others well enough for a hash table.
 #[inline]
 pub(super) fn object_hash(key_hash: u64, field: &[u8]) -> u64 {
-    key_hash ^ tree::head(field).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
+    key_hash ^ rows::head(field).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
 }
 
 impl Generation {

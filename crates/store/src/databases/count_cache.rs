@@ -12,8 +12,7 @@ use parking_lot::Mutex;
 
 use super::counts::{add, has_counts, read_shard, with_space_zero};
 use crate::IoMode;
-use crate::expiry::IndexShard;
-use crate::key::SHARDS;
+use crate::key::{IndexShard, SHARDS};
 
 /// The most shards that a client's thread reads for one sum.
 const MOST_QUICK_READS: usize = 64;

@@ -26,8 +26,7 @@ use abreast_view::{
 use parking_lot::Mutex;
 
 use crate::IoMode;
-use crate::expiry::IndexShard;
-use crate::key::{Cursor, SHARDS, first_hash, shard_of};
+use crate::key::{Cursor, IndexShard, SHARDS, first_hash, shard_of};
 
 /// It reads as an entry of the expiry index that is never due, for a key with the prefix of space 0.
 /// No key has that prefix, so it is never a real entry.

@@ -28,7 +28,7 @@ pub(crate) fn take<'a>(bytes: &mut &'a [u8]) -> Option<Pair<'a>> {
 }
 
 /// The size of the pair at the front of `bytes`, if it is plain at a glance that its name sorts
-/// before any with this [`head`](crate::mvcc::tree::head). What follows a short name can only hide that.
+/// before any with this [`head`](crate::mvcc::rows::head). What follows a short name can only hide that.
 #[inline(always)]
 pub(crate) fn size_if_before(bytes: &[u8], head: u64) -> Option<usize> {
     let [name_len @ ..0x80, value_len @ ..0x80, front @ ..] = *bytes.first_chunk::<10>()? else {

@@ -11,17 +11,16 @@ use abreast_view::prefetch::Intent;
 use abreast_view::{Expiry, HEADER, HashedKey};
 use arrayvec::ArrayVec;
 
-use crate::Shared;
 use crate::cache::resolved;
-use crate::expiry::{self, IndexShard};
-use crate::key::{Key, Tag, shard_of};
+use crate::key::{IndexShard, Key, Tag, shard_of};
 use crate::mvcc::burst::Burst;
 use crate::mvcc::lock::ReadGuard;
 use crate::mvcc::lock_free::LockFree;
+use crate::mvcc::rows;
 use crate::mvcc::shard::Shard;
 use crate::mvcc::trail::{Goal, Trails};
-use crate::mvcc::tree;
 use crate::mvcc::versions::Stored;
+use crate::{Shared, expiry};
 
 /// Enough to keep memory busy, and few enough to stay in the nearest cache until they are used.
 const MOST_OBJECTS: usize = 64;
@@ -122,7 +121,7 @@ impl<'a> GroupPrefetch<'a> {
 
     /// Adds a member of a key, or the place where a scan will start. The key is added first.
     pub fn add_member(&mut self, key: HashedKey<'_>, field: &[u8]) {
-        let (key, head) = (Key::from(key), tree::head(field));
+        let (key, head) = (Key::from(key), rows::head(field));
         if self.last_collection.0 != key.hash {
             self.last_collection = (key.hash, is_recent(!key.hash));
         }

@@ -15,7 +15,6 @@ use smallvec::SmallVec;
 
 use crate::mvcc::burst::Burst;
 use crate::mvcc::prefix::Prefix;
-use crate::mvcc::tree::head;
 use crate::mvcc::{pair, steps};
 
 /// About the size of most rows.
@@ -443,4 +442,17 @@ fn with_scratch<T>(work: impl FnOnce(&mut Vec<u8>) -> T) -> T {
     scratch.shrink_to(64 << 10);
     SCRATCH.set(scratch);
     result
+}
+
+/// A field's first eight bytes, with zeros for any that it lacks. Fields that differ in their
+/// heads sort as their heads do.
+#[inline]
+pub(crate) fn head(field: &[u8]) -> u64 {
+    // Two loads that overlap, where a loop's end would be mispredicted.
+    let front = &field[..field.len().min(8)];
+    let Some((first, last)) = front.first_chunk().zip(front.last_chunk()) else {
+        return u64::from_be_bytes(std::array::from_fn(|at| field.get(at).copied().unwrap_or(0)));
+    };
+    let [first, last] = [first, last].map(|half| u64::from(u32::from_be_bytes(*half)));
+    first << 32 | last << (8 * (8 - front.len()))
 }

@@ -23,7 +23,7 @@ const FEW_CHILDREN: usize = 8;
 pub(crate) enum Goal {
     /// A header, to be replaced by a version with this many bytes of key and value.
     Replace(usize),
-    /// The page of a field with this [`head`](crate::mvcc::tree::head).
+    /// The page of a field with this [`head`](crate::mvcc::rows::head).
     Member(u64),
     /// The same, to be written.
     Insert(u64),

@@ -10,8 +10,8 @@ use abreast_view::{
 
 use super::Transaction;
 use crate::databases::counts;
-use crate::expiry::{self, Entry, IndexShard};
-use crate::key::{Cursor, Key};
+use crate::expiry::{self, Entry};
+use crate::key::{Cursor, IndexShard, Key};
 use crate::mvcc::pages::Window;
 use crate::txn::overlay::Overlay;
 use crate::{IoMode, Reservation, Versioned};
