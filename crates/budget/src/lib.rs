@@ -35,6 +35,7 @@ mod account;
 mod cpu;
 mod crowding;
 mod eviction;
+mod log_limit;
 pub mod priority;
 mod queue;
 mod tracker;
@@ -48,6 +49,7 @@ pub use account::Account;
 pub use cpu::{give_way_if_slow, limit_cpu, long_step, step, thread_cpu_time};
 pub use crowding::ThreadWait;
 pub use eviction::{EvictionTimer, Verdict};
+pub use log_limit::LogLimit;
 pub use tracker::{Charge, admit, check, reserve};
 
 use crate::crowding::Crowding;

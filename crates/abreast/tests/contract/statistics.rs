@@ -172,6 +172,26 @@ fn an_operators_commands_leave_one_line_each_in_the_log() {
 }
 
 #[test]
+fn a_flood_of_one_command_is_counted_in_the_log_and_hides_no_other() {
+    let cluster = Cluster::start(2);
+    let (primary, mut client) = (cluster.primary(), cluster.connect_primary());
+    client.pipeline(&[&["MULTI"][..], &["FLUSHDB"; 30], &["EXEC"]].concat().repeat(100));
+    assert_eq!(client.ask("SWAPDB 0 1"), "OK");
+    let mut sent = 3000;
+    wait_until("a later flush is logged", || {
+        sent += 1;
+        assert_eq!(client.ask("FLUSHDB SYNC"), "OK");
+        cluster.log(primary).contains(r#""FLUSHDB" "SYNC""#)
+    });
+    let log = cluster.log(primary);
+    assert!(log.contains(r#"command="SWAPDB""#));
+    let counts = log.split(' ').filter_map(|word| word.strip_prefix("dropped="));
+    let dropped: usize = counts.map(|count| count.parse::<usize>().unwrap()).sum();
+    assert!(dropped > 0);
+    assert_eq!(log.matches(r#"command="FLUSHDB""#).count() + dropped, sent);
+}
+
+#[test]
 fn replies_can_be_turned_off_and_the_writes_still_count() {
     let cluster = Cluster::start(2);
     let mut client = cluster.connect_primary();

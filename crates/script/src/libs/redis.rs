@@ -1,8 +1,9 @@
 //! The `redis` table.
 
-use std::time::{Duration, Instant};
+use std::sync::LazyLock;
+use std::time::Instant;
 
-use abreast_budget::Charge;
+use abreast_budget::{Charge, LogLimit};
 use abreast_resp::{Protocol, Reply};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -12,8 +13,8 @@ use crate::libs::{add, format_general};
 use crate::vm::{Error, Index, Lua, Result, Value};
 use crate::{REDIS_VERSION, Sha, quoted};
 
-/// How many lines a second all scripts together may log.
-const LOG_LINES_A_SECOND: u32 = 100;
+/// All scripts share it.
+static LOG_LIMIT: LazyLock<Mutex<LogLimit>> = LazyLock::new(Mutex::default);
 
 pub(super) fn open(lua: &mut Lua<'_>, table: Index) -> Result {
     add_basics(lua, table)?;
@@ -188,7 +189,8 @@ fn log(lua: &mut Lua<'_>) -> Result<usize> {
         Ok(_) => return raise(lua, "Invalid debug level."),
         Err(_) => return raise(lua, "First argument must be a number (log level)."),
     };
-    if (level < 2 && !tracing::enabled!(tracing::Level::DEBUG)) || !may_log() {
+    let is_wanted = level >= 2 || tracing::enabled!(tracing::Level::DEBUG);
+    if !is_wanted || LOG_LIMIT.lock().admit(Instant::now()).is_none() {
         return Ok(0);
     }
     let words = (2..=lua.argument_count().min(32)).filter_map(|nth| lua.string_argument(nth).ok());
@@ -201,14 +203,4 @@ fn log(lua: &mut Lua<'_>) -> Result<usize> {
         _ => tracing::debug!(?text, "a script logged"),
     }
     Ok(0)
-}
-
-fn may_log() -> bool {
-    /// When the current second began, and the lines since.
-    static LOGGED: Mutex<Option<(Instant, u32)>> = Mutex::new(None);
-    let mut logged = LOGGED.lock();
-    logged.take_if(|(since, _)| since.elapsed() > Duration::from_secs(1));
-    let (_, lines) = logged.get_or_insert_with(|| (Instant::now(), 0));
-    *lines += 1;
-    *lines <= LOG_LINES_A_SECOND
 }

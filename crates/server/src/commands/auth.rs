@@ -1,8 +1,13 @@
 //! Signing in, and what each role may then do.
 
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use abreast_budget::LogLimit;
 use abreast_commands::{Access, Command, Database, Permission, ServerCommand};
 use abreast_resp::Reply;
 use abreast_security::{DEFAULT_USER, Role};
+use parking_lot::Mutex;
 
 use crate::client::Client;
 use crate::client::request::Request;
@@ -45,8 +50,15 @@ impl Client {
 
     /// Leaves a line in the node's log, which says who has sent a `quoted` command.
     pub(crate) fn log_command(&self, database: Database, quoted: &str) {
+        /// One for each command's name, so that a flood of one command hides no other.
+        static LIMITS: Mutex<BTreeMap<String, LogLimit>> = Mutex::new(BTreeMap::new());
+        let name = quoted.split(' ').next().unwrap_or_default().to_ascii_lowercase();
+        let Some(dropped) = LIMITS.lock().entry(name).or_default().admit(Instant::now()) else {
+            return;
+        };
+        let dropped = (dropped > 0).then_some(dropped);
         let (user, client, db) = (self.user(), self.entry.address, database.number());
-        tracing::info!(user, %client, db, command = %quoted, "an operator's command");
+        tracing::info!(dropped, user, %client, db, command = %quoted, "an operator's command");
     }
 
     /// Whether this client may run `command`. Every command passes here, also inside `AT`, and when
