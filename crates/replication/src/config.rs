@@ -1,14 +1,11 @@
 //! The one value that the coordinator holds.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
-use std::str::FromStr;
 
 use abreast_log::{Epoch, EpochId, Mark, Position};
-use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
-use crate::{FormatLevel, History, LogId, Placement, Recovery, Stamp, Zone};
+use crate::{FormatLevel, History, LogId, Name, Placement, Recovery, Stamp, Zone};
 
 /// Of how many of the latest epochs the coordinator keeps the ids.
 const REMEMBERED_EPOCHS: u64 = 64;
@@ -21,46 +18,6 @@ const REMEMBERED_FLOORS: usize = 64;
 
 /// How many accepted losses it keeps apart. Earlier ones count as one with the oldest of them.
 const REMEMBERED_LOSSES: usize = 64;
-
-/// A member's name. Made with `parse`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Name(ArrayString<63>);
-
-/// A string that cannot be a [`Name`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a name is 1 to 63 letters, digits, dots, dashes and underscores")]
-pub struct NameError;
-
-impl Name {
-    /// The name as it was given.
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-}
-
-impl FromStr for Name {
-    type Err = NameError;
-
-    fn from_str(name: &str) -> Result<Self, NameError> {
-        let allowed = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
-        if name.is_empty() || !name.chars().all(allowed) {
-            return Err(NameError);
-        }
-        ArrayString::from(name).map(Self).map_err(|_| NameError)
-    }
-}
-
-impl fmt::Display for Name {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&self.0)
-    }
-}
-
-impl fmt::Debug for Name {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&self.0)
-    }
-}
 
 /// One run of one process: the [`Config::version`] with which it announced its start. So no two
 /// processes share one, and the later has the higher.

@@ -43,6 +43,7 @@ mod io;
 mod level;
 mod message;
 mod mutation;
+mod name;
 pub mod named;
 mod node;
 mod placement;
@@ -52,13 +53,14 @@ mod status;
 mod timing;
 
 pub use command::{Command, CommandError};
-pub use config::{AcceptedLoss, Config, Edition, Incarnation, Member, Name, NameError};
+pub use config::{AcceptedLoss, Config, Edition, Incarnation, Member};
 pub use history::{History, LogId, Stamp};
 pub use io::{Halt, Input, Install, Output, Search, Seen, Start, StorePace};
 pub use level::{FormatLevel, LevelError, SupportedLevels};
 pub use message::{Envelope, StreamId};
 #[cfg(feature = "weakenings")]
 pub use mutation::Mutation;
+pub use name::{Name, NameError};
 pub use node::Node;
 pub use placement::{Placement, Zone, ZoneRisk};
 pub use readings::{BackupReadings, DiskTimes, Probe, Readings, Reason};

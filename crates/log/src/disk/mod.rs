@@ -26,6 +26,7 @@
 mod file;
 mod format;
 mod joining;
+mod outline;
 mod recover;
 mod remains;
 mod remnant;
@@ -45,8 +46,9 @@ use parking_lot::Mutex;
 
 use self::file::BlockFile;
 use self::format::Layout;
+pub use self::outline::{Ending, Outline};
 pub use self::recover::end_at_damage;
-pub use self::remains::{Ending, Finds, Outline, save_finds};
+pub use self::remains::{Finds, save_finds};
 pub use self::remnant::Remnant;
 use self::spares::Spares;
 pub use self::writer::Writer;
