@@ -8,7 +8,7 @@ use abreast_resp::{MOST_LISTED_ARGS, Reply};
 use abreast_view::{Direction, View};
 
 use super::answer;
-use crate::args::{self, Rest, at_least, integer, keyword, multi_pop, pop_count, span, value};
+use crate::args::{self, Rest, at_least, integer, keyword, pop_count, span, value};
 use crate::failure::{NO_SUCH_KEY, Outcome, SYNTAX, arity, error};
 use crate::layout::{Head, Key, Kind, List, Rows};
 use crate::request::Args;
@@ -127,14 +127,7 @@ fn pop_one_key(view: &mut dyn View, args: &Args, end: Direction, reply: &mut Rep
 }
 
 pub(crate) fn lmpop(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-    let (keys, end, count) = multi_pop(args, end)?;
-    for key in args.keys(keys) {
-        if pop_named(view, key, end, count, reply)? {
-            return Ok(());
-        }
-    }
-    reply.null_array();
-    Ok(())
+    super::pop_from_first(view, args, reply, end, pop_named)
 }
 
 /// If the list has elements, replies with its name and pops into an array. Says whether it had any.

@@ -29,13 +29,34 @@ pub(crate) mod strings;
 mod wipe;
 
 use abreast_resp::{Protocol, Reply};
+use abreast_view::{Direction, View};
 
+use crate::args::multi_pop;
 use crate::failure::Outcome;
-use crate::layout::{Kind, Rows, Score};
+use crate::layout::{Key, Kind, Rows, Score};
+use crate::request::Args;
 
 /// Replies with a count or a yes or no, as most commands end.
 fn answer(reply: &mut Reply, count: impl Into<usize>) -> Outcome {
     reply.integer(count.into() as i64);
+    Ok(())
+}
+
+/// `LMPOP` and `ZMPOP`, which pop from the first of their keys that is not empty.
+fn pop_from_first(
+    view: &mut dyn View,
+    args: &Args,
+    reply: &mut Reply,
+    parse_end: fn(&[u8]) -> Outcome<Direction>,
+    pop: fn(&mut dyn View, Key, Direction, usize, &mut Reply) -> Outcome<bool>,
+) -> Outcome {
+    let (keys, end, count) = multi_pop(args, parse_end)?;
+    for key in args.keys(keys) {
+        if pop(view, key, end, count, reply)? {
+            return Ok(());
+        }
+    }
+    reply.null_array();
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::maps::{ZSET, open};
 use super::{Shown, answer};
-use crate::args::{self, Words, float, keyword, multi_pop, pop_count};
+use crate::args::{self, Words, float, keyword, pop_count};
 use crate::failure::{MEMBER_TOO_LONG, Outcome, SYNTAX, arity, error};
 use crate::layout::{Interval, Key, Kind, Map, Rows, Score, Selection};
 use crate::limits::sizes;
@@ -214,14 +214,7 @@ pub(super) fn end(arg: &[u8]) -> Outcome<Direction> {
 }
 
 pub(crate) fn zmpop(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-    let (keys, from, count) = multi_pop(args, end)?;
-    for key in args.keys(keys) {
-        if pop_named(view, key, from, count, reply)? {
-            return Ok(());
-        }
-    }
-    reply.null_array();
-    Ok(())
+    super::pop_from_first(view, args, reply, end, pop_named)
 }
 
 /// If the set has members, replies with its name and pops into an array. Says whether it had any.

@@ -20,6 +20,12 @@ pub struct Misses {
     bytes_read: usize,
 }
 
+impl Reader<'_> {
+    pub(crate) fn into_misses(self) -> Misses {
+        Misses::new(self.missed, self.bytes_read)
+    }
+}
+
 impl Misses {
     pub(super) fn new(lookups: Vec<(Lookup, Position)>, bytes_read: usize) -> Self {
         let mut misses = Self::default();
