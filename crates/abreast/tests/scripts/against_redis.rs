@@ -3,11 +3,11 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
-use std::process::{Child, Command, Stdio};
 
+use abreast_test_redis::RedisServer;
 use rand::prelude::*;
 
-use crate::common::{Cluster, eventually};
+use crate::common::Cluster;
 
 const END: &[u8] = b"$7\r\nthe end\r\n";
 
@@ -16,7 +16,7 @@ struct Pair {
     ours: TcpStream,
     theirs: UnixStream,
     differences: Vec<String>,
-    redis: Child,
+    _redis: RedisServer,
     _cluster: Cluster,
 }
 
@@ -48,14 +48,10 @@ fn exchange(socket: &mut (impl Read + Write), words: &[&[u8]]) -> Vec<u8> {
 impl Pair {
     fn start() -> Self {
         let cluster = Cluster::start(2);
-        let mut redis = Command::new("redis-server");
-        redis.args(["--port", "0", "--save", "", "--unixsocket", "redis.socket"]);
-        let redis = redis.current_dir(cluster.dir()).stdout(Stdio::null()).spawn();
-        let redis = redis.expect("redis-server is installed");
-        let socket = cluster.dir().join("redis.socket");
-        let theirs = eventually("Redis listens", || UnixStream::connect(&socket).ok());
+        let redis = RedisServer::start(None::<&str>, None).expect("Redis starts");
+        let theirs = redis.connect();
         let ours = cluster.connect_primary().socket().try_clone().unwrap();
-        Self { ours, theirs, differences: Vec::new(), redis, _cluster: cluster }
+        Self { ours, theirs, differences: Vec::new(), _redis: redis, _cluster: cluster }
     }
 
     fn compare(&mut self, words: &[&[u8]]) {
@@ -71,12 +67,6 @@ impl Pair {
     fn assert_same(&self) {
         let shown = &self.differences[..self.differences.len().min(80)];
         assert!(shown.is_empty(), "{} differ:\n{}", self.differences.len(), shown.join("\n"));
-    }
-}
-
-impl Drop for Pair {
-    fn drop(&mut self) {
-        _ = self.redis.kill().and_then(|()| self.redis.wait());
     }
 }
 

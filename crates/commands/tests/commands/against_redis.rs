@@ -2,51 +2,30 @@
 
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
-use std::process::{Child, Command as Process, Stdio};
-use std::time::{Duration, Instant};
 
 use crate::common::{Local, Remote, Target, Value};
 use abreast_commands::limits::{Sizes, sizes};
 use abreast_commands::{Access, Classes, Command, Notification};
 use abreast_log::Event;
 use abreast_resp::Protocol;
+use abreast_test_redis::RedisServer;
 use rand::prelude::*;
 
 const SEEDS: u64 = 60;
 const REQUESTS: usize = 1620;
 
 pub(crate) struct Redis {
-    process: Child,
     pub(crate) client: Remote<UnixStream>,
-    folder: tempfile::TempDir,
+    server: RedisServer,
 }
 
 impl Redis {
     pub(crate) fn start() -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        let process = Process::new("redis-server")
-            .args(["--port", "0", "--save", "", "--unixsocket", "socket"])
-            // With these, approximate trimming removes the same entries.
-            .args(["--stream-node-max-bytes", "0", "--stream-node-max-entries"])
-            .arg(sizes().stream_chunk.to_string())
-            .env("LC_ALL", "C")
-            .current_dir(folder.path())
-            .stdout(Stdio::null())
-            .spawn()
-            .expect("redis-server is installed");
-        let started = Instant::now();
-        let stream = std::iter::repeat_with(|| {
-            std::thread::sleep(Duration::from_millis(10));
-            UnixStream::connect(folder.path().join("socket"))
-        })
-        .find(|attempt| attempt.is_ok() || started.elapsed() > Duration::from_secs(60));
-        Self { process, client: Remote::new(stream.unwrap().unwrap()), folder }
-    }
-}
-
-impl Drop for Redis {
-    fn drop(&mut self) {
-        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+        // With these, approximate trimming removes the same entries.
+        let entries = sizes().stream_chunk.to_string();
+        let options = ["--stream-node-max-bytes", "0", "--stream-node-max-entries", &entries];
+        let server = RedisServer::start(options, None).expect("Redis starts");
+        Self { client: Remote::new(server.connect()), server }
     }
 }
 
@@ -347,8 +326,7 @@ fn replies_match_after_long_histories() {
 #[test]
 fn keyspace_notifications_match() {
     let mut redis = Redis::start();
-    let mut listener =
-        Remote::new(UnixStream::connect(redis.folder.path().join("socket")).unwrap());
+    let mut listener = Remote::new(redis.server.connect());
     redis.client.line("config set notify-keyspace-events KEAn");
     listener.line("psubscribe __key*");
     let (mut ours, mut failures, mut count) = (Local::at_present(), Vec::new(), 0);

@@ -1,14 +1,14 @@
 //! The whole generator against real `redis-server` processes.
 
 use std::net::{SocketAddr, TcpListener};
-use std::process::{Child, Command, ExitCode, Stdio};
+use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use abreast_security::Credentials;
+use abreast_test_redis::RedisServer;
 use clap::Parser;
-use tempfile::TempDir;
 
 use crate::load::control::{Control, Value};
 use crate::load::phase::Generator;
@@ -24,42 +24,27 @@ fn signed(password: &str) -> Option<Credentials> {
 }
 
 struct Redis {
-    process: Child,
     address: SocketAddr,
-    _dir: TempDir,
+    _server: RedisServer,
 }
 
 impl Redis {
-    /// Another test may take the port first, and its server must not be mistaken for this one.
+    /// Another test may take the port first.
     fn start(primary: Option<&Redis>) -> Self {
-        (0..10).find_map(|_| Self::spawn(primary).once_listening()).expect("redis-server starts")
+        (0..10).find_map(|_| Self::spawn(primary)).expect("redis-server starts")
     }
 
-    fn once_listening(mut self) -> Option<Self> {
-        let its_own = format!("process_id:{}\r", self.process.id());
-        while self.process.try_wait().unwrap().is_none() {
-            if self.call("INFO server").is_ok_and(|info| info.text().contains(&its_own)) {
-                return Some(self);
-            }
-            thread::sleep(PAUSE);
-        }
-        None
-    }
-
-    fn spawn(primary: Option<&Redis>) -> Self {
+    fn spawn(primary: Option<&Redis>) -> Option<Self> {
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        let dir = TempDir::new().unwrap();
         let mut options = format!(
-            "--port {} --bind 127.0.0.1 --requirepass {PASSWORD} --masterauth {PASSWORD} \
+            "--port {} --requirepass {PASSWORD} --masterauth {PASSWORD} \
              --repl-diskless-sync-delay 0",
             address.port()
         );
         if let Some(primary) = primary {
             options += &format!(" --replicaof 127.0.0.1 {}", primary.address.port());
         }
-        let mut command = Command::new("redis-server");
-        command.args(options.split(' ')).current_dir(&dir).stdout(Stdio::null());
-        Self { process: command.spawn().expect("redis-server is installed"), address, _dir: dir }
+        Some(Self { address, _server: RedisServer::start(options.split(' '), None)? })
     }
 
     fn call(&self, command: &str) -> anyhow::Result<Value> {
@@ -85,13 +70,6 @@ impl Redis {
         }
         let line = format!("load {} --warmup 0 {options}", self.address);
         Args { credentials: signed(PASSWORD), ..Line::parse_from(line.split(' ')).args }
-    }
-}
-
-impl Drop for Redis {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
     }
 }
 
