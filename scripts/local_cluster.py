@@ -23,6 +23,8 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     option = parser.add_argument
     option("--memory", default="256MiB", help="of each node")
     option("--zones", default="a,a,b,c", help="of each node; the first is the primary")
+    # Off by default, since it needs etcd installed. Turn it on to count etcd's own election in the loss
+    # of a zone. See journal/decisions/switches.md.
     option("--etcd", action="store_true", help="use etcd, with its leader in the primary's zone")
     option("--node-options", default="", help="more for `abreast node`")
     option("--port", type=int, default=17000)

@@ -26,7 +26,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         node: Target,
         // Off by default, since people read the usual output. Turn it on for a script. It has no
-        // gain to measure, and no journal entry covers it.
+        // gain to measure. See journal/decisions/switches.md.
         /// Print it as one line of JSON.
         #[arg(long)]
         json: bool,

@@ -8,13 +8,14 @@ use tracing_subscriber::EnvFilter;
 #[derive(Debug, clap::Args)]
 pub(crate) struct Logging {
     // `debug` is off by default, to keep the log short. Turn it on for one crate while looking into
-    // a fault, for more detail. Neither gain nor cost was measured, and no journal entry covers it.
+    // a fault, for more detail. Neither gain nor cost was measured. See
+    // journal/decisions/switches.md.
     /// What to log: error, warn, info or debug, or by crate, as in info,abreast_server=debug.
     #[arg(long, value_name = "FILTER", default_value = "info", env = "ABREAST_LOG")]
     log: String,
     // `json` is off by default, since text is easier to read at a terminal. Turn it on where a
-    // program collects the log: every line can then be parsed. No gain was measured, and no journal
-    // entry covers it.
+    // program collects the log: every line can then be parsed. No gain was measured. See
+    // journal/decisions/switches.md.
     /// How to write it. JSON is one object a line.
     #[arg(long, value_name = "FORMAT", default_value = "text", env = "ABREAST_LOG_FORMAT")]
     log_format: Format,

@@ -117,6 +117,9 @@ pub(crate) struct Args {
     /// The most a second, as primary, to send to a node that is being rebuilt. It sends less if writes would be delayed.
     #[arg(long, value_name = "SIZE", default_value = "1GiB", env = "ABREAST_REBUILD_RATE")]
     rebuild_rate: ByteSize,
+    // Off until the log has had a consumer, since every node would pay for it in disk space. It
+    // lets a consumer resume after an absence. Set it to the log that is written during the longest
+    // absence to be survived. See journal/decisions/change-feed.md.
     /// How much log to keep for CHANGES and `backup --follow`, while the disk has room [default: 1GiB, from their first use on]
     #[arg(long, value_name = "SIZE", env = "ABREAST_KEEP_LOG")]
     keep_log: Option<ByteSize>,

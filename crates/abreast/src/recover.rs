@@ -18,6 +18,9 @@ pub(crate) struct Args {
     #[arg(long, value_name = "NAME=HOST:PORT,…", env = "ABREAST_MEMBERS")]
     #[arg(value_delimiter = ',', value_parser = crate::parse_member)]
     members: Vec<(String, String)>,
+    // Off by default, since it restarts every node for nothing if the value is sound. It keeps a
+    // rollback that no node has noticed from electing a primary that lacks saved writes. Turn it on
+    // if etcd is known to have been rolled back. See journal/decisions/coordinator-recovery.md.
     /// Recover even if the value shows no sign of being out of date. Every node restarts.
     #[arg(long)]
     force: bool,

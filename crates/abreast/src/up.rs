@@ -33,6 +33,9 @@ pub(crate) struct Args {
     /// The first node's client port. The others follow it.
     #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..65_000))]
     port: u16,
+    // Off by default, since it is one more port for each node. Set it to try an application that
+    // was written for Redis Cluster. There is no gain in speed to measure. See
+    // journal/decisions/cluster-port.md.
     /// The first node's port for Redis Cluster's clients. The others follow it [default: none]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..65_000))]
     cluster_port: Option<u16>,

@@ -92,6 +92,9 @@ pub struct Catalog {
     moves: [u32; Database::COUNT],
     /// Whether any key may lie outside space 0. If not, the log's totals are those of space 0.
     pub has_prefixed_keys: bool,
+    // Off by default, as in Redis, since every event is added to the log whether or not anybody
+    // listens. Turn on the classes that an application subscribes to, such as `Ex` for a session
+    // store, which then need not poll. See journal/decisions/keyspace-notifications.md.
     /// The bits of `notify-keyspace-events`.
     pub notifications: u32,
     /// The import that has made every write since there were no keys, as the hash of its name.

@@ -30,9 +30,15 @@ pub(crate) struct Args {
     source: SourceArgs,
     #[command(flatten)]
     node: Target,
+    // Off by default, since the command then runs until it is stopped. Turn it on to move from a
+    // Redis that is in use: its writers then stop only for the cut-over, which took 0.85 s with 5
+    // million keys, and not for the whole copy. See journal/decisions/import-and-export.md.
     /// After the copy, stay a replica of the source and show the lag, until Ctrl-C.
     #[arg(long)]
     follow: bool,
+    // This and `--flush` are off by default, since they destroy data. They let an import go into a
+    // cluster that has some of its keys, so turn one on to import again after a rehearsal. There is
+    // no gain in speed to measure. See journal/decisions/import-and-export.md.
     /// Overwrite the keys and libraries that the cluster already has. Without this, such a key is an error.
     #[arg(long)]
     replace: bool,

@@ -52,7 +52,8 @@ pub struct Args {
     /// queues, pubsub and server
     #[arg(long, value_delimiter = ',', default_value = "", hide_default_value = true)]
     only: Vec<String>,
-    // Off by default, since the server may have data. Turn it on for one that is only for benchmarks.
+    // Off by default, since the server may have data. Turn it on for one that is only for benchmarks,
+    // to time flushes and notifications too. See journal/decisions/switches.md.
     /// Also time the family "server", which empties databases 14 and 15 and resets notify-keyspace-events
     #[arg(long)]
     destructive: bool,
@@ -66,7 +67,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', default_value = "128", value_parser = value_parser!(u16).range(1..=4096))]
     pipeline: Vec<u16>,
     // Off by default, since people read the usual output. Turn it on for a script. It has no gain
-    // to measure, and no journal entry covers it.
+    // to measure. See journal/decisions/switches.md.
     /// End with the results as one line of JSON
     #[arg(long)]
     json: bool,

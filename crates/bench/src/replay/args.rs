@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..))]
     pub(super) replay_threads: u16,
     // Off by default, since people read the usual output. Turn it on for a script. It has no gain
-    // to measure, and no journal entry covers it.
+    // to measure. See journal/decisions/switches.md.
     /// Print the results as one line of JSON
     #[arg(long)]
     pub(super) json: bool,

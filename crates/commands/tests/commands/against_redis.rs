@@ -372,8 +372,8 @@ fn keyspace_notifications_match() {
 }
 
 // Off by default, since it empties a cluster. It checks the server and the real store too, so run
-// it after a change to those. That gain was not measured. No journal entry covers it; see
-// docs/compatibility.md.
+// it after a change to those. That gain was not measured. See docs/compatibility.md and
+// journal/decisions/switches.md.
 #[test]
 #[ignore = "needs SERVER, the HOST:PORT of a primary that it may empty"]
 fn replies_match_from_a_running_cluster() {

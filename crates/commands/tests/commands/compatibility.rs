@@ -97,8 +97,8 @@ fn sort(json: &mut Json) {
 }
 
 // Off by default, since the cases are not part of this project. It adds 350 of them, with SERVER,
-// so run it after a change to a command's replies. No journal entry covers it; see
-// docs/compatibility.md.
+// so run it after a change to a command's replies. See docs/compatibility.md and
+// journal/decisions/switches.md.
 #[test]
 #[ignore = "needs CASES, the path of outside data"]
 fn the_applicable_cases_pass() {

@@ -7,7 +7,7 @@ use abreast_commands::{Args, Command, Context, Permission, reference_page};
 fn the_reference_page_is_current() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/commands.md");
     // Off by default, since the test could then never fail. Set it to write the page again after a
-    // change to the table. It has no gain to measure, and no journal entry covers it.
+    // change to the table. It has no gain to measure. See journal/decisions/switches.md.
     if std::env::var_os("UPDATE_DOCS").is_some() {
         std::fs::write(path, reference_page()).unwrap();
     }

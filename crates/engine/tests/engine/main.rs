@@ -256,7 +256,7 @@ fn compare(backend: &dyn Backend, seed: u64) {
 
 fn compare_with_many_seeds(backend: &dyn Backend) {
     // Off by default, to keep the test short. Set it for a longer search after a change here. That
-    // gain was not measured, and no journal entry covers it.
+    // gain was not measured. See journal/decisions/switches.md.
     let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
     std::thread::scope(|scope| {
         for first in 0..8 {

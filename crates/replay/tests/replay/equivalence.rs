@@ -134,7 +134,7 @@ fn check(
 proptest::proptest! {
     #![proptest_config(ProptestConfig {
         // Off by default, to keep the test short. Set it for a longer search after a change here.
-        // That gain was not measured, and no journal entry covers it.
+        // That gain was not measured. See journal/decisions/switches.md.
         cases: std::env::var("SEEDS").map_or(24, |seeds| seeds.parse().unwrap()),
         max_shrink_iters: 0,
         failure_persistence: None,

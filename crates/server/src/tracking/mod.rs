@@ -7,6 +7,10 @@
 //! An invalidation goes to the client's mailbox, and leaves it once its write is readable. So a client
 //! that reads the key again finds the new value. Where the node cannot tell what has changed, it
 //! invalidates everything. It may tell a client too much, and never too little.
+//!
+//! It is off until a connection sends `CLIENT TRACKING ON`, since each tracked read takes the table's
+//! lock. A client with a cache turns it on, and saves a round trip for each read that hits.
+//! See journal/decisions/client-tracking.md.
 
 pub(crate) mod broadcast;
 pub(crate) mod commands;

@@ -259,7 +259,7 @@ fn fall_behind(seed: u64) {
 #[test]
 fn small_checkpoints_that_pile_up_are_taken_together_and_keep_their_digests() {
     // Off by default, to keep the test short. Set it for a longer search after a change here. That
-    // gain was not measured, and no journal entry covers it.
+    // gain was not measured. See journal/decisions/switches.md.
     let seeds = std::env::var("SEEDS").map_or(16, |seeds| seeds.parse().unwrap());
     std::thread::scope(|scope| {
         for first in 0..8 {
@@ -317,7 +317,7 @@ fn matches_a_plain_map_when_the_engine_answers_scans_in_small_parts() {
 
 fn compare_seeds(backend: &dyn Backend) {
     // Off by default, to keep the test short. Set it for a longer search after a change here. That
-    // gain was not measured, and no journal entry covers it.
+    // gain was not measured. See journal/decisions/switches.md.
     let seeds = std::env::var("SEEDS").map_or(16, |seeds| seeds.parse().unwrap());
     let fills: u64 = std::thread::scope(|scope| {
         let share =

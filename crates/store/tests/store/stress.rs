@@ -195,7 +195,7 @@ fn the_sum_never_changes() {
     open_accounts(&nodes[0].store, sequencer);
     let (stop, started) = (&AtomicBool::new(false), Instant::now());
     // Off by default, to keep the test short. Set it for a longer search after a change here. That
-    // gain was not measured, and no journal entry covers it.
+    // gain was not measured. See journal/decisions/switches.md.
     let at_least = std::env::var("STRESS_SECONDS").map_or(0, |seconds| seconds.parse().unwrap());
     let mut checkpoints = 0;
     std::thread::scope(|scope| {
