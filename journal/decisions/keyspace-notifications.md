@@ -22,5 +22,4 @@ One difference stays: a `BITFIELD` whose writes all fail may still lengthen its 
 
 ## What was left
 
-`keymiss` is refused. A miss is a read, often on a backup, so it has no record to go in. Accepting the letter and staying silent would be worse than the error.
 A key that `SORT … BY` or `GET` finds expired is deleted with no `expired` event, since the rules see only keys that the request names.

@@ -1,4 +1,11 @@
-//! The command line.
+//! The `abreast` program, which runs a node and every tool that goes with it.
+//!
+//! | modules | job |
+//! | --- | --- |
+//! | `node`, `repair`, `up` | run one node, restart it after damage, or run a cluster on this machine |
+//! | `admin`, `recover`, `backup`, `migrate` | an operator's commands, most of which reach a node through `target` and `access` |
+//! | `config`, `logging`, `security`, `reload` | options, and reloading secrets and certificates |
+//! | `allocator`, `resident`, `cgroup`, `machine` | the process's memory, and what the machine offers |
 
 mod access;
 mod admin;

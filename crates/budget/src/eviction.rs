@@ -74,7 +74,7 @@ pub enum Verdict {
     Small,
     /// It may stay, and must be reviewed again by this time.
     StayUntil(Instant),
-    /// The same, but it must [leave the queue](Account::leave_queue).
+    /// As `StayUntil`, but it must [leave the queue](Account::leave_queue).
     LosesTurn(Instant),
     /// It must free what it keeps. For what it cannot free at once, its time begins again.
     Evicted,

@@ -12,7 +12,7 @@ use crate::{Budget, FREE_BYTES, Holding, OverBudget, to_draw};
 struct Tracker {
     /// None between requests.
     budget: Cell<Option<&'static Budget>>,
-    /// That of the request's account, with all that the request has drawn.
+    /// What the request's account holds, with all that the request has drawn.
     holding: Cell<Holding>,
     limit: Cell<usize>,
     used: Cell<usize>,

@@ -1,9 +1,8 @@
 //! One node of a cluster: `abreast-replication`'s state machine on real sockets, threads and disks.
 //!
-//! The state machine sits behind one lock, in `driver`. Whichever thread has news has the driver
-//! tell the machine, and carry out what it answers, on that same thread.
-//! Nothing waits for a disk or a socket under
-//! that lock. So a write changes threads only where it changes machines, or goes two ways at once:
+//! The state machine is behind one mutex, in `driver`. A thread that has an input takes the mutex,
+//! passes the input on, and carries out the outputs itself. Nothing waits for a disk or a socket while
+//! it holds the mutex. This keeps a write's hand-offs between threads few:
 //!
 //! ```text
 //! primary                                              backup
@@ -20,14 +19,15 @@
 //! | sealer | `primary::group_commit`, `primary::pacing`, `primary::leadership` | closes batches on the primary |
 //! | compressor | `primary::group_commit` | packs large ones with the help of the packers, and adds them to the log |
 //! | log-writer | `wal::flush` | writes and syncs them |
-//! | one for each call made | `peers`, `primary::log_sender`, `transfer::send`, `peers::reverse_dial` | sends messages, the log, checkpoints; fetches those from a node that cannot call |
-//! | one for each call taken | `node::listener`, then `peers`, `backup::log_receiver`, `backup::relay`, `transfer::receive` or `admin::requests` | takes those, and an operator's requests |
+//! | one for each outgoing connection | `peers`, `primary::log_sender`, `transfer::send`, `peers::reverse_dial` | sends messages, the log, checkpoints; fetches those from a node that cannot call |
+//! | one for each incoming connection | `node::listener`, then `peers`, `backup::log_receiver`, `backup::relay`, `transfer::receive` or `admin::requests` | takes those, and an operator's requests |
 //! | replayer | `backup::replayer` | feeds committed batches to replay |
 //! | ticker | `driver`, `primary::admission`, `coordinator` | time, backpressure and the coordinator; it never waits for a disk |
+//! | scribe | `coordinator::watermark` | saves what the node has seen of its cluster |
 //! | chores | `node::maintenance` | measures the room on the disk, trims the log, and compares digests |
 //! | restorer | `recovery::log_repair` | looks for what damage has cost the log, while no primary can be elected |
 //! | auditor | `node::audit` | works out from the log whose digest is right, where they differ |
-//! | herald | `node::maintenance`, `node::handover` | tells the others its digests, and compares disks, whatever its own is doing |
+//! | herald | `node::maintenance`, `node::sensors` | sends digests to the peers, and measures this node for handovers, even while its disk hangs |
 //!
 //! Every thread reaches the driver through `runtime::shared`, and only `driver::lock` takes its lock. The
 //! driver imports none of the threads: `node` gives it the functions that start those which make calls.

@@ -37,7 +37,8 @@ pub struct Options {
     pub memory: u64,
     /// How a backup replays.
     pub replay: abreast_replay::Options,
-    /// The same on every node. Without one, whoever reaches the peer port is believed.
+    /// The secret that all nodes share. Without one, anybody who reaches the peer port counts as a
+    /// member.
     pub peer_secret: Option<Live<Secret>>,
     /// Without it, peers talk in the clear.
     pub peer_tls: Option<PeerTls>,

@@ -1,4 +1,4 @@
-//! What the server may do at present, in a form that costs next to nothing to check.
+//! Whether the node may serve reads and writes. It is kept in atomics, since every request checks it.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -17,7 +17,7 @@ use crate::{ClockTrust, ClusterClock, Moment, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
 const MAX_LAG: Duration = Duration::from_millis(1950);
-/// What is left of that when a lease ends.
+/// How long a primary's reads wait for a lapsed lease: `MAX_LAG` less the lease.
 const RENEWAL_WAIT: Duration = Duration::from_millis(1450);
 /// A few records of this size would use up the reserve for the log.
 const LARGE_RECORD_BYTES: usize = 4 << 20;
@@ -62,7 +62,8 @@ pub struct Progress {
     pub ended: bool,
 }
 
-/// One store in one role.
+/// What clients may use of a node: its store, in its present role of primary or backup. A new role
+/// or a new store ends the service, and the server asks the node for the next.
 pub struct Service {
     /// The data.
     pub store: Arc<Store>,
@@ -74,7 +75,7 @@ pub struct Service {
     pub sequencer: Option<Arc<Sequencer>>,
     /// When the lease or the freshness runs out, in nanoseconds of [`clock::now`].
     valid_until: AtomicU64,
-    /// There has been a pause since that was renewed.
+    /// The machine may have been paused since `valid_until` was set, so it cannot be trusted.
     is_void: AtomicBool,
     is_outvoted: Arc<AtomicBool>,
     ended: AtomicBool,
@@ -155,8 +156,8 @@ impl Service {
         self.may_log(1)
     }
 
-    /// The same for a wipe, which passes the backlog on a nearly full disk. That may be waiting for the
-    /// very room that the wipe will free. One is enough.
+    /// As [`Self::may_delete`], for a wipe, which passes the backlog on a nearly full disk. That
+    /// may be waiting for the very room that the wipe will free. One is enough.
     pub fn may_wipe(&self) -> Result<(), Unavailable> {
         match self.may_delete() {
             Err(Unavailable::Overloaded) if !self.store.is_wipe_held_up() => Ok(()),

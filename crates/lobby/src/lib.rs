@@ -1,17 +1,18 @@
-//! Where callers wait, on every port, until they have proved who they are.
+//! Admission control for connections that have not yet authenticated, on every port.
 //!
-//! Anybody who can reach a port can call, so what such *guests* cost has to be bounded. But members
-//! and users begin as guests too, so a bound alone would let a stranger keep them out. A [`Lobby`]
-//! therefore never makes a newcomer wait for a place, and never refuses one for a guest's sake:
+//! Such a connection is a *guest*. Anybody who can reach a port can open one, so their cost must be
+//! bounded. But members and users begin as guests too, and a plain limit would let an attacker lock
+//! them out. So a [`Lobby`] that is full evicts a guest, and never refuses a newcomer for a guest's sake.
+//! Guests are grouped into *crowds*, by their address and by how far they have got.
 //!
-//! - **Places and memory** have limits. At either, a guest of the crowd that holds the most is hung
-//!   up on. [`hall`] says which. Below the limits nobody is, so an honest burst loses nothing.
-//! - **Processor time** is that of the lobby's own threads, so no handshake runs on a thread that
-//!   serves those who are in. The crowds take turns on them.
-//! - **Each guest** has a few seconds, and may send only so much.
+//! - **Connections and memory** have limits. At either limit, the crowd that holds the most loses a
+//!   guest; [`hall`] chooses which. Below the limits nobody is evicted, so an honest burst loses nothing.
+//! - **CPU time** comes from the lobby's own threads, which serve the crowds in turn. No handshake runs
+//!   on a thread that serves authenticated clients.
+//! - **Each guest** has a timeout of a few seconds, and a limit on the bytes that it may send.
 //!
-//! What it cannot do is tell apart two callers that come from one address and have said the same.
-//! Of those the oldest is hung up on, and if there is not time for all, the newest are served.
+//! Two guests from one address that have sent the same bytes cannot be told apart. Among those the
+//! oldest is evicted first, and under overload the newest is served first.
 
 mod guest;
 mod hall;
@@ -38,9 +39,9 @@ use crate::guest::Metered;
 pub use crate::guest::{Admitted, Guest, Session};
 use crate::hall::{Hall, Stage};
 
-/// How far into what a guest says first the [badge](Limits::badge) may lie.
+/// How far into a guest's first bytes the [badge](Limits::badge) may lie.
 const FIRST_WORD_BYTES: usize = 1 << 10;
-/// How many times the usual patience a guest gets who is vouched for, since its link may be slow.
+/// A guest that is vouched for gets this many times the usual timeout, since its link may be slow.
 const GRACE: u32 = 5;
 
 /// What a port allows.
@@ -50,7 +51,7 @@ pub struct Limits {
     pub places: usize,
     /// The memory of all guests together.
     pub bytes: usize,
-    /// What the port's code holds for a guest that has said a little.
+    /// The memory that the port's own code uses for each guest that has begun to send.
     pub bytes_each: usize,
     /// How long a guest may stay. One that is [vouched for](Guest::vouch) has several times as long.
     pub patience: Duration,

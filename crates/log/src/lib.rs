@@ -1,7 +1,7 @@
 //! The log: one order for every write in the cluster.
 //!
 //! A *record* is one transaction's final values, as a list of [`Write`]s. Nobody who reads the
-//! log ever runs a command. Records travel and rest in [`Batch`]es, whose ends are chosen once, by
+//! log ever runs a command. Records are sent and stored in [`Batch`]es, whose ends are chosen once, by
 //! the primary's [`Sequencer`], and are then the same on every node. Everything that happens
 //! serially after that (checksums, syncs, shipping, commit) costs per batch, not per record. The
 //! primary's [`Packer`] compresses a batch, and it stays so until somebody asks for its records.

@@ -15,7 +15,7 @@ pub fn put(out: &mut Vec<u8>, value: u64) {
     encode(value, |byte| out.push(byte));
 }
 
-/// The same, one byte at a time.
+/// As [`put()`], one byte at a time.
 #[inline]
 pub fn encode(mut value: u64, mut push: impl FnMut(u8)) {
     while value >= 0x80 {

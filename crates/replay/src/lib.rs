@@ -1,8 +1,10 @@
-//! Committed batches in, the readable position out.
+//! Parallel replay of the log into a store: committed batches in, the readable position out.
 //!
-//! A backup replays only what is committed, so it never has to undo. Workers may finish batches in
-//! any order; the [`window`] publishes the longest finished prefix, and readers ignore everything
-//! past it. The strategies differ only in how they share out the work.
+//! A backup replays only committed batches, so it never has to undo one. Workers may finish batches in
+//! any order. The [`window`] publishes the longest finished prefix, and readers ignore everything after it.
+//!
+//! A [`Strategy`] decides how the workers share the work. The default gives each worker a whole batch.
+//! The others, one thread and a dependency graph, are the baselines that `docs/replay.md` compares it with.
 
 mod claims;
 mod coalesce;

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{FormatLevel, History, LogId, Name, Placement, Recovery, Stamp, Zone};
 
-/// Of how many of the latest epochs the coordinator keeps the ids.
+/// The coordinator keeps the ids of this many of the latest epochs.
 const REMEMBERED_EPOCHS: u64 = 64;
 
-/// The same for earlier epochs in which a leader took office. The value must not grow for ever.
+/// It also keeps the ids of this many earlier epochs in which a leader took office. The value must
+/// not grow for ever.
 const REMEMBERED_OFFICES: usize = 1024;
 
 /// How many floors it keeps, beside the present one. They must span the latest epochs.
@@ -306,7 +307,7 @@ impl Config {
         self.earlier_floors.iter().copied().chain(present)
     }
 
-    /// The same with their epochs' ids.
+    /// The floors that are on record, with their epochs' ids.
     pub(crate) fn stamped_floors(&self) -> Vec<Stamp> {
         let stamp = |id: LogId| Some(Stamp { id, epoch_id: *self.epoch_ids.get(&id.epoch)? });
         self.floors().filter_map(stamp).collect()

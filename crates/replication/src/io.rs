@@ -20,7 +20,7 @@ pub struct Seen {
     pub epoch_id: Option<EpochId>,
     /// The last record that the node held and knew to be committed.
     pub committed: LogId,
-    /// The same for every member, as far as the node had heard.
+    /// The last committed record that each member held, as far as the node had heard.
     pub holdings: BTreeMap<Name, LogId>,
     /// The [ids](crate::Member::start_id) of the latest starts on this disk, oldest first.
     pub starts: Vec<EpochId>,
@@ -137,8 +137,8 @@ pub enum Input {
     /// The control connection to this peer was closed or refused. Only a hint, to act sooner.
     /// Any message takes it back, so give it again with each attempt that is refused.
     Unreachable(Name),
-    /// The same, but a process there has said that it is still opening its data, or that it has another
-    /// protocol, secret or TLS setup. So the member is not gone.
+    /// As `Unreachable`, but a process there has said that it is still opening its data, or that it
+    /// has another protocol, secret or TLS setup. So the member is not gone.
     Opening(Name),
     /// A stream broke or could not be opened, at either end; or the log to be shipped is gone. The
     /// sender of a checkpoint gives it unless the receiver has said that its node accepted that.
@@ -149,8 +149,8 @@ pub enum Input {
 
     /// Answers [`Output::ReadConfig`], or a [`Output::SwapConfig`] that found this other value.
     ConfigRead(Config),
-    /// The same, but the coordinator has been restored from a snapshot since this value was written,
-    /// so it may not be the latest. Only [`Output::ReplaceConfig`] changes such a value.
+    /// As `ConfigRead`, but the coordinator has been restored from a snapshot since this value was
+    /// written, so it may not be the latest. Only [`Output::ReplaceConfig`] changes such a value.
     ConfigRestored(Config),
     /// Answers a [`Output::SwapConfig`] that took place.
     ConfigSwapped,
@@ -209,7 +209,7 @@ pub enum StorePace {
     Moving,
     /// One has got no further for half of [`Timing::disk`].
     Still,
-    /// The same, and the store holds back most writes until it does. Or its reads of the disk have
+    /// As `Still`, and the store holds back most writes until it does. Or its reads of the disk have
     /// got no further for that long, which holds back every write that needs one.
     Blocking,
 }
@@ -232,7 +232,7 @@ pub enum Output {
     /// Store this in the coordinator if the value there has the version before its own. Answer
     /// likewise. **Never retry**: an attempt whose outcome is unknown is `CoordinatorFailed`.
     SwapConfig(Config),
-    /// The same for a value that may be out of date, and whether or not it was restored.
+    /// As `SwapConfig`, for a value that may be out of date, and whether or not it was restored.
     ReplaceConfig {
         /// The version that the value there must have.
         expected: u64,

@@ -46,7 +46,7 @@ pub enum Mutation {
     ForceBeforeGoingBack,
     /// Let restarted nodes elect a log that is shorter than one that may yet be restored.
     ElectBeforeSearch,
-    /// The same, once the search has failed.
+    /// As `ElectBeforeSearch`, once the search has failed.
     ElectAfterFailedSearch,
     /// A member that is still opening its data counts as gone.
     IgnoreOpening,
@@ -105,7 +105,7 @@ pub enum Mutation {
     KeepSlowBackup,
     /// Keep a backup with a slow link out of the sync set for one that gets no log.
     PreferStarved,
-    /// The same for one that gets the log, however slowly.
+    /// As `PreferStarved`, for one that gets the log, however slowly.
     PreferTrailing,
     /// Time an election as if every link were quick.
     IgnoreDelays,

@@ -8,7 +8,7 @@ use crate::Name;
 
 /// Quicker syncs than this are not worth a handover, however quick the others are.
 const SLOW_SYNC: Duration = Duration::from_millis(20);
-/// The same for a store's writes, which are far larger.
+/// As `SLOW_SYNC`, for a store's writes, which are far larger.
 const SLOW_STORE: Duration = Duration::from_millis(50);
 /// How many times as long as a backup's they must take. Disks that share a load are all slow.
 const RATIO: u32 = 10;

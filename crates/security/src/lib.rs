@@ -1,7 +1,7 @@
-//! Who may come in, and how the way in is encrypted: secrets, users and TLS settings.
+//! Authentication and encryption settings: secrets, users and TLS, and reloading them.
 //!
-//! This crate reads them and judges passwords. Each listener enforces them for itself.
-//! No type here shows a secret in its `Debug`, and no error quotes one.
+//! This crate reads the settings and checks passwords. Each listener enforces them itself.
+//! No type here shows a secret in its `Debug` output, and no error quotes one.
 
 mod reload;
 mod secret;

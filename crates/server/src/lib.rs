@@ -1,9 +1,13 @@
-//! Client connections: pipelining, transactions, positions and Sentinel's answers.
+//! The Redis-protocol server: everything between a client's socket and the store.
 //!
-//! A request is read by a `net::connection`, given its meaning by a [`session`], run on the store by
-//! [`exec`], and answered through [`client::output`], which keeps back each reply until the position
-//! that it speaks of is committed. All of that happens on one [`net::worker`] thread, with no lock but
-//! those of the keys' shards. What the node may do at present comes from its `Service`.
+//! `net::connection` reads a request, its [`session`] dispatches it, and [`exec`] runs it on the store.
+//! [`client::output`] holds the reply back until the log position that it depends on is committed. An
+//! ordinary request does all that on one [`net::worker`] thread, and locks only its keys' shards.
+//! The node's current `Service` says whether it may read and write.
+//!
+//! `abreast-commands` implements the data commands. This crate has what needs more than a view of the
+//! data: `MULTI` and `WATCH`, blocking commands, pub/sub, scripts, client tracking, `ONCE`, statistics,
+//! and the commands about connections, Sentinel and the cluster.
 
 mod audience;
 mod blocking;
@@ -74,9 +78,9 @@ pub struct Options {
     pub max_delay: Option<Duration>,
     /// A command or a block that uses more CPU time than this is refused.
     pub max_cpu: Option<Duration>,
-    /// Who may sign in. If nobody, nobody has to.
+    /// The users who may sign in. If there are none, no password is needed.
     pub users: Live<Users>,
-    /// With this, both listeners speak only TLS.
+    /// With this, all listeners speak only TLS.
     pub tls: Option<TlsAcceptor>,
 }
 
@@ -227,7 +231,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
     Ok(Serving(server))
 }
 
-/// Keeps the bounds that no request is sure to look at.
+/// Enforces the limits that must hold even while no request arrives.
 fn tidy(server: &Server) {
     let mut enforced = Arc::default();
     loop {

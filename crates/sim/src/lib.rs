@@ -1,7 +1,7 @@
 //! A deterministic simulator for `abreast-replication`.
 //!
-//! The shipped state machine runs on pretend machines, with a pretend network, disks, clocks and
-//! coordinator, in one thread and one queue of events. A seed chooses everything: the size of the
+//! The shipped state machine runs on simulated machines, with a simulated network, disks, clocks
+//! and coordinator, in one thread and one queue of events. A seed chooses everything: the size of the
 //! cluster, how slow and lossy things are, which kinds of fault occur at all, and when. So a seed
 //! and a commit reproduce a run, and `abreast-sim --trace SEED` prints it.
 //!

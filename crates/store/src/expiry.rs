@@ -170,7 +170,7 @@ pub(crate) struct LowerBounds(Box<[LowerBound]>);
 
 struct LowerBound {
     place: AtomicU64,
-    /// That of the shard's reserved key. A writer needs both, so they share a cache line.
+    /// The hash of the shard's reserved key. A writer needs both, so they share a cache line.
     key_hash: u64,
 }
 

@@ -59,7 +59,7 @@ impl Export {
 pub struct Checkpoint {
     /// The end of the one before.
     pub after: Position,
-    /// That of its last record.
+    /// The epoch of its last record.
     pub epoch: Epoch,
     /// Its end.
     pub end: Position,

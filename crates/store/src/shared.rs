@@ -24,7 +24,7 @@ pub(crate) struct Shared {
     pub(crate) budget: u64,
     /// The part of `budget` that the rest of the process needs, as the store's owner last said.
     pub(crate) withheld: AtomicU64,
-    /// What that and the engine leave of `budget`, as the evictor last found.
+    /// What `withheld` and the engine leave of `budget`, as the evictor last found.
     pub(crate) room: AtomicU64,
     /// The least memory that any other member has, as the store's owner last said.
     pub(crate) smallest_peer: AtomicU64,
@@ -46,13 +46,13 @@ pub(crate) struct Shared {
     pub(crate) underway: integrity::underway::Underway,
     /// The size of the engine's files just after the last checkpoint or merge.
     pub(crate) disk_bytes: AtomicU64,
-    /// As the evictor last heard from the engine.
+    /// The size of the engine's largest block. The evictor keeps it up to date.
     pub(crate) largest_block_bytes: AtomicU64,
     /// The checkpoint under way has found the disk full.
     pub(crate) is_out_of_space: AtomicBool,
     /// See [`Store::take_refusal`].
     pub(crate) was_refused: AtomicBool,
-    /// The same, for each thread that compacts.
+    /// For each compaction thread, whether it has found the disk full.
     pub(crate) compaction_is_out_of_space: Box<[AtomicBool]>,
     /// Compaction's part in the [backpressure](crate::Backpressure), in percent.
     pub(crate) crowding_percent: AtomicU8,
@@ -60,7 +60,7 @@ pub(crate) struct Shared {
     pub(crate) awaits_compaction: AtomicBool,
     /// The checkpoint under way has found the disk full, and is a wipe or comes before one.
     pub(crate) is_wipe_held_up: AtomicBool,
-    /// As its owner last said.
+    /// The disk is nearly full, as the store's owner last reported.
     pub(crate) is_short_of_room: AtomicBool,
     pub(crate) governor: Mutex<governor::Governor>,
     /// The governor's times count from this.
@@ -74,7 +74,7 @@ pub(crate) struct Shared {
     /// What checkpoints had [saved](Queue::saved) before the evictor's last lap, if that freed little.
     /// Until they save more, waiting for eviction is in vain.
     pub(crate) nothing_to_evict_at: AtomicU64,
-    /// As the store's owner last said of the process.
+    /// The process has reached its memory limit, as the store's owner last reported.
     pub(crate) is_memory_full: AtomicBool,
     /// Replay is in [`Store::make_room_to_replay`], and waits for a checkpoint.
     pub(crate) is_replay_waiting: AtomicBool,

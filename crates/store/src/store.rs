@@ -25,7 +25,8 @@ use crate::{
     default_backend, expiry, key, mvcc, report, txn,
 };
 
-/// One node's objects.
+/// One node's data: an MVCC table and cache in memory, over a storage engine. It owns the threads
+/// that take checkpoints, compact and evict.
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
     pub(crate) earlier_checkpoints: Vec<Checkpoint>,
@@ -49,7 +50,7 @@ impl Store {
         Self::open_with(&*default_backend(), dir, options, on_event)
     }
 
-    /// The same, on an engine of the caller's choice.
+    /// As [`Self::open`], on an engine of the caller's choice.
     pub fn open_with(
         backend: &dyn Backend,
         dir: &Path,
@@ -264,7 +265,7 @@ impl Store {
         self.shared.reservations.reserve(&self.shared.memory, sequencer, hashes, false)
     }
 
-    /// The same for every key.
+    /// As [`Self::reserve`], for every key.
     pub fn reserve_everything(
         &self,
         sequencer: &Sequencer,
@@ -307,7 +308,7 @@ impl Store {
         self.shared.queue.progress()
     }
 
-    /// The same for each [kind of read](Engine::read_progress) of the disk.
+    /// As [`Self::checkpoint_progress`], for each [kind of read](Engine::read_progress) of the disk.
     pub fn read_progress(&self) -> [Option<u64>; 2] {
         self.shared.engine.load().as_ref().map_or([None; 2], |engine| engine.read_progress())
     }
@@ -328,7 +329,8 @@ impl Store {
         self.shared.scrubs_due.load(Ordering::Relaxed) > 0
     }
 
-    /// The largest piece of those files that has to be in memory at once. It does not ask the engine.
+    /// The largest piece of the engine's files that has to be in memory at once. It does not ask
+    /// the engine.
     pub fn largest_block_bytes(&self) -> u64 {
         self.shared.largest_block_bytes.load(Ordering::Relaxed)
     }

@@ -28,7 +28,8 @@ impl dyn Vfs {
         self.write_atomically_with(path, |_| bytes)
     }
 
-    /// The same for a file that records its own id, so that a copy of it can be recognised.
+    /// As `write_atomically`, for a file that records its own id, so that a copy of it can be
+    /// recognised.
     pub fn write_atomically_with<B: AsRef<[u8]>>(
         &self,
         path: &Path,

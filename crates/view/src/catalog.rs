@@ -113,7 +113,7 @@ impl Catalog {
     /// That member's field.
     pub const FIELD: &[u8] = b"c";
 
-    /// That of a store in which it has never been written.
+    /// The catalog of a store in which it has never been written.
     pub const INITIAL: Self = {
         let (mut spaces, mut number) = ([Space::ZERO; Database::COUNT], 0);
         while number < Database::COUNT {

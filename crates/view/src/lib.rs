@@ -304,7 +304,7 @@ pub trait View {
         panic!("{READ_ONLY}")
     }
 
-    /// The same for one key, which may lie outside space 0. If it does,
+    /// As [`Self::add_to_totals`], for one key, which may lie outside space 0. If it does,
     /// [`save_counts`](Self::save_counts) must follow before anything is counted or committed.
     fn count_key(&mut self, _key: HashedKey<'_>, change: Totals) {
         self.add_to_totals(change);

@@ -56,7 +56,7 @@ struct Loading {
     run: u32,
     /// All that decides which blocks the load is made of, besides `now_ms`.
     snapshot: String,
-    /// That of the [`Selection`].
+    /// The time by which the [`Selection`] judges which keys have expired.
     now_ms: u64,
 }
 

@@ -147,7 +147,7 @@ enum Sink<'a> {
 struct Feed<'a> {
     /// One for each database.
     open: [OpenBlock; Database::COUNT],
-    /// That of the current key.
+    /// The current key's database.
     database: u8,
     /// After the last block that was closed.
     mark: Mark,

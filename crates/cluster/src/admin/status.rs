@@ -47,7 +47,7 @@ pub struct Status {
     pub loss_after: Option<Position>,
     /// Why this node, as primary, is holding writes back or refusing them.
     pub throttled: Option<String>,
-    /// The same for programs.
+    /// The cause of `throttled`, in a form for programs.
     #[serde(default)]
     pub throttled_by: Option<Cause>,
     /// The size of this node's log on disk.

@@ -63,7 +63,8 @@ impl ClusterClock {
         to_ms(self.estimate.load().log_time(monotonic()))
     }
 
-    /// The same, whether or not a peer has borne it out. It is for backups, which log nothing by it.
+    /// As [`Self::now_ms`], even if no peer has confirmed it. It is for backups, which log nothing
+    /// by it.
     #[inline]
     pub(crate) fn estimate_ms(&self) -> u64 {
         to_ms(self.estimate.load().best(monotonic()))

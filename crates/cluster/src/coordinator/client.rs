@@ -55,7 +55,7 @@ impl Client {
         Ok(Found { version, stored, inspection })
     }
 
-    /// That of the cluster whose value was last seen.
+    /// The watermark of the cluster whose value was last seen.
     pub(super) async fn watermark(&mut self) -> Result<LogId, Error> {
         let cluster = match &self.seen {
             Some(seen) => seen.stored.config.cluster,

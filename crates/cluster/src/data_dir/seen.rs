@@ -43,7 +43,7 @@ impl DataDir {
         SeenFile::read(&self.vfs, &self.dir, cluster).map(|file| file.seen).unwrap_or_default()
     }
 
-    /// The same for a node that is starting. If the folder is a copy, this records what that means.
+    /// As [`Self::seen`], at a start. If the folder is a copy, this records what that means.
     pub(crate) fn seen_at_start(&self, config: &Config, name: Name) -> io::Result<Seen> {
         let Some(SeenFile { mut seen, file: written, .. }) =
             SeenFile::read(&self.vfs, &self.dir, config.cluster)

@@ -67,7 +67,8 @@ impl Shared {
         self.handle_and_divert(input, None);
     }
 
-    /// The same, but messages for `peer` are returned, for a caller who has a quicker way there.
+    /// As [`Self::handle`], but messages for `peer` are returned, for a caller who has a quicker
+    /// way there.
     pub(crate) fn handle_and_divert(
         self: &Arc<Self>,
         input: Input,

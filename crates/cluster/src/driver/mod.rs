@@ -54,19 +54,20 @@ pub(crate) struct Driver {
     pub(crate) leadership: Option<Leadership>,
     pub(crate) peers: Peers,
     pub(crate) failovers: Failovers,
-    /// Whoever waits for the command under way.
+    /// Where to send the result of the operator's command that is running.
     pub(crate) commander: Option<oneshot::Sender<Result<(), CommandError>>>,
     /// The last [`Output::Fresh`], unless serving has stopped since.
     fresh: Option<Time>,
-    /// [`Store::checkpoint_progress`], and since when it has been that.
+    /// The last value of [`Store::checkpoint_progress`], and when it changed. This detects a stuck
+    /// disk.
     checkpointing: Option<(u64, Time)>,
-    /// The same for [`Store::read_progress`].
+    /// The last values of [`Store::read_progress`], and when each changed.
     reading: [Option<(u64, Time)>; 2],
     /// What the state machine has asked [`sensors`](crate::node::sensors) to run.
     pub(crate) probe: Option<Probe>,
     /// The one stream of the log to each peer.
     streams: HashMap<Name, Stream>,
-    /// The same for checkpoints.
+    /// The one transfer of a checkpoint to each peer.
     transfers: HashMap<Name, (StreamId, Worker)>,
     /// The streams have something to send, once the lock is free.
     has_news: bool,

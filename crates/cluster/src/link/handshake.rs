@@ -126,7 +126,7 @@ pub(crate) enum Flow {
 }
 
 impl Flow {
-    /// That of the call which failed.
+    /// The purpose of the call that failed.
     pub(crate) fn purpose(self) -> Purpose {
         match self {
             Self::Control => Purpose::Control,

@@ -88,7 +88,7 @@ impl Sender {
         self.flush().await
     }
 
-    /// The same, for a link that is faster than compression.
+    /// As [`Self::send_data`], for a link that is faster than compression.
     pub(crate) async fn send_uncompressed(&mut self, data: &[u8]) -> io::Result<()> {
         self.put_frame(data, data.len());
         self.flush().await

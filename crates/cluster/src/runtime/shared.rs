@@ -42,14 +42,15 @@ pub(crate) struct Shared {
     pub(crate) replayer: Arc<Replayer>,
     pub(crate) driver: DriverLock,
     pub(crate) sealing: Sealing,
-    /// Held while the store is replaced, and by whatever must not meet that halfway.
+    /// Held while the store is being replaced, and by any work that must not overlap a replacement.
     pub(crate) swapping: Mutex<()>,
     pub(crate) reserve: Arc<Ballast>,
-    /// As it was last measured.
+    /// The last measurement of the disk's space.
     pub(crate) room: Mutex<DiskSpace>,
-    /// What has yet to arrive of a copy whose room the log must not take. It counts as used.
+    /// The bytes of an incoming checkpoint that have yet to arrive. They count as used, so that the
+    /// log leaves room for them.
     pub(crate) claimed_bytes: AtomicU64,
-    /// That, and what has arrived of the same copy.
+    /// `claimed_bytes`, plus the bytes of that checkpoint that have arrived.
     pub(crate) copy_bytes: AtomicU64,
     pub(crate) snag: Mutex<Option<RebuildBlocker>>,
     pub(crate) security: Mutex<abreast_security::SecurityHealth>,

@@ -132,7 +132,8 @@ impl DiskSpace {
         (self.owed + 2 * self.margin() + bytes).saturating_sub(self.usable())
     }
 
-    /// The same for a copy. The log grows while that travels, and takes its spare files back.
+    /// As [`Self::lacks`], for a copy of a checkpoint. The log grows while that travels, and takes
+    /// its spare files back.
     pub(crate) fn lacks_for_copy(self, bytes: u64) -> u64 {
         self.lacks(bytes + self.spare_files)
     }

@@ -257,7 +257,7 @@ impl Ballast {
         })
     }
 
-    /// The same, but a call fails once the reserve is used up.
+    /// As [`Self::retrying_vfs`], but a call fails once the reserve is used up.
     pub(crate) fn drawing_vfs(self: &Arc<Self>) -> Arc<dyn Vfs> {
         Arc::new(Retrying {
             reserve: Arc::clone(self),

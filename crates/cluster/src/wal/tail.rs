@@ -135,7 +135,7 @@ impl Tail {
         self.read_memory(after).map_or_else(|| self.log.read(after).inspect(note_sizes), Ok)
     }
 
-    /// The same, unless memory does not reach back that far.
+    /// As [`Self::read`], unless memory does not reach back that far.
     pub(crate) fn read_memory(&self, after: Position) -> Option<Vec<Batch>> {
         let state = self.state.lock();
         state.batches.front().filter(|oldest| oldest.header().first() <= after.next())?;

@@ -35,7 +35,7 @@ impl BlockFile {
         self.read_with_losses(offset, len).map(|(bytes, _)| bytes)
     }
 
-    /// The same, with the offsets of the bad sectors.
+    /// As [`Self::read`], with the offsets of the bad sectors.
     pub(super) fn read_with_losses(
         &self,
         offset: u64,

@@ -133,7 +133,7 @@ pub(super) fn decode_group(bytes: &Bytes, salt: u64, offset: u64) -> Option<(Vec
     decode_group_body(bytes, |body| body == expected)
 }
 
-/// The same, of whichever use of the file.
+/// As [`decode_group`], but the group may be left from an earlier use of the file.
 pub(super) fn decode_unsalted_group(bytes: &Bytes, offset: usize) -> Option<(Vec<Batch>, usize)> {
     let mut rest = bytes.get(8..GROUP_HEADER_SIZE)?;
     let is_in_place = rest.get_u64_le() == offset as u64;
@@ -141,7 +141,7 @@ pub(super) fn decode_unsalted_group(bytes: &Bytes, offset: usize) -> Option<(Vec
     decode_group_body(bytes, |body| body == expected)
 }
 
-/// The same, of this use of the file, though its header is damaged. The batches say what the header
+/// As [`decode_group`], for a group whose header is damaged. The batches say what the header
 /// was, and what is left of its checksum must bear that out.
 pub(super) fn decode_mended_group(
     bytes: &Bytes,

@@ -238,7 +238,7 @@ impl Log {
         }
     }
 
-    /// The same, but `after` may lie inside the first batch.
+    /// As [`Self::read`], but `after` may lie inside the first batch.
     pub fn read_past(&self, after: Position) -> Result<Vec<Batch>, DiskError> {
         let mut batches = self.read_around(after)?;
         batches.retain(|batch| batch.end().position > after);

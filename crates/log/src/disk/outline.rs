@@ -33,12 +33,12 @@ pub enum Ending {
 }
 
 impl Outline {
-    /// Of the segments in `dir`, however damaged, from about the record `after` on.
+    /// The outline of the segments in `dir`, however damaged, from about the record `after` on.
     pub fn read(vfs: &dyn Vfs, dir: &Path, after: Position) -> io::Result<(Self, Ending)> {
         Self::read_knowing(vfs, dir, after, None)
     }
 
-    /// The same, for a caller who knows that a record is `committed`, and so was never cut.
+    /// As [`Self::read`], for a caller who knows that a record is `committed`, and so was never cut.
     pub fn read_knowing(
         vfs: &dyn Vfs,
         dir: &Path,

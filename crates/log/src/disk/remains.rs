@@ -50,7 +50,7 @@ pub struct Finds {
     sizes: BTreeMap<Position, (Position, usize)>,
     /// Bytes that may be damaged batches.
     damaged: Vec<(Span, Stretch)>,
-    /// The same from other nodes.
+    /// Damaged batches that other nodes have sent.
     held: Vec<Remnant>,
     /// Nothing up to here is wanted.
     after: Position,

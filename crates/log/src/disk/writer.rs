@@ -43,8 +43,9 @@ impl Writer {
         Self::open_after(&abreast_vfs::real(), dir, segment_bytes, Position::ZERO)
     }
 
-    /// The same on any disk, but damage up to `checkpoint` may go unnoticed until that part is read. So the
-    /// time that this takes does not grow with the log that is kept behind the checkpoint.
+    /// As [`Self::open`], on any disk, but damage up to `checkpoint` may go unnoticed until that
+    /// part is read. So the time that this takes does not grow with the log that is kept behind the
+    /// checkpoint.
     pub fn open_after(
         vfs: &Arc<dyn Vfs>,
         dir: &Path,
@@ -54,9 +55,9 @@ impl Writer {
         Self::open_with(vfs, dir, segment_bytes, checkpoint, None, None, &|_, _| Ok(()))
     }
 
-    /// The same, but damage that it finds up to `checkpoint` costs only the log up to there. With
-    /// a checkpoint at position 0 there is no store to go on from, and it keeps what follows the
-    /// last damage, wherever that is.
+    /// As [`Self::open_after`], but damage that it finds up to `checkpoint` costs only the log up
+    /// to there. With a checkpoint at position 0 there is no store to go on from, and it keeps what
+    /// follows the last damage, wherever that is.
     pub fn salvage(
         vfs: &Arc<dyn Vfs>,
         dir: &Path,
@@ -66,9 +67,10 @@ impl Writer {
         Self::salvage_knowing(vfs, dir, segment_bytes, checkpoint, None, &|_, _| Ok(()))
     }
 
-    /// The same, of a log that is known to have `synced` a record. A bad last group up to there, in
-    /// that epoch, is damage and no torn write. Any other may be either: before it is dropped, `on_torn`
-    /// is given its segment and the record before it. The segment's file is not written to until it is trimmed.
+    /// As [`Self::salvage`], for a log that is known to have `synced` a record. A bad last group up
+    /// to there, in that epoch, is damage and no torn write. Any other may be either: before it is
+    /// dropped, `on_torn` is given its segment and the record before it. The segment's file is not
+    /// written to until it is trimmed.
     pub fn salvage_knowing(
         vfs: &Arc<dyn Vfs>,
         dir: &Path,

@@ -116,7 +116,7 @@ impl Node {
         count >= 3 && self.is_within(self.timing.patience, last)
     }
 
-    /// The same for any node in touch, since a quiet one makes no swaps.
+    /// Whether the swaps of any reachable node are refused, since a quiet one makes no swaps.
     pub(super) fn are_any_swaps_refused(&self) -> bool {
         let mut reports = self.peers.iter().filter_map(|peer| self.live_report(peer));
         self.are_swaps_refused() || reports.any(|report| report.swaps_refused)

@@ -106,7 +106,7 @@ pub struct Node {
     follow: Option<Follow>,
     /// No new stream is asked for before this, so that one that keeps failing does not spin.
     follow_at: Time,
-    /// The same for a checkpoint to replace the store.
+    /// No checkpoint to replace the store is asked for before this.
     rebuild_at: Time,
     copy: Option<Copying>,
     operation: Option<Operation>,

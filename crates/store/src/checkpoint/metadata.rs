@@ -57,7 +57,7 @@ impl Metadata {
         Some(checkpoint)
     }
 
-    /// That of the engine's last checkpoint, or of an empty prefix if there has been none.
+    /// The metadata of the engine's last checkpoint, or of an empty prefix if there has been none.
     /// A checkpoint that was made with another secret is an error.
     pub(crate) fn load(engine: &dyn Engine, secret: &HashSecret) -> Result<Self, Error> {
         let Some(json) = engine.metadata()? else { return Ok(Self::new(Mark::default(), secret)) };

@@ -87,7 +87,7 @@ impl SimDisk {
         self.state.lock().capacity = bytes;
     }
 
-    /// The same as a user's quota: writes fail with `EDQUOT`, and the disk goes on showing room.
+    /// Sets a user's quota: writes fail with `EDQUOT`, and the disk goes on showing room.
     pub fn set_quota(&self, bytes: u64) {
         let mut state = self.state.lock();
         (state.capacity, state.is_quota) = (bytes, true);

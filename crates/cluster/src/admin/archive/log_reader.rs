@@ -149,7 +149,7 @@ struct Segment {
     name: String,
     file: Box<dyn File>,
     size: u64,
-    /// That of the next group.
+    /// Where the next group starts.
     offset: u64,
 }
 
