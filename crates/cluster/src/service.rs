@@ -84,7 +84,7 @@ pub struct Service {
     admit_below: AtomicU64,
     /// What is left of the [allowance](crate::space::accounting::DiskSpace::allowance) on a nearly full disk.
     allowance: AtomicU64,
-    reserve: Option<Arc<Ballast>>,
+    ballast: Option<Arc<Ballast>>,
     progress: watch::Sender<Progress>,
 }
 
@@ -171,7 +171,7 @@ impl Service {
     pub fn has_just_filled(&self, bytes: usize) -> bool {
         let needed = 2 * bytes.min(MAX_RECORD_BYTES) as u64;
         bytes >= LARGE_RECORD_BYTES
-            && self.reserve.as_ref().is_some_and(|reserve| reserve.shows_less_than(needed))
+            && self.ballast.as_ref().is_some_and(|ballast| ballast.shows_less_than(needed))
     }
 
     /// Takes `bytes` of log for a deletion on such a disk, unless the disk cannot spare so many just now.
@@ -272,7 +272,7 @@ pub(crate) struct Services {
     /// It is about the store, and so outlasts a change of role.
     is_outvoted: Arc<AtomicBool>,
     /// It is set as the node starts.
-    pub(crate) reserve: OnceLock<Arc<Ballast>>,
+    pub(crate) ballast: OnceLock<Arc<Ballast>>,
 }
 
 impl Services {
@@ -350,7 +350,7 @@ impl Services {
             ended: false.into(),
             admit_below: u64::MAX.into(),
             allowance: allowance.into(),
-            reserve: self.reserve.get().cloned(),
+            ballast: self.ballast.get().cloned(),
             progress: watch::Sender::new(progress),
         });
         self.replace(Some(Arc::clone(&service)));

@@ -162,7 +162,7 @@ impl Holding {
 impl Gossip {
     /// It may wait for replay, so the caller must not hold the driver's lock.
     pub(crate) fn own(shared: &Shared) -> Self {
-        let (room, snag) = (*shared.room.lock(), *shared.snag.lock());
+        let (room, snag) = (*shared.room.lock(), *shared.rebuild_blocker.lock());
         let store = shared.store();
         Self {
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),

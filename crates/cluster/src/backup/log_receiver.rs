@@ -61,7 +61,7 @@ pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
 /// log waits for the copy, while two others that need no copy can go on taking writes. So does a log
 /// that has no store, since it cannot be trimmed, unless there is room for the copy twice over.
 fn should_let_copy_catch_up(shared: &Shared) -> bool {
-    let is_outrun = matches!(*shared.snag.lock(), Some(RebuildBlocker::Outrun(_)));
+    let is_outrun = matches!(*shared.rebuild_blocker.lock(), Some(RebuildBlocker::Outrun(_)));
     let room = *shared.room.lock();
     shared.inspect(|driver| {
         let is_outrun = is_outrun && driver.machine.is_being_rebuilt();

@@ -39,7 +39,7 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
         shared.folder.settle()?;
         if own.lag.is_some_and(|lag| lag < INTERVAL) {
             // It is up to date, so it needs no copy any more.
-            *shared.snag.lock() = None;
+            *shared.rebuild_blocker.lock() = None;
         }
     }
     // It has no use now, and takes room that a backup may need in order to catch up.

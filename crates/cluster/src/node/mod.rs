@@ -69,9 +69,9 @@ impl Node {
     /// not be called from a runtime's thread.
     pub fn start(options: Options) -> Result<Arc<Self>, Error> {
         let name: Name = options.name.parse()?;
-        let reserve = Ballast::new(&options.storage.vfs, &options.dir);
-        let folder = DataDir::lock(&reserve.retrying_vfs(), &options.dir)?;
-        reserve.discard_if_hollow();
+        let ballast = Ballast::new(&options.storage.vfs, &options.dir);
+        let folder = DataDir::lock(&ballast.retrying_vfs(), &options.dir)?;
+        ballast.discard_if_hollow();
         let listener = listener::bind(&options.peer_listen)
             .map_err(|error| Error::Listen(options.peer_listen.clone(), error.into()))?;
         let doorman = listener::Doorman::post(&listener, options.peer_tls.clone())?;
@@ -89,7 +89,7 @@ impl Node {
         let segment_bytes = options.tuning.segment_bytes;
         let recovery = Recovery { folder: &folder, config: &judge, segment_bytes };
         let Recovered { store, writer, proven } = recovery.run(|dir| {
-            let store = events.open_store(dir, &options, &reserve, hash_secret)?;
+            let store = events.open_store(dir, &options, &ballast, hash_secret)?;
             let checkpoint = store.checkpointed();
             Ok((store, checkpoint))
         })?;
@@ -118,7 +118,7 @@ impl Node {
         let (coordinator, calls) = mpsc::unbounded_channel();
         let secret = options.peer_secret.clone().unwrap_or_else(|| Secret::new([]).into());
         let tail = Arc::new(Tail::new(Arc::clone(writer.log()), options.memory));
-        events.services.reserve.get_or_init(|| Arc::clone(&reserve));
+        events.services.ballast.get_or_init(|| Arc::clone(&ballast));
         let shared = Arc::new(Shared {
             name,
             identity: Identity {
@@ -146,11 +146,11 @@ impl Node {
             sealing: Default::default(),
             disk: Disk::new(writer),
             swapping: Mutex::new(()),
-            reserve,
+            ballast,
             room: Mutex::default(),
             claimed_bytes: 0.into(),
             copy_bytes: 0.into(),
-            snag: Mutex::default(),
+            rebuild_blocker: Mutex::default(),
             security: Mutex::default(),
             evidence: Default::default(),
             stopping: false.into(),
@@ -326,7 +326,7 @@ impl Node {
         let mut failure = self.shared.events.failure.subscribe();
         let error = failure.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
         let error = error.expect("the node outlives this call");
-        self.shared.reserve.stop_waiting();
+        self.shared.ballast.stop_waiting();
         if matches!(&error, Error::Store(error) if error.is_damage())
             && let Err(error) = self.shared.folder.condemn_store()
         {
@@ -350,7 +350,7 @@ impl Node {
                 block_on(hand_over_to_any(&shared));
             }
             shared.stopping.store(true, Ordering::SeqCst);
-            shared.reserve.stop_waiting();
+            shared.ballast.stop_waiting();
             let senders = shared.stop_driver();
             workers.into_iter().chain(senders).for_each(Worker::join);
             if hand_over {
@@ -413,7 +413,7 @@ async fn tick_and_coordinate(
     let coordinate = coordinator::serve(url, calls, |answer| {
         if matches!(answer, Input::CoordinatorFailed) {
             // It may be a folder on this disk.
-            shared.reserve.ask_for_slice();
+            shared.ballast.ask_for_slice();
         }
         shared.handle(answer);
     });

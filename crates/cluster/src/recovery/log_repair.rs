@@ -346,14 +346,14 @@ impl<'a> Round<'a> {
     }
 
     fn save(&mut self) -> io::Result<()> {
-        let (Shared { folder, options, reserve, swapping, .. }, (batches, size)) =
+        let (Shared { folder, options, ballast, swapping, .. }, (batches, size)) =
             (&**self.shared, std::mem::take(&mut self.unsaved));
         if batches.is_empty() {
             return Ok(());
         }
         // The next start needs as much again, to append them.
-        let may_draw = 2 * size as u64 <= reserve.held();
-        let vfs = if may_draw { &reserve.drawing_vfs() } else { &options.storage.vfs };
+        let may_draw = 2 * size as u64 <= ballast.held();
+        let vfs = if may_draw { &ballast.drawing_vfs() } else { &options.storage.vfs };
         let _swapping = swapping.lock();
         folder.add_to_damaged_log(vfs, &batches)
     }

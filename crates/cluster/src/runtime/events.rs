@@ -30,11 +30,11 @@ impl Events {
         self: &Arc<Self>,
         dir: &Path,
         options: &Options,
-        reserve: &Ballast,
+        ballast: &Ballast,
         hash_secret: HashSecret,
     ) -> Result<Arc<Store>, abreast_store::Error> {
         let store_options = abreast_store::Options { memory: options.memory, hash_secret };
-        reserve.retry(abreast_store::Error::is_no_space, || {
+        ballast.retry(abreast_store::Error::is_no_space, || {
             // The service holds the store, which must not hold the service.
             let events = Arc::downgrade(self);
             let on_event = move |event| {

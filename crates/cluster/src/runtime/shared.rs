@@ -44,7 +44,7 @@ pub(crate) struct Shared {
     pub(crate) sealing: Sealing,
     /// Held while the store is being replaced, and by any work that must not overlap a replacement.
     pub(crate) swapping: Mutex<()>,
-    pub(crate) reserve: Arc<Ballast>,
+    pub(crate) ballast: Arc<Ballast>,
     /// The last measurement of the disk's space.
     pub(crate) room: Mutex<DiskSpace>,
     /// The bytes of an incoming checkpoint that have yet to arrive. They count as used, so that the
@@ -52,7 +52,7 @@ pub(crate) struct Shared {
     pub(crate) claimed_bytes: AtomicU64,
     /// `claimed_bytes`, plus the bytes of that checkpoint that have arrived.
     pub(crate) copy_bytes: AtomicU64,
-    pub(crate) snag: Mutex<Option<RebuildBlocker>>,
+    pub(crate) rebuild_blocker: Mutex<Option<RebuildBlocker>>,
     pub(crate) security: Mutex<abreast_security::SecurityHealth>,
     pub(crate) evidence: Evidence,
     pub(crate) stopping: AtomicBool,

@@ -251,7 +251,7 @@ impl Ballast {
     /// and the folder's small files. Bulk that can be begun again should fail instead.
     pub(crate) fn retrying_vfs(self: &Arc<Self>) -> Arc<dyn Vfs> {
         Arc::new(Retrying {
-            reserve: Arc::clone(self),
+            ballast: Arc::clone(self),
             may_wait: true,
             inner: Arc::clone(&self.vfs),
         })
@@ -260,7 +260,7 @@ impl Ballast {
     /// As [`Self::retrying_vfs`], but a call fails once the reserve is used up.
     pub(crate) fn drawing_vfs(self: &Arc<Self>) -> Arc<dyn Vfs> {
         Arc::new(Retrying {
-            reserve: Arc::clone(self),
+            ballast: Arc::clone(self),
             may_wait: false,
             inner: Arc::clone(&self.vfs),
         })

@@ -69,14 +69,14 @@ async fn until_given_up(shared: &Shared, stream: StreamId) {
 fn check_source(shared: &Shared, source: &Lineage) -> io::Result<Option<Verdict>> {
     let verdict = shared.folder.verdict().map_err(io::Error::other)?;
     if verdict.as_ref().is_some_and(|verdict| !verdict.admits(source)) {
-        *shared.snag.lock() = Some(RebuildBlocker::UntrustedSource);
+        *shared.rebuild_blocker.lock() = Some(RebuildBlocker::UntrustedSource);
         return Err(io::Error::other("its source is not among the trusted stores"));
     }
     Ok(verdict)
 }
 
 async fn wait_for_room(shared: &Shared) {
-    let Some(RebuildBlocker::NoRoom(bytes)) = *shared.snag.lock() else { return };
+    let Some(RebuildBlocker::NoRoom(bytes)) = *shared.rebuild_blocker.lock() else { return };
     wait_until(|| has_room(shared, bytes) || would_fit(shared)).await;
 }
 
@@ -117,10 +117,11 @@ async fn take_rounds(
                 let fits = has_room(shared, bytes);
                 // The writes that it has taken meanwhile may be what has used up the room.
                 is_outrun |= rounds >= USUAL_ROUNDS || rounds > 0 && !fits;
-                *shared.snag.lock() = is_outrun.then_some(RebuildBlocker::Outrun(rounds));
+                *shared.rebuild_blocker.lock() =
+                    is_outrun.then_some(RebuildBlocker::Outrun(rounds));
                 let room = wait_until(|| has_room(shared, bytes));
                 if !(fits || is_outrun && keep_alive(shared, stream, room).await) {
-                    *shared.snag.lock() = Some(RebuildBlocker::NoRoom(held + bytes));
+                    *shared.rebuild_blocker.lock() = Some(RebuildBlocker::NoRoom(held + bytes));
                     return Err(io::Error::other("there is no room for it"));
                 }
                 if matches!(shared.machine(|it| it.footing()), Footing::LogOnly(_)) {
@@ -134,7 +135,7 @@ async fn take_rounds(
                 let saved = save_file(shared, stream, link, &path, size, &mut claim).await;
                 // A quota shows only while this half of a copy is still there.
                 if saved.as_ref().is_err_and(abreast_vfs::is_no_room) {
-                    shared.reserve.note_refusal();
+                    shared.ballast.note_refusal();
                     DiskSpace::measure(shared)?;
                 }
                 held += saved?;
@@ -291,7 +292,7 @@ fn install(
     });
     let Some(plan) = plan.filter(|_| shared.is_running()) else { return Ok(false) };
     tracing::info!(position = %mark.position, "installing a checkpoint");
-    *shared.snag.lock() = None;
+    *shared.rebuild_blocker.lock() = None;
     shared.replayer.stop(&old);
     let waste = shared.folder.swap_store(dir)?;
     // Nothing shows that the copy has all that such a store had.
@@ -301,7 +302,7 @@ fn install(
     let store = shared.events.open_store(
         &shared.folder.store(),
         &shared.options,
-        &shared.reserve,
+        &shared.ballast,
         shared.hash_secret,
     )?;
     shared.events.begin_digests(&shared.folder, shared.name, &store)?;

@@ -23,7 +23,7 @@ impl DiskSpace {
         let unsaved = log.bytes_after(store.checkpointed().position);
         let (compaction, segment) = (store.largest_merge_bytes(), options.tuning.segment_bytes);
         let spare_files = log.spare_files() * segment;
-        let available = pretended.map_or_else(|| shared.reserve.available(), Ok)?;
+        let available = pretended.map_or_else(|| shared.ballast.available(), Ok)?;
         let room = Self {
             available: available.saturating_sub(shared.claimed_bytes.load(Ordering::Relaxed)),
             owed: unsaved.max(store.unsaved_bytes()).min(options.memory) + compaction,
@@ -32,7 +32,7 @@ impl DiskSpace {
             spare_files,
             segment,
             disk: options.storage.vfs.disk_id(&options.dir).filter(|_| pretended.is_none()),
-            has_quota: shared.reserve.has_quota(),
+            has_quota: shared.ballast.has_quota(),
             ..Self::default()
         };
         let mut room = shared.inspect(|driver| room.among(driver.reachable_rooms()));
@@ -47,9 +47,9 @@ impl DiskSpace {
                 room = room.outrun(store.merges_due());
             }
             let plan = room.plan(is_at_work, store.is_wipe_held_up());
-            shared.reserve.follow(room.lend(plan, store.is_checkpoint_held_up()))?;
+            shared.ballast.follow(room.lend(plan, store.is_checkpoint_held_up()))?;
         }
-        room.held = pretended.unwrap_or_else(|| shared.reserve.held());
+        room.held = pretended.unwrap_or_else(|| shared.ballast.held());
         room.for_copy = keep_for_copy(shared, room);
         // Nothing else has the log give up its spare files.
         log.set_short_of_space(room.is_short() || room.available < room.owed + 2 * room.margin())?;
@@ -70,7 +70,7 @@ fn keep_for_copy(shared: &Shared, room: DiskSpace) -> Option<u64> {
         Some(driver.peers.gossip(driver.machine.status().config?.leader?))
     })?;
     let (store, has) = (primary.store_bytes?, shared.copy_bytes.load(Ordering::Relaxed));
-    let was_turned_down = matches!(*shared.snag.lock(), Some(RebuildBlocker::NoRoom(_)));
+    let was_turned_down = matches!(*shared.rebuild_blocker.lock(), Some(RebuildBlocker::NoRoom(_)));
     let is_in_vain = was_turned_down && !receive::fits_in(shared, room, store.saturating_sub(has));
     Some(if is_in_vain { 0 } else { primary.room.copy_bytes(store).saturating_sub(has) })
 }
@@ -78,11 +78,14 @@ fn keep_for_copy(shared: &Shared, room: DiskSpace) -> Option<u64> {
 /// It goes by the last measurement.
 fn look_for_quota(shared: &Shared, store: &Store) -> io::Result<()> {
     if store.take_refusal() {
-        shared.reserve.note_refusal();
+        shared.ballast.note_refusal();
     }
     let room = DiskSpace { segment: shared.options.tuning.segment_bytes, ..*shared.room.lock() };
-    let copy =
-        if let Some(RebuildBlocker::NoRoom(bytes)) = *shared.snag.lock() { bytes } else { 0 };
+    let copy = if let Some(RebuildBlocker::NoRoom(bytes)) = *shared.rebuild_blocker.lock() {
+        bytes
+    } else {
+        0
+    };
     let is_waiting = room.lacks_for_copy(copy) > 0 && store.passing_bytes() == 0;
-    shared.reserve.look_for_quota(room.owed + copy + 4 * room.margin(), is_waiting)
+    shared.ballast.look_for_quota(room.owed + copy + 4 * room.margin(), is_waiting)
 }

@@ -11,7 +11,7 @@ use super::Ballast;
 /// A file system or a file.
 #[derive(Debug)]
 pub(super) struct Retrying<T> {
-    pub(super) reserve: Arc<Ballast>,
+    pub(super) ballast: Arc<Ballast>,
     pub(super) may_wait: bool,
     pub(super) inner: T,
 }
@@ -19,11 +19,11 @@ pub(super) struct Retrying<T> {
 impl<T> Retrying<T> {
     fn retry<U>(&self, call: impl Fn(&T) -> io::Result<U>) -> io::Result<U> {
         if self.may_wait {
-            return self.reserve.retry(is_no_room, || call(&self.inner));
+            return self.ballast.retry(is_no_room, || call(&self.inner));
         }
         loop {
             match call(&self.inner) {
-                Err(error) if is_no_room(&error) && self.reserve.release_slice() => {}
+                Err(error) if is_no_room(&error) && self.ballast.release_slice() => {}
                 outcome => return outcome,
             }
         }
@@ -34,7 +34,7 @@ impl Vfs for Retrying<Arc<dyn Vfs>> {
     fn open(&self, path: &Path, how: Open) -> io::Result<Box<dyn File>> {
         let inner = self.retry(|vfs| vfs.open(path, how))?;
         Ok(Box::new(Retrying {
-            reserve: Arc::clone(&self.reserve),
+            ballast: Arc::clone(&self.ballast),
             may_wait: self.may_wait,
             inner,
         }))
