@@ -7,9 +7,7 @@ source "$(dirname "$0")/bench-common.sh"
 
 # The nodes are small, so that they evict, miss and compact. With more threads they would only
 # wait for each other's counters.
-"$abreast" up --dir "$dir/data" --port "$port" --backups "$backups" -- --memory 192MiB --threads 2 \
-  >"$dir/server.log" 2>&1 &
-servers+=($!)
+NODE_OPTIONS='' start_cluster --memory 192MiB --threads 2
 
 load() {
   "$abreast" bench load "127.0.0.1:$port" --backups "$backups" --ceiling --warmup 0 "$@" | grep '^a second'
