@@ -43,9 +43,10 @@ impl Load {
         Self { at: now, average, peak: average.max(self.peak * kept(PEAK_LASTS)) }
     }
 
-    /// Another thread's guess at it. A thread that is late with its report is taken to be asleep.
-    fn estimate(self, now: Instant) -> Self {
-        if now - self.at > 3 * PERIOD { self.advanced(now, 0.0) } else { self }
+    /// Another thread's guess at it. A report is late if its thread has had nothing to do, but also
+    /// if that has so much that its rounds are long.
+    fn estimate(self, now: Instant, is_asleep: bool) -> Self {
+        if is_asleep && now - self.at > 3 * PERIOD { self.advanced(now, 0.0) } else { self }
     }
 }
 
@@ -60,14 +61,21 @@ impl Balancer {
 
     /// Takes the share of the time since its last report in which `thread` was `busy`. A transfer is
     /// counted for its receiver at once, so that other threads do not all choose the same one.
-    pub(super) fn report(&mut self, thread: usize, busy: f32, now: Instant) -> Option<Transfer> {
+    pub(super) fn report(
+        &mut self,
+        thread: usize,
+        busy: f32,
+        now: Instant,
+        is_asleep: impl Fn(usize) -> bool,
+    ) -> Option<Transfer> {
         // Nothing is known yet of the peaks of traffic that has just begun.
-        if self.0[thread].estimate(now).peak < IDLE && busy >= IDLE {
+        if self.0[thread].estimate(now, true).peak < IDLE && busy >= IDLE {
             self.0[thread].peak = MERGED;
         }
         let own = self.0[thread].advanced(now, busy);
         self.0[thread] = own;
-        let loads = self.0.iter().map(|load| load.estimate(now)).enumerate();
+        let loads = self.0.iter().enumerate();
+        let loads = loads.map(|(other, load)| (other, load.estimate(now, is_asleep(other))));
         let (to, other, share) = if own.average > FULL {
             let (to, other) = loads.min_by(|(_, a), (_, b)| a.average.total_cmp(&b.average))?;
             let gap = Some(own.average - other.average).filter(|gap| *gap > WORTHWHILE_GAP)?;
@@ -106,7 +114,9 @@ mod tests {
             for _ in 0..periods {
                 self.now += PERIOD;
                 for (thread, own) in self.shares.into_iter().enumerate().filter(|it| it.1 > 0.0) {
-                    let transfer = self.balancer.report(thread, (own * cores).min(1.0), self.now);
+                    let (busy, shares) = ((own * cores).min(1.0), self.shares);
+                    let transfer =
+                        self.balancer.report(thread, busy, self.now, |it| shares[it] == 0.0);
                     if let Some(Transfer { to, share }) = transfer {
                         let amount = self.shares[thread] * share;
                         self.shares[thread] -= amount;
@@ -138,6 +148,17 @@ mod tests {
         node.run(0.5, 2000);
         node.run(3.0, 10);
         assert!(node.shares.iter().all(|share| share * 3.0 < 1.0), "{:?}", node.shares);
+    }
+
+    #[test]
+    fn a_thread_that_is_late_with_its_report_gets_connections_only_if_it_is_asleep() {
+        for is_asleep in [false, true] {
+            let start = Instant::now();
+            let mut balancer = Balancer::new(2, start);
+            balancer.report(1, 1.0, start + 20 * PERIOD, |_| false);
+            let transfer = balancer.report(0, 1.0, start + 25 * PERIOD, |it| it == 1 && is_asleep);
+            assert_eq!(transfer.is_some(), is_asleep);
+        }
     }
 
     #[test]

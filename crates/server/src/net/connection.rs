@@ -156,7 +156,8 @@ impl Connection {
         self.link.waker = waker;
     }
 
-    /// Takes in what has happened since the last visit. Says whether it has read any input.
+    /// Takes in what has happened since the last visit. Says whether it is busy: it has read input, or
+    /// its last turn left some. One that is far behind seldom reads.
     pub(super) fn receive(&mut self, visit: &Visit<'_>) -> io::Result<bool> {
         let link = &mut self.link;
         if link.entry.mailbox.is_closed() {
@@ -177,7 +178,7 @@ impl Connection {
         if link.takes_no_input() || link.stream.has_seen_end() {
             state.session.wait_at_most(ABANDONED_WAIT);
         }
-        Ok(has_read)
+        Ok(has_read || matches!(state.pause, Pause::Turn) && state.input.backlog() > 0)
     }
 
     /// Parses its next requests, and adds what they will touch to `prefetch`.

@@ -1,6 +1,7 @@
 //! How other threads reach a worker: they give it connections, and wake those that it has.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::{Wake, Waker};
 
 use parking_lot::Mutex;
@@ -11,6 +12,8 @@ pub(crate) struct Inbox {
     mail: Mutex<Mail>,
     /// Ends the worker's wait for its sockets.
     bell: mio::Waker,
+    /// The worker has nothing to do, and is in that wait.
+    pub(super) is_asleep: AtomicBool,
 }
 
 #[derive(Default)]
@@ -23,7 +26,7 @@ pub(super) struct Mail {
 
 impl Inbox {
     pub(super) fn new(bell: mio::Waker) -> Arc<Self> {
-        Arc::new(Self { mail: Mutex::default(), bell })
+        Arc::new(Self { mail: Mutex::default(), bell, is_asleep: false.into() })
     }
 
     pub(super) fn hand_over(&self, connection: Connection) {

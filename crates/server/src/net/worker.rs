@@ -109,6 +109,7 @@ struct Period {
     number: u64,
     began: Instant,
     busy: Duration,
+    /// How many visits found input, whether new or left over.
     reads: u32,
     /// How many connections those reads were from.
     readers: u32,
@@ -160,9 +161,12 @@ impl Worker {
             let ends = [self.slots.deadlines.first(), awaits_commit.then_some(self.standstill.0)];
             timeout = ends.into_iter().flatten().min().map(|end| end - Instant::now());
         }
+        let is_asleep = &self.team.inboxes[self.number].is_asleep;
+        is_asleep.store(timeout != Some(Duration::ZERO), Relaxed);
         if let Err(error) = self.poll.poll(events, timeout) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "epoll failed: {error}");
         }
+        is_asleep.store(false, Relaxed);
     }
 
     /// Finds the connections that are due a visit.
@@ -261,9 +265,10 @@ impl Worker {
     fn begin_period(&mut self, now: Instant) {
         let Period { number, began, busy, reads, readers, .. } = self.period;
         let load = busy.div_duration_f32(now - began);
+        let is_asleep = |worker: usize| self.team.inboxes[worker].is_asleep.load(Relaxed);
         self.period = Period {
             round_length: coalesce::round_length(now - began, reads, readers),
-            transfer: self.team.balancer.lock().report(self.number, load, now),
+            transfer: self.team.balancer.lock().report(self.number, load, now, is_asleep),
             ..Period::new(number + 1, now)
         };
     }
