@@ -54,6 +54,7 @@
 - [The keyed hash](keyed-hash.md)
 - [Notifications come from an observing view and a table of rules](keyspace-notifications.md)
 - [Reads while a lease has lapsed](lapsed-lease.md)
+- [What was simplified for 0.3, and what was left](last-tidying.md)
 - [The load generator](load-generator.md)
 - [Headers without locks, and prefetches in bursts](lock-free-headers.md)
 - [Restoring to any position](log-archive.md)
@@ -111,6 +112,7 @@
 - [How a stream is stored](streams.md)
 - [Two fault tests that had been eased](strict-tests.md)
 - [Structure, and readiness for the coming work](structure.md)
+- [Which switches are off by default](switches.md)
 - [Templates for keys, ids and counters](templates.md)
 - [Tests that failed now and then](tests-that-raced.md)
 - [Three workers at one claim](three-workers-at-one-claim.md)
