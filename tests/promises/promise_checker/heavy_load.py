@@ -1,4 +1,4 @@
-"""The option --heavy: one run of the load generator lasts through all the faults, on data that does not fit in memory.
+"""The option --heavy: one run of the load generator lasts through all the faults.
 
 Its requests are too many to record, so it checks its own answers. It sends each write under ONCE until it is answered.
 The recorded clients run beside it, and are judged as in any other run.
@@ -16,9 +16,8 @@ from typing import Any
 
 from .testbed import SceneFailed, ip, wait_for
 
-TIMES_MEMORY = 3  # the least size of the stored data when the faults begin
-MEMBERS_PER_MIB = 125_000  # of --memory, which gives a little more than that
-WRITES_PER_THREAD = 40_000
+MEMBERS_PER_MIB = 42_000  # of stored data, with a tenth to spare
+WRITES_PER_THREAD = 25_000
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -27,7 +26,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=int,
         default=0,
         metavar="RATE",
-        help=f"load {TIMES_MEMORY} times --memory of data, then play faults for --seconds at RATE writes a second",
+        help="play faults for --seconds, while the load generator offers RATE writes a second under ONCE",
+    )
+    parser.add_argument(
+        "--beyond-memory",
+        type=int,
+        default=0,
+        metavar="TIMES",
+        help="with --heavy, first load TIMES --memory of data, which the generator then reads and changes",
     )
     parser.add_argument("--seconds", type=int, default=90, help="how long a timed run plays faults")
     parser.add_argument("--dir", default="/dev/shm", help="where to put the data and the history")
@@ -35,25 +41,31 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def settings(options: argparse.Namespace) -> dict[str, Any]:
     """What --heavy changes in a run's settings."""
+    if not options.heavy:
+        if options.beyond_memory:
+            raise SceneFailed("--beyond-memory needs --heavy")
+        return {}
     threads = 2 + options.heavy // WRITES_PER_THREAD
-    changes = dict(heavy=options.heavy, seconds=options.seconds, threads=threads, replay_threads=max(2, threads // 2))
+    changes = {name: getattr(options, name) for name in ("heavy", "seconds", "beyond_memory")}
+    changes.update(threads=threads, replay="sharded", replay_threads=max(2, threads * 2 // 3), crowd=0)
     # The generator cannot use TLS, and its checks mean nothing across a FLUSHALL.
-    return dict(changes, crowd=0, flush=0, tls="none", replay="sharded") if options.heavy else {}
+    return dict(changes, tls="none", flush=0)
 
 
 class HeavyLoad:
     def __init__(self, bed: Any) -> None:
         """Returns once the data is loaded, and the generator has begun its rate."""
         self.bed, self.output, loaded = bed, Path(f"{bed.folder}/generator.txt"), f"{bed.folder}/loaded"
-        memory, seconds = bed.settings["memory"], bed.settings["seconds"]
+        wanted_mib, seconds = bed.settings["beyond_memory"] * bed.settings["memory"], bed.settings["seconds"]
         options = ["--rate", bed.settings["heavy"], "--seconds", seconds, "--warmup", 0, "--once", "--json"]
-        options += ["--old-store", memory * MEMBERS_PER_MIB, "--after-preload", "touch loaded"]
+        options += ["--old-store", wanted_mib * MEMBERS_PER_MIB, "--preload", 1000, "--after-preload", "touch loaded"]
+        options += ["--threads", bed.settings["threads"] // 2]
         line = bed.command_line("bench", "load", *(f"{ip(slot)}:{bed.port}" for slot in bed.members), *options)
         with self.output.open("w") as file:
             self.process = subprocess.Popen(**{**line, "stdout": file}, cwd=bed.folder)
         wait_for(lambda: os.path.exists(loaded) or self.process.poll() is not None, 3600)
         self.end, self.stored_mib = time.time() + seconds, self.measure_store()
-        if not os.path.exists(loaded) or self.stored_mib < TIMES_MEMORY * memory:
+        if not os.path.exists(loaded) or self.stored_mib < wanted_mib:
             raise SceneFailed(f"the generator loaded {self.stored_mib} MiB: {self.output.read_text()[-1000:]}")
 
     def measure_store(self) -> int:
