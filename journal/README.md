@@ -8,6 +8,20 @@ Why things are as they are. The README and docs/ say what holds now. An entry he
 | [measurements](measurements/README.md) | runs, reviews and checks |
 | [bugs](bugs/README.md) | `NNN-name.md` for each numbered bug: how it showed, its cause and its outcome |
 
+## Where to start
+
+| question | entries |
+| --- | --- |
+| What is the goal, and why one primary? | [the main job](decisions/main-job.md), [one primary or shards](decisions/one-primary-or-shards.md) |
+| How do backups keep up? | [no analyser](decisions/replay-analyser.md), [the viral album](decisions/replay-viral.md), [snapshots](decisions/replay-snapshots.md), [the stall](measurements/replay-stall.md) and [its cause](decisions/hot-partition-starved.md) |
+| What can the hardware do? | the rooflines of [requests](measurements/request-path-roofline.md) and of [storage](measurements/storage-path-roofline.md) |
+| Why this request path? | [plan, then run](decisions/plan-then-run.md), [rounds](decisions/rounds.md), [sealing](decisions/sealing.md), [grouped lookups](decisions/group-lookups.md) |
+| Why an engine of our own? | [the bake-off](decisions/engine-bake-off.md), [against RocksDB](decisions/lsm-engine.md), [the extent pool](decisions/extent-pool.md) |
+| Why is a failover safe? | [who is primary](decisions/failover.md), [zones](decisions/zones.md), [clocks](decisions/steady-clocks.md) |
+| What was built and thrown away? | [append buffers](decisions/append-buffers.md), [a block cache](decisions/block-cache.md), [RocksDB](decisions/engine.md) |
+
+## Upkeep
+
 B1 to B79 come from a review of a240445. The later ones were found while those were mended and tested. B142 turned out to be B138.
 
 `scripts/index-journal.py` writes each folder's index from the entries' first lines. It takes a bug's state from `tests/bugs/cases.txt`.
