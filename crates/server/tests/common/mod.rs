@@ -7,7 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use abreast_cluster::{Node, Storage, Tuning, Url};
+use abreast_cluster::{Node, Storage, Timing, Tuning, Url};
+
+/// How long any one step of a test may take.
+const LIMIT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Client(BufReader<TcpStream>);
 
@@ -41,7 +44,7 @@ impl Client {
 pub(crate) fn eventually(mut is_so: impl FnMut() -> bool) {
     let started = Instant::now();
     while !is_so() {
-        assert!(started.elapsed() < Duration::from_secs(60), "it never happened");
+        assert!(started.elapsed() < LIMIT, "it never happened");
         std::thread::sleep(Duration::from_millis(5));
     }
 }
@@ -61,6 +64,8 @@ pub(crate) fn start(
     let members = [("a", listen()), ("b", listen())].map(|(name, at)| (name.into(), address(&at)));
     let coordinator = Url::File(dir.join("coordinator"));
     abreast_cluster::init(coordinator.clone(), members.to_vec()).unwrap();
+    // No node fails in these tests, so a pause of the process must not end a lease or start an election.
+    let timing = Timing { lease: LIMIT, silence: 2 * LIMIT, disk: LIMIT, ..Timing::default() };
     let nodes = members.map(|(name, peer_listen)| {
         Node::start(abreast_cluster::Options {
             dir: dir.join(&name),
@@ -77,7 +82,7 @@ pub(crate) fn start(
             peer_tls: None,
             storage: storage.clone(),
             free_bytes: Some(Arc::clone(free)),
-            tuning: Tuning { segment_bytes: 1 << 20, ..Tuning::default() },
+            tuning: Tuning { segment_bytes: 1 << 20, timing, ..Tuning::default() },
         })
         .unwrap()
     });
@@ -91,6 +96,7 @@ pub(crate) fn start(
         leads(&nodes[0])
     });
     let client = Client(BufReader::new(TcpStream::connect(address(&listener)).unwrap()));
+    client.0.get_ref().set_read_timeout(Some(2 * LIMIT)).unwrap();
     let options = abreast_server::Options {
         listener,
         sentinel_listener: None,
