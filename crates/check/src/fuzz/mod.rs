@@ -174,6 +174,7 @@ impl Target {
         })?;
         let mut rng = rng(seed, number);
         let mut round = Round {
+            has_endless_script: number % ROUNDS_A_CLUSTER == 0,
             has_hog: number % ROUNDS_A_HOG == ROUNDS_A_HOG - 1,
             has_deserters: !short_pipelines && number % ROUNDS_A_SCENE == 0,
             has_cold: !short_pipelines && number % ROUNDS_A_SCENE == 1,
@@ -220,6 +221,7 @@ struct Round<'a> {
     planner: Planner<'a>,
     watch: &'a mut Watch,
     password_file: PathBuf,
+    has_endless_script: bool,
     has_hog: bool,
     has_deserters: bool,
     has_cold: bool,
@@ -237,6 +239,9 @@ struct Round<'a> {
 
 impl Round<'_> {
     fn play(&mut self) -> Result<()> {
+        if self.has_endless_script {
+            self.without_writes(|round| round.send(&[scripts::endless()]).map(drop))?;
+        }
         if let Some(pipeline) = self.planner.long_pipeline() {
             self.send(&[pipeline])?;
         }

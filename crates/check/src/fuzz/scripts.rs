@@ -47,3 +47,9 @@ pub(super) fn burst(rng: &mut StdRng, keys: impl Iterator<Item = Word>) -> Burst
         ..Burst::plain(vec![Request { words, writes: !prologue.is_empty() }])
     }
 }
+
+/// A script that only the limit on CPU time can end. A short run seldom draws such a request.
+pub(super) fn endless() -> Burst {
+    let words = ["eval", "while true do end", "0"].map(word).into();
+    Burst::plain(vec![Request { words, writes: false }])
+}
