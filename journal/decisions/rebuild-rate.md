@@ -42,4 +42,4 @@ A longer first measurement and a smaller tolerance are the next things to try. T
 
 `scrub::a_rebuild_of_the_primary_does_not_choose_among_backups_that_differ` failed once: a node with the right data was rebuilt. `trust` had put it in doubt, and it began its comparison just before the wrong primary was condemned.
 It took that primary's digest, and waited 10 s for another member's. By then the primary had been rebuilt and was sound, so its old digest counted as a sound store's. The same race could have cleared a wrong store.
-A digest now counts only if its member still gives it when the comparison ends. No test forces that order of events.
+A digest now counts only if its member still gives it when the comparison ends. A unit test in `cluster/src/node/audit.rs` has that order of events.

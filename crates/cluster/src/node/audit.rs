@@ -141,3 +141,38 @@ fn judge(verification: &Verification, status: &Status, me: Name) -> Option<Store
     let health = if first { StoreHealth::Sound } else { StoreHealth::Wrong };
     (agreements.all(|it| it == first) && (first || !has_ally)).then_some(health)
 }
+
+#[cfg(test)]
+mod tests {
+    use abreast_log::Position;
+    use abreast_store::Digest;
+
+    use super::*;
+    use crate::admin::verify::MemberDigest;
+    use crate::digests::{Case, Coverage, Lineage};
+
+    #[test]
+    fn a_member_that_is_rebuilt_during_a_comparison_does_not_vouch_for_its_old_digest() {
+        let [me, rebuilt, kept]: [Name; 3] = ["a", "b", "c"].map(|it| it.parse().unwrap());
+        let point = LogId { position: Position(7), ..LogId::default() };
+        let [mut own, mut other] = [Digests::default(), Digests::default()];
+        own.verified(point, Digest(1));
+        other.verified(point, Digest(2));
+        own.heard(rebuilt, other.announcement(), me);
+        own.heard(kept, other.announcement(), me);
+        let members = [(me, 1), (rebuilt, 2), (kept, 2)]
+            .map(|(name, it)| MemberDigest { name: name.to_string(), digest: Ok(Digest(it)) });
+        let gathered = Verification { position: point.position, members: members.into() };
+        let counted = |digests: &Digests| {
+            let mut verification = gathered.clone();
+            discard_withdrawn(&mut verification, digests, me, point);
+            Vec::from_iter(verification.members.iter().map(|it| it.digest.is_ok()))
+        };
+        assert_eq!(counted(&own), [true; 3]);
+
+        // It opens a copy from beyond the point, while the comparison waits for a fourth member.
+        other.begin(Lineage::root(me), Coverage::default(), Case::default(), Position(9), &[]);
+        own.heard(rebuilt, other.announcement(), me);
+        assert_eq!(counted(&own), [true, false, true]);
+    }
+}
