@@ -2,26 +2,26 @@
 """Under heavy writes, a backup of 64 MiB refuses most long reads, which outlast its checkpoints.
 Should: it refuses few, as 0.2 did.
 With `longer` each read takes several times as long, since the plain one seldom outlasts two checkpoints any more.
-usage: SCRIPT ABREAST [longer]   (exit 1: over a quarter of the reads were refused)"""
+usage: SCRIPT ABREAST [longer]   (exit 1: over a quarter of the reads were refused, or one was wrong)"""
 
 import os
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Cluster, Conn, Err
 from rewind import judge
 
-SECONDS, MEMBERS = 15, 200_000
-IS_LONGER = sys.argv[2:] == ["longer"]
-READ, LEAST_READS = (["SINTERCARD", "16", *"ab" * 8], 4) if IS_LONGER else (["SDIFF", "a", "b"], 9)
+MEMBERS = 200_000
+# The load goes on until all three are reached, so a slow machine only makes the run longer.
+LEAST_SECONDS, LEAST_READS, LEAST_WRITES = 15, 9, 101
+READ, ANSWER = (["SINTERCARD", "16", *"ab" * 8], MEMBERS) if sys.argv[2:] == ["longer"] else (["SDIFF", "a", "b"], [])
 
 
-def refusals(conn: Conn, *request: str | bytes) -> list[bool]:
-    end, refused = time.monotonic() + SECONDS, []
-    while time.monotonic() < end:
-        refused.append(isinstance(conn(*request), Err))
-    return refused
+def repeat(conn: Conn, replies: list[object], is_done: Callable[[], bool], *request: str | bytes) -> None:
+    while not is_done():
+        replies.append(conn(*request))
 
 
 def shows() -> bool:
@@ -32,14 +32,27 @@ def shows() -> bool:
             assert cluster.conn(primary)("SADD", key, *range(start, start + 20_000)) == 20_000
     assert cluster.cli("verify", primary)[0] == 0
     value, backup = os.urandom(1 << 20), (primary + 3) % 4
+    reads: list[object] = []
+    writes: list[object] = []
+    end = time.monotonic() + LEAST_SECONDS
+
+    def is_enough() -> bool:
+        return time.monotonic() >= end and len(reads) >= LEAST_READS and writes.count("OK") >= LEAST_WRITES
+
+    def have_reads_ended() -> bool:
+        return all(reader.done() for reader in readers)
+
     with ThreadPoolExecutor(5) as pool:
-        writers = [pool.submit(refusals, cluster.conn(primary), "SET", f"k{n}", value) for n in range(3)]
-        readers = [pool.submit(refusals, cluster.conn(backup), *READ) for _ in range(2)]
-    writes = sum(writer.result().count(False) for writer in writers)
-    reads = [refused for reader in readers for refused in reader.result()]
-    print(f"{sum(reads)} of {len(reads)} reads were refused, during {writes} writes")
-    assert writes > 100 and len(reads) >= LEAST_READS
-    return sum(reads) > len(reads) / 4
+        readers = [pool.submit(repeat, cluster.conn(backup, 120), reads, is_enough, *READ) for _ in range(2)]
+        writers = [
+            pool.submit(repeat, cluster.conn(primary), writes, have_reads_ended, "SET", f"k{n}", value)
+            for n in range(3)
+        ]
+    for client in readers + writers:
+        client.result()
+    refused = sum(isinstance(reply, Err) for reply in reads)
+    print(f"{refused} of {len(reads)} reads were refused, during {writes.count('OK')} writes")
+    return refused > len(reads) / 4 or reads.count(ANSWER) + refused != len(reads)
 
 
 judge(shows)
