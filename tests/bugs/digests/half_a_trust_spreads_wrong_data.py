@@ -10,11 +10,11 @@ usage: half_a_trust_spreads_wrong_data.py ABREAST [control]   (exit 1: the bug s
 import contextlib
 
 from rewind import *
-from wrong_value import WRONG, plant
+from wrong_value import WRONG, ScrubbedLast, plant
 
 
 def shows():
-    cl = Cluster(sys.argv[1], 27320, n=3, extra=["--scrub-slice", "1KiB"])
+    cl = ScrubbedLast(sys.argv[1], 27320, n=3, extra=["--scrub-slice", "1KiB"])
     assert cl.ready() == 0
     for n in range(80):
         assert cl.conn(0)("SET", f"picture:{n}", os.urandom(1 << 18)) == "OK"

@@ -9,13 +9,13 @@ usage: removed_node_escapes_trust.py ABREAST [control]   (exit 1: the bug shows)
 import contextlib
 
 from rewind import *
-from wrong_value import WRONG, plant
+from wrong_value import WRONG, ScrubbedLast, plant
 
 BASE = 27360
 
 
 def shows():
-    cl = Cluster(sys.argv[1], BASE, n=3, extra=["--scrub-slice", "1KiB"])
+    cl = ScrubbedLast(sys.argv[1], BASE, n=3, extra=["--scrub-slice", "1KiB"])
     assert cl.ready() == 0
     for n in range(80):
         assert cl.conn(0)("SET", f"picture:{n}", os.urandom(1 << 18)) == "OK"

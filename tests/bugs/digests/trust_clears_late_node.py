@@ -11,7 +11,7 @@ usage: trust_clears_late_node.py ABREAST restart|scrub|twice|overlap [CONTROL]  
 import contextlib, re
 
 from rewind import *
-from wrong_value import WRONG, plant, readable
+from wrong_value import WRONG, ScrubbedLast, plant, readable
 
 BASE = 27360
 
@@ -49,7 +49,7 @@ def trust(cl):
 
 
 def shows():
-    cl = Cluster(sys.argv[1], BASE, n=4, extra=["--scrub-slice", "1KiB"])
+    cl = ScrubbedLast(sys.argv[1], BASE, n=4, extra=["--scrub-slice", "1KiB"])
     assert cl.ready() == 0
     for n in range(80):
         save(cl, os.urandom(1 << 18), f"picture:{n}")

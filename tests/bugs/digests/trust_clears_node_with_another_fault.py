@@ -9,33 +9,9 @@ usage: trust_clears_node_with_another_fault.py ABREAST [control]   (exit 1: the 
 import contextlib
 
 from rewind import *
-from wrong_value import flip
+from wrong_value import ScrubbedLast, plant_values
 
 RIGHT, WRONG = b"1000000007654321", [b"9000000007654321", b"8000000007654321"]
-
-
-def plant(cl):
-    """Leaves n0 and n1 with wrong values at rest that no digest has shown. The values are changed in their memory, and what
-    the nodes conclude from the next checkpoint is deleted. A node that has a kept store does not rebuild itself meanwhile."""
-    assert cl.conn(0)("SET", "balance", RIGHT) == "OK"
-    assert cl.cli("switchover", 0, "--to", "n2")[0] == 0
-    assert cl.conn(cl.ready())("SET", "balance", RIGHT) == "OK"
-    time.sleep(0.5)
-    for i in (0, 1):
-        os.makedirs(f"{cl.dir}/n{i}/kept/store-earlier")
-        flip(cl.p[i].pid, RIGHT, WRONG[i])
-    assert cl.cli("verify", 2)[0] != 0
-    position = int(cl.conn(2)("INFO", "replication").split(b"readable_position:")[1].split()[0])
-    time.sleep(1)
-    stop(cl, *range(4))
-    for i in range(4):
-        shutil.rmtree(f"{cl.dir}/n{i}/kept", ignore_errors=True)
-        if os.path.exists(health := f"{cl.dir}/n{i}/store/health.json"):
-            os.remove(health)
-        with open(f"{cl.dir}/n{i}/store/digests.json", "w") as digests:
-            digests.write(f'{{"overruled": {position}}}')
-        cl.start(i)
-    cl.ready()
 
 
 def switch(cl, i):
@@ -46,12 +22,13 @@ def switch(cl, i):
 
 
 def shows():
-    cl = Cluster(sys.argv[1], 27480, n=4, extra=["--scrub-slice", "1KiB"])
+    cl = ScrubbedLast(sys.argv[1], 27480, n=4, extra=["--scrub-slice", "1KiB"])
     assert cl.ready() == 0
     for n in range(80):
         assert cl.conn(0)("SET", f"picture:{n}", os.urandom(1 << 18)) == "OK"
     assert cl.cli("verify", 0)[0] == 0
-    plant(cl)
+    switch(cl, 2)
+    plant_values(cl, cl.ready(), dict(enumerate(WRONG)))
     switch(cl, 1)
     assert cl.cli("rebuild", 1, "n3")[0] == 0
     end = time.time() + 30

@@ -9,11 +9,11 @@ usage: trust_of_doubted_node_clears_wrong_one.py ABREAST [control]   (exit 1: th
 import contextlib
 
 from rewind import *
-from wrong_value import RIGHT, WRONG, plant
+from wrong_value import RIGHT, WRONG, ScrubbedLast, plant
 
 
 def shows():
-    cl = Cluster(sys.argv[1], 27420, n=3, extra=["--scrub-slice", "1KiB"])
+    cl = ScrubbedLast(sys.argv[1], 27420, n=3, extra=["--scrub-slice", "1KiB"])
     assert cl.ready() == 0
     for n in range(80):
         assert cl.conn(0)("SET", f"picture:{n}", os.urandom(1 << 18)) == "OK"

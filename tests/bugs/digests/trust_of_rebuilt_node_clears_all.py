@@ -9,7 +9,7 @@ usage: trust_of_rebuilt_node_clears_all.py ABREAST [old | kept | other]   (exit 
 import contextlib
 
 from rewind import *
-from wrong_value import WRONG, plant
+from wrong_value import WRONG, ScrubbedLast, plant
 
 BASE = 27360
 SLOW_READS = r"""
@@ -34,7 +34,7 @@ def until(holds):
 
 
 def shows():
-    cl = Cluster(sys.argv[1], BASE, n=4, extra=["--scrub-slice", "1KiB"])
+    cl = ScrubbedLast(sys.argv[1], BASE, n=4, extra=["--scrub-slice", "1KiB"])
     assert cl.ready() == 0
     for n in range(80):
         save(cl, os.urandom(1 << 18), f"picture:{n}")

@@ -10,7 +10,7 @@ usage: trust_passes_uncompared_node.py ABREAST [down|patient]   (exit 1: the bug
 import contextlib
 
 from rewind import *
-from wrong_value import RIGHT, WRONG, plant
+from wrong_value import RIGHT, WRONG, ScrubbedLast, plant
 
 BASE = 27360
 
@@ -30,7 +30,7 @@ def n2(cl):
 
 
 def shows():
-    cl = Cluster(sys.argv[1], BASE, n=4, extra=["--scrub-slice", "1KiB"])
+    cl = ScrubbedLast(sys.argv[1], BASE, n=4, extra=["--scrub-slice", "1KiB"])
     assert cl.ready() == 0
     for n in range(80):
         assert cl.conn(0)("SET", f"picture:{n}", os.urandom(1 << 18)) == "OK"

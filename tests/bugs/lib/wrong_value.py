@@ -1,14 +1,18 @@
 """Makes a value go wrong in a running node. It needs the right to write /proc/PID/mem."""
 
 import contextlib
+import json
 import os
 import shutil
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from cluster import Cluster
+from rewind import stop, wait_for_sync_set
 
 RIGHT, WRONG = b"1000000007654321", b"9000000007654321"
+HASH_SECRET = "8-2-3"
 
 
 def flip(pid: int, right: bytes = RIGHT, wrong: bytes = WRONG) -> None:
@@ -27,29 +31,67 @@ def flip(pid: int, right: bytes = RIGHT, wrong: bytes = WRONG) -> None:
     assert found, "the value is not in the node's memory"
 
 
+class ScrubbedLast(Cluster):
+    """A cluster whose scrub comes to the key `balance` last.
+
+    Each election brings a slice of the scrub. With a random hash secret, one of those would now and then
+    have the key, and find the wrong value too early.
+    """
+
+    def start(self, node: int) -> None:
+        if not self.p:
+            value = Path(f"{self.dir}/coord/1")
+            value.write_text(json.dumps({**json.loads(value.read_text()), "hash_secret": HASH_SECRET}))
+        Cluster.start(self, node)
+
+
+def info(cl: Cluster, node: int, field: str) -> int:
+    return int(cl.conn(node)("INFO", "replication", "persistence").split(f"{field}:".encode())[1].split()[0])
+
+
 def readable(cl: Cluster, node: int) -> int:
-    return int(cl.conn(node)("INFO", "replication").split(b"readable_position:")[1].split()[0])
+    return info(cl, node, "readable_position")
 
 
-def plant(cl: Cluster) -> None:
-    """Leaves n0 leading, with a wrong value at rest that no digest has shown.
+def wait_until(holds: Callable[[], bool]) -> None:
+    end = time.monotonic() + 60
+    while not holds():
+        assert time.monotonic() < end, "it never happened"
+        time.sleep(0.05)
 
-    The value is changed in its memory, and what the nodes conclude from the next checkpoint is deleted.
+
+def plant_values(cl: Cluster, primary: int, wrong: dict[int, bytes]) -> None:
+    """Gives some nodes a `wrong` value at rest that no digest has shown, and restarts all.
+
+    The value is changed in their memory, and what the nodes conclude from the next checkpoint is deleted.
     A node that has a kept store does not rebuild itself meanwhile.
     """
-    os.makedirs(f"{cl.dir}/n0/kept/store-earlier")
-    assert cl.conn(0)("SET", "balance", RIGHT) == "OK"
-    time.sleep(0.5)
-    flip(cl.p[0].pid)
-    assert cl.cli("verify", 0)[0] != 0
-    position = max(readable(cl, i) for i in range(cl.n))
-    time.sleep(1)
-    for i in range(cl.n):
-        cl.kill(i)
-    shutil.rmtree(f"{cl.dir}/n0/kept")
-    for i in range(cl.n):
+    nodes = range(cl.n)
+    assert cl.conn(primary)("SET", "balance", RIGHT) == "OK"
+    assert b"balance" in cl.conn(primary)("KEYS", "*")[-8:], "the scrub would come to it too early"
+    written = readable(cl, primary)
+    wait_until(lambda: all(readable(cl, i) >= written for i in nodes))
+    for i, value in wrong.items():
+        os.makedirs(f"{cl.dir}/n{i}/kept/store-earlier")
+        flip(cl.p[i].pid, RIGHT, value)
+    assert cl.cli("verify", primary)[0] != 0
+    position = max(readable(cl, i) for i in nodes)
+    wait_until(lambda: all(info(cl, i, "checkpoints_due") == 0 for i in nodes))
+    stop(cl, *nodes)
+    for i in nodes:
+        shutil.rmtree(f"{cl.dir}/n{i}/kept", ignore_errors=True)
         Path(f"{cl.dir}/n{i}/store/health.json").unlink(missing_ok=True)
         Path(f"{cl.dir}/n{i}/store/digests.json").write_text(f'{{"overruled": {position}}}')
         cl.start(i)
-    assert cl.cli("switchover", cl.ready(), "--to", "n0")[0] == 0
+    cl.ready()
+
+
+def plant(cl: Cluster) -> None:
+    """Leaves n0 leading, with a wrong value at rest that no digest has shown, and every node serving."""
+    plant_values(cl, 0, {0: WRONG})
+    wait_until(lambda: bool(cl.cli("switchover", 0, "--to", "n0")[0] == 0))
+    wait_for_sync_set(cl, *range(cl.n))
+    expected = [WRONG] + [RIGHT] * (cl.n - 1)
+    wait_until(lambda: [cl.conn(i)("GET", "balance") for i in range(cl.n)] == expected)
+    # Nothing shows that the nodes have heard each other's digests of the election's slice.
     time.sleep(1)
