@@ -10,11 +10,11 @@ With the coordinator up, `trust` of a backup that lagged on a slow disk did the 
 **Fix.** While all members are up, `trust` refuses that if the coordinator is down or is known to take no changes, or the trusted node is outside the sync set. It changes nothing, and asks for a `verify`.
 That needs no coordinator, and shows the primary either alike or different.
 
-**Still open.** While a member is down, `trust` goes ahead as before. That member may be the wrong one, as in B22's script with no coordinator, and after a refusal it would serve when it came back.
+**Left open then** (see the last fix). While a member was down, `trust` went ahead as before. That member may be the wrong one, as in B22's script with no coordinator, and after a refusal it would serve when it came back.
 We considered passing over only that member. But a ruling names those whom it has judged, and passes over all others, so it cannot leave the primary unjudged and in service without a new message.
 An outage is better than a wrong answer, and `verify` just before `trust` avoids both.
 
-**Test.** `tests/bugs/digests/trust_stops_healthy_cluster.py primary`, and `trust_stops_no_uncompared_primary_for_a_node_that_cannot_take_over` in the cluster's `scrub` tests. The script's mode `down` shows what is open.
+**Test.** `tests/bugs/digests/trust_stops_healthy_cluster.py primary`, and `trust_stops_no_uncompared_primary_for_a_node_that_cannot_take_over` in the cluster's `scrub` tests. The script's mode `down` shows what was left open.
 
 **Cost.** A primary that is wrong, though no digest has shown it, serves until that `verify`. No format or message changed.
 
@@ -37,3 +37,15 @@ It costs one round trip, and a second run of `trust` if the node stays busy. `Tr
 The coordinator can still fail between the trial and the election.
 
 **Third attack.** `trust` succeeded alone and 12 at once. It refused in 0.9 s if the trusted node was frozen, and in 11 s if that had just lost the coordinator. A suspect node and a slow link were not tried.
+
+**Last fix.** The refusal now holds whether or not a member is down. But while one is, `trust` first runs the `verify` that the refusal would ask for, and then tries again.
+A right primary has then matched, and stays. A wrong one is known to differ, and is stopped. The absent member is passed over in both cases. No message or format changed.
+
+| option | outcome |
+| --- | --- |
+| Always refuse | Not built. The absent member would stay free to serve until the operator had run two more commands, which B22's script with no coordinator does not do. |
+| Put the ruling and the handover in one swap | Not built. It needs the coordinator, which is what is missing. |
+| **Compare, then decide** | Chosen. It is what the manual told operators to do by hand. |
+
+`trust` can now take as long as a `verify`, so the command waits for as long as the node answers pings, and no longer for 120 s. A wrong primary serves until that comparison ends.
+The script's mode `down` and the two `scrub` tests named `while_a_member_is_down_…` pass, and all three failed with the old condition put back.

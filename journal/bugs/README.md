@@ -213,7 +213,7 @@
 | [B208](208-node-redis-watcher-hangs.md) | node-redis's advised watcher hung on a frozen primary | mended | [1](../../tests/bugs/clients/node_redis_watcher_meets_frozen_primary.py) |
 | [B209](209-slow-link-lengthens-lock.md) | behind a slow link a time to live can last 0.5 s too long | mended | [1](../../tests/bugs/clock/slow_link_lengthens_lock.py) |
 | [B210](210-doubt-lands-after-trust.md) | a node's doubt of itself landed after `trust` had named it | mended | [1](../../tests/bugs/digests/trust_stops_healthy_cluster.py) |
-| [B211](211-trust-stops-healthy-cluster.md) | `trust` stopped a cluster in which no data differed | **open** | [1](../../tests/bugs/digests/trust_stops_healthy_cluster.py) [2](../../tests/bugs/digests/trust_with_full_coordinator.py) [3](../../tests/bugs/digests/trust_skips_its_trial.py) |
+| [B211](211-trust-stops-healthy-cluster.md) | `trust` stopped a cluster in which no data differed | mended | [1](../../tests/bugs/digests/trust_stops_healthy_cluster.py) [2](../../tests/bugs/digests/trust_with_full_coordinator.py) [3](../../tests/bugs/digests/trust_skips_its_trial.py) |
 | [B212](212-restarted-node-keeps-wrong-clock.md) | a restarted node keeps its wrong clock behind a slow link | mended | [1](../../tests/bugs/clock/restarted_node_keeps_wrong_clock.py) |
 | [B213](213-slow-backup-lets-fast-clock-lead.md) | one slow backup lets a clock that is ahead pull the cluster's clock | mended | [1](../../tests/bugs/clock/slow_backup_lets_fast_clock_lead.py) [2](../../tests/bugs/clock/first_readings_count_as_prompt.py) |
 | [B214](214-slow-way-out-runs-clock-ahead.md) | with right clocks, a slow way out runs the clock ahead | mended | [1](../../tests/bugs/clock/slow_way_out_runs_clock_ahead.py) |

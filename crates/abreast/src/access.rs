@@ -71,15 +71,15 @@ impl Access {
         Ok(serde_json::from_str(&json)?)
     }
 
-    /// Sends `ABREAST word`, which may take hours, and waits for as long as the node answers pings.
+    /// Sends `ABREAST words…`, which may take hours, and waits for as long as the node answers pings.
     /// The node itself gives up on work that stands still.
     pub(crate) fn ask_at_length(
         &self,
         address: &str,
-        word: &'static str,
+        words: &[&str],
     ) -> anyhow::Result<(String, Connection)> {
         let connect = || self.connect(address, Some(MAX_SILENCE));
-        ask_while_alive(connect()?, connect()?, word)
+        ask_while_alive(connect()?, connect()?, words)
     }
 
     pub(crate) fn report(&self, address: &str) -> anyhow::Result<Report> {
@@ -91,12 +91,13 @@ impl Access {
 fn ask_while_alive(
     mut asker: Connection,
     mut pinger: Connection,
-    word: &'static str,
+    words: &[&str],
 ) -> anyhow::Result<(String, Connection)> {
     asker.set_read_timeout(None)?;
     let (answered, answer) = mpsc::channel();
+    let request = redis::cmd("ABREAST").arg(words).clone();
     std::thread::spawn(move || {
-        let reply = redis::cmd("ABREAST").arg(word).query(&mut asker);
+        let reply = request.query(&mut asker);
         drop(answered.send(reply.map(|json| (json, asker))));
     });
     let mut is_alive = true;
@@ -158,7 +159,7 @@ mod tests {
         let limit = if freezes { Duration::from_millis(100) } else { MAX_SILENCE };
         let (asker, pinger) =
             (access.connect(&address, None)?, access.connect(&address, Some(limit))?);
-        let answer = ask_while_alive(asker, pinger, "VERIFY");
+        let answer = ask_while_alive(asker, pinger, &["VERIFY"]);
         node.join().unwrap();
         Ok(answer?.0)
     }

@@ -135,7 +135,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
         }
         Command::Status { node, json: false } => print_report(&node.current_report()?),
         Command::Verify(node) => {
-            let (json, _) = node.access()?.ask_at_length(&node.address, "VERIFY")?;
+            let (json, _) = node.access()?.ask_at_length(&node.address, &["VERIFY"])?;
             return Ok(print_verification(&serde_json::from_str(&json)?));
         }
         Command::Switchover { node, to } => {
@@ -161,7 +161,8 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             println!("The cluster uses format level {level}, the newest that its members support.");
         }
         Command::Trust { node, name } => {
-            let rebuilt: Vec<String> = node.ask(&["TRUST", &name], Some(ORDER_LIMIT))?;
+            let (json, _) = node.access()?.ask_at_length(&node.address, &["TRUST", &name])?;
+            let rebuilt: Vec<String> = serde_json::from_str(&json)?;
             match rebuilt.is_empty() {
                 true => println!("No node is known to differ from {name}."),
                 false => println!("Rebuilding {}.", rebuilt.join(", ")),

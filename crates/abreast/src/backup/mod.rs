@@ -78,7 +78,7 @@ fn back_up(
     rate: ByteSize,
 ) -> anyhow::Result<Manifest> {
     // Like `verify`, this takes as long as a read of all the data.
-    let (json, mut node) = access.ask_at_length(address, "BACKUP")?;
+    let (json, mut node) = access.ask_at_length(address, &["BACKUP"])?;
     let manifest = Manifest::decode(json.as_bytes(), "that node's data")?;
     node.set_read_timeout(Some(CHUNK_WITHIN))?;
     let mut due = Instant::now();

@@ -9,7 +9,7 @@ use abreast_replication::{
 };
 
 use super::requests::{POLL_INTERVAL, Request, ask, command};
-use super::verify::{digests_underway, members};
+use super::verify::{digests_underway, gather_digests, mark_verify_point, members};
 use crate::digests::{DigestReport, Ruling, Verdict};
 use crate::runtime::shared::Shared;
 use crate::{DigestCheck, RequestError, clock};
@@ -47,12 +47,24 @@ pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), Requ
     }
 }
 
+/// As [`settle`]. But a member that is down may be the wrong one, and should be passed over before it
+/// returns. So while any is, this runs the `verify` itself that a refusal would ask the operator for.
+pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Name>, RequestError> {
+    match settle(shared, trusted).await {
+        Err(RequestError::CannotTakeOver(_)) if members(shared).iter().any(|it| !it.reachable) => {
+            gather_digests(shared, mark_verify_point(shared).await?).await;
+            settle(shared, trusted).await
+        }
+        outcome => outcome,
+    }
+}
+
 /// Settles a disagreement in favour of the store of `trusted`, and marks the members on another side
 /// as wrong. Returns the names of those. **No other store is cleared unless it is sound, and has shown
 /// that it is alike.** Any that may be on its side, or cannot be reached, is put in doubt, and compared
 /// before it serves.
 /// If it fails halfway, the [`Verdict`] keeps wrong data from spreading until it is run again.
-pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Name>, RequestError> {
+async fn settle(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Name>, RequestError> {
     let (status, uncompared) = await_comparison(shared, trusted).await;
     let member = status.members.iter().find(|m| m.name == trusted);
     if member.ok_or(CommandError::NotMember(trusted))?.report.is_some_and(|it| !has_store(&it)) {
@@ -80,9 +92,7 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
     {
         return Err(unheard(missing.name));
     }
-    // A member that is down may be the wrong one, and has to be passed over whatever that costs.
     if status.primary.is_some_and(|primary| uncompared.contains(&primary))
-        && status.members.iter().all(|member| member.reachable)
         && !can_take_over(shared, &status, trusted).await
     {
         return Err(RequestError::CannotTakeOver(trusted.to_string()));

@@ -407,10 +407,15 @@ fn start_with_fresh_copy_and_no_coordinator() -> (Cluster, PathBuf) {
     let cluster = start_without_scrubbing();
     switch_to(&cluster, 0);
     copy_primary_to(&cluster, 2);
+    let away = take_coordinator_away(&cluster);
+    (cluster, away)
+}
+
+fn take_coordinator_away(cluster: &Cluster) -> PathBuf {
     let away = cluster.coordinator_dir().with_extension("away");
     fs::rename(cluster.coordinator_dir(), &away).unwrap();
     eventually(|| cluster.node(0).status().lacks_coordinator.then_some(()));
-    (cluster, away)
+    away
 }
 
 #[test]
@@ -423,6 +428,40 @@ fn trust_stops_no_uncompared_primary_for_a_node_that_cannot_take_over() {
     assert!(cluster.runtime.block_on(cluster.node(0).verify()).unwrap().passed());
     assert!(trust(&cluster, 2).is_empty());
     assert!(!service.progress().borrow().ended);
+}
+
+#[test]
+fn while_a_member_is_down_trust_compares_a_right_primary_and_leaves_it_in_service() {
+    let (mut cluster, _) = start_with_member_down_and_no_coordinator(0);
+    let service = cluster.node(0).service().unwrap();
+    assert!(trust(&cluster, 2).is_empty());
+    cluster.write(10);
+    assert!(!service.progress().borrow().ended);
+}
+
+#[test]
+fn while_a_member_is_down_trust_compares_a_wrong_primary_and_stops_it() {
+    let (cluster, away) = start_with_member_down_and_no_coordinator(1);
+    assert!(trust(&cluster, 2).contains(&name(0)));
+    eventually(|| cluster.node(0).service().is_none().then_some(()));
+
+    fs::rename(away, cluster.coordinator_dir()).unwrap();
+    for index in [0, 2, 3] {
+        let first_answer = eventually(|| get(&*cluster.node(index).service()?, &WRONG_KEY));
+        assert!(first_answer == value(7));
+    }
+}
+
+/// Node 0 leads with these `wrong_bits`, and has matched nobody since. Node 1 is down.
+fn start_with_member_down_and_no_coordinator(wrong_bits: u8) -> (Cluster, PathBuf) {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 2);
+    plant_bits(&mut cluster, 0, wrong_bits);
+    switch_to(&cluster, 0);
+    cluster.kill(1);
+    eventually(|| (!cluster.node(0).status().member(&name(1))?.in_sync_set).then_some(()));
+    let away = take_coordinator_away(&cluster);
+    (cluster, away)
 }
 
 #[test]
