@@ -5,6 +5,7 @@ mod compact;
 mod events;
 pub(crate) mod hot_keys;
 mod indexed_record;
+mod live_keys;
 pub(crate) mod lock_set;
 mod overlay;
 pub(crate) mod reservations;

@@ -17,6 +17,7 @@ use crate::mvcc::rows::Context;
 use crate::txn::compact::Compact;
 use crate::txn::events::Events;
 use crate::txn::indexed_record::{IndexedRecord, KEEP_BYTES, Member, WrittenMembers};
+use crate::txn::live_keys::LiveKeys;
 use crate::txn::lock_set::Locks;
 
 #[cfg(test)]
@@ -38,6 +39,8 @@ pub(crate) struct Writes {
     /// If there is one it has all the writes, and `loose` is empty.
     compact: Option<Box<Compact>>,
     pub(crate) events: Events,
+    /// Only a transaction that has listed keys has this index.
+    live_keys: Option<Box<LiveKeys>>,
     /// The record, if `loose` does not hold it as it is to be logged. Empty until it is encoded.
     encoded: RecordBuilder,
 }
@@ -78,7 +81,7 @@ impl Drop for PooledWrites {
     fn drop(&mut self) {
         let writes = &mut **self;
         if writes.compact.is_none() && writes.encoded.capacity() <= KEEP_BYTES {
-            (writes.wiped, writes.count) = (false, 0);
+            (writes.wiped, writes.count, writes.live_keys) = (false, 0, None);
             writes.events.clear();
             writes.loose.clear();
             writes.encoded.clear();
@@ -93,6 +96,19 @@ impl Writes {
     pub(crate) fn keys(&self) -> impl Iterator<Item = (Key<'_>, Option<bool>)> + Clone {
         let loose = self.loose.keys().iter().map(|it| (self.loose.key(it), it.has_header()));
         loose.chain(self.compact.iter().flat_map(|compact| compact.keys()))
+    }
+
+    /// The written keys that exist, in order from `hash` on.
+    pub(crate) fn live_keys_from(
+        &mut self,
+        hash: u64,
+    ) -> Result<impl Iterator<Item = Key<'_>>, OverBudget> {
+        if self.live_keys.is_none() {
+            let mut index = LiveKeys::default();
+            self.keys().try_for_each(|(key, header)| index.note(key, header == Some(true)))?;
+            self.live_keys = Some(index.into());
+        }
+        Ok(self.live_keys.iter().flat_map(move |index| index.starting_at(hash)))
     }
 
     #[inline]
@@ -238,6 +254,11 @@ impl Writes {
     ) -> Result<(), OverBudget> {
         let measured = parts.map(Parts::new);
         self.make_room(secret, key.bytes.len() + field.len() + measured.map_or(0, Parts::size))?;
+        if let Some(index) = &mut self.live_keys
+            && field == HEADER
+        {
+            index.note(key, parts.is_some())?;
+        }
         match &mut self.compact {
             Some(compact) => compact.set(key, field, parts),
             None => self.loose.set(key, field, measured),

@@ -193,10 +193,8 @@ impl View for Transaction<'_> {
             if self.writes.wiped { 0 } else { self.reader.keys(cursor, count, &mut stored)? };
         let untouched = |key: &Vec<u8>| self.writes.get(self.reader.key(key), HEADER).is_none();
         keys.extend(stored.into_iter().filter(untouched));
-        let own = self.writes.keys().filter(|(_, has_header)| *has_header == Some(true));
-        let own = own
-            .map(|(key, _)| key)
-            .filter(|k| Cursor::of(k.hash) >= cursor && (next == 0 || k.hash < next));
+        let own = self.writes.live_keys_from(cursor.hashes().start)?;
+        let own = own.take_while(|key| next == 0 || key.hash < next);
         keys.extend(own.map(|key| key.bytes.to_vec()));
         Ok(next)
     }

@@ -122,6 +122,31 @@ fn a_record_has_each_objects_last_write_once() {
 }
 
 #[test]
+fn the_index_of_live_keys_follows_every_write_in_both_forms() {
+    for seed in 0..20 {
+        let (rng, mut writes) = (&mut StdRng::seed_from_u64(seed), PooledWrites::new());
+        if seed % 3 == 0 {
+            writes.count = MOST_LOOSE - 500;
+        }
+        for _ in 0..1000 {
+            let (name, value) = (bytes(rng, 60), rng.random_ratio(2, 3).then(|| bytes(rng, 500)));
+            let field = if rng.random_ratio(3, 4) { HEADER } else { b"member" };
+            writes.set(SECRET, Key::public(&name), field, value.as_deref()).unwrap();
+            if rng.random_ratio(1, 700) {
+                writes.wipe();
+            }
+            if rng.random_ratio(1, 10) {
+                let (start, live) = (rng.random(), writes.keys().filter(|it| it.1 == Some(true)));
+                let expected =
+                    BTreeMap::from_iter(live.map(|(it, _)| (it.hash, it.bytes.to_vec())));
+                let found = writes.live_keys_from(start).unwrap().map(|key| key.bytes);
+                assert!(found.eq(expected.range(start..).map(|(_, it)| &it[..])), "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
 fn overwriting_one_object_takes_no_more_memory_each_time() {
     static BUDGET: Budget = Budget::new(1 << 30);
     Account::new(&BUDGET).track(FREE_BYTES, || {
