@@ -46,6 +46,19 @@ fn a_backup_hears_of_writes_and_expiries_and_the_setting_outlasts_a_flush_and_a_
 }
 
 #[test]
+fn a_transactions_events_keep_their_order_when_its_first_key_is_hot() {
+    let cluster = Cluster::start(2);
+    let (mut writer, mut listener) = (cluster.connect_primary(), cluster.connect_primary());
+    writer.ask("CONFIG SET notify-keyspace-events E$");
+    listener.ask("PSUBSCRIBE __key*");
+    for number in 0..50 {
+        writer.pipeline(&["MULTI", "INCR hot", &format!("SET cold{number} v"), "EXEC"]);
+        assert_eq!(next(&mut listener), "__keyevent@0__:incrby hot");
+        assert_eq!(next(&mut listener), format!("__keyevent@0__:set cold{number}"));
+    }
+}
+
+#[test]
 fn a_node_tells_its_subscribers_once_of_each_key_that_a_read_has_missed() {
     let cluster = Cluster::start(2);
     let mut writer = cluster.connect_primary();

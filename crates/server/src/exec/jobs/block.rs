@@ -7,7 +7,7 @@ use std::ops::Range;
 use abreast_commands::{Access, Command, Context, Flags, ServerCommand};
 use abreast_resp::Reply;
 use abreast_store::{LockSet, Store, Transaction, Versioned};
-use abreast_view::{Interrupted, Space};
+use abreast_view::{Interrupted, Space, View};
 
 use super::{Queue, Watched, wipes};
 use crate::client::memory::KEEP_BYTES;
@@ -96,10 +96,11 @@ impl Job for Block<'_> {
         if self.queue.is_frugal.get() {
             transaction.be_frugal();
         }
-        // The watched keys say whether anything is to run.
+        // The watched keys say whether anything is to run, and notifications would show the order.
         if transaction.has_locked_all()
             || !self.watched.keys.is_empty()
             || self.queue.packed_count() > 0
+            || transaction.catalog()?.notifications != 0
         {
             transaction.lock_the_rest()?;
             return self.run_the_rest(transaction, &[], &[], reply);
