@@ -86,7 +86,8 @@ fn set<'a>(words: &[&'a [u8]]) -> Step<'a> {
     place.map_or(Step::PassOn, |place| replace_with(&[&words[..place], &words[place + 2..]]))
 }
 
-/// Leaves out Redis 8's options that make no difference to the entries.
+/// Leaves out the options that make no difference to the entries. Redis sends a trim with `~` as the exact
+/// trim that it made, and leaves in the `LIMIT`, which a replica ignores and a client would be refused.
 fn xadd_or_xtrim<'a>(words: &[&'a [u8]]) -> Step<'a> {
     let (mut kept, mut rest, mut shortfall) = (words[..2].to_vec(), &words[2..], None);
     // Fields may have any names, so this stops at the first word that is not part of an option.
@@ -94,15 +95,15 @@ fn xadd_or_xtrim<'a>(words: &[&'a [u8]]) -> Step<'a> {
         let has_operator = rest.get(1).is_some_and(|word| is_any(word, &["=", "~"]));
         let (len, is_kept) = match &keyword(option)[..] {
             b"nomkstream" => (1, true),
-            b"maxlen" | b"minid" | b"limit" => (2 + usize::from(has_operator), true),
+            b"maxlen" | b"minid" => (2 + usize::from(has_operator), true),
             b"keepref" => (1, false),
-            b"idmpauto" => (2, false),
+            b"limit" | b"idmpauto" => (2, false),
             b"idmp" => (3, false),
             _ => break,
         };
         let Some(taken) = rest.split_off(..len) else { break };
         kept.extend(taken.iter().filter(|_| is_kept));
-        shortfall = shortfall.or((!is_kept && len > 1).then_some(LACKS_PRODUCERS));
+        shortfall = shortfall.or(is_any(option, &["IDMP", "IDMPAUTO"]).then_some(LACKS_PRODUCERS));
     }
     kept.extend(rest);
     Step::Replace(vec![kept], shortfall)
@@ -157,6 +158,7 @@ mod tests {
             ("XADD s KEEPREF MAXLEN = 1 1-0 KEEPREF 1", "XADD s MAXLEN = 1 1-0 KEEPREF 1"),
             ("XADD s IDMP p 1 1-2 a 1", "XADD s 1-2 a 1!"),
             ("XTRIM s MAXLEN 3 KEEPREF", "XTRIM s MAXLEN 3"),
+            ("XADD s MAXLEN = 9 LIMIT 100 1-3 LIMIT 1", "XADD s MAXLEN = 9 1-3 LIMIT 1"),
             ("XDELEX s KEEPREF IDS 1 1-2", "XDEL s 1-2"),
             ("XDELEX s DELREF IDS 1 1-2", "!"),
             ("JSON.SET j $ 1", "!"),

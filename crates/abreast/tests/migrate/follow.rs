@@ -58,6 +58,18 @@ fn a_busy_source_that_flushes_often_is_copied_exactly_through_the_same_faults() 
     follow_through_faults(true);
 }
 
+#[test]
+fn an_approximate_trim_with_a_limit_removes_what_it_removed_at_the_source() {
+    let cluster = Cluster::start(2);
+    let redis = source(&cluster, &[]);
+    let (mut import, mut client) = (follow(&redis, &cluster, &[]), redis.connect());
+    write(&mut client, ["XADD s * f v"].repeat(450));
+    write(&mut client, ["XADD s MAXLEN ~ 1 LIMIT 100 * f v", "XTRIM s MAXLEN ~ 1 LIMIT 200"]);
+    assert_has(&import.signal(Signal::INT).wait().success(), &["caught up"]);
+    assert_eq!(cluster.connect_primary().ask("XLEN s"), "151");
+    assert_same(&redis, &cluster);
+}
+
 fn follow_through_faults(flushes_often: bool) {
     let mut cluster = Cluster::start(3);
     let (redis, stop) =
