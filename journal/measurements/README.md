@@ -9,6 +9,7 @@
 - [What the outside check saw on earlier builds](earlier-checks.md)
 - [Runs of earlier builds](earlier-runs.md)
 - [Edited tests, run on their bugs](edited-tests-on-their-bugs.md)
+- [The features of 0.3 tested together](features-together.md)
 - [What the first outside tests found](first-user.md)
 - [The leads of the review of a240445](leads.md)
 - [The disk that a store of level size takes](level-size.md)
