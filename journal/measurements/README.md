@@ -18,6 +18,7 @@
 - [Outside checks of ONCE, the change feed and restores](once-and-feed-checks.md)
 - [Checks of the promises, after the fixes](promise-checks.md)
 - [Trials of recovery, copied folders and the clock, by somebody who wrote none of them](recovery-and-clock-trials.md)
+- [The figures of release 0.3.0](release-0.3.0.md)
 - [The replay stall, at full size](replay-stall-at-full-size.md)
 - [Replay stops for a merge](replay-stall.md)
 - [The request path against its roofline](request-path-roofline.md)

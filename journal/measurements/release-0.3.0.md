@@ -1,0 +1,116 @@
+# The figures of release 0.3.0
+
+**Question:** which of [the standard runs](../../docs/benchmarking.md#the-standard-runs) meet their targets, and at what rate is each one fresh?
+
+## Method
+
+Each sitting had a new, otherwise idle virtual machine: 32 AMD EPYC vCPUs, 128 GiB, and one ext4 disk with 85 GB free. All nodes and the generator shared it. Its host had other tenants, so compare only within a sitting.
+The program was built by `make release`, and named by `ABREAST`. Options were the defaults unless a command gives them, and each seed was drawn at random. Every run that was made is here.
+
+Times are in ms. ∞ means that the percentile falls among missed requests. "Slow" writes were missed or took over 20 ms. The idle and stolen shares of the cores are from `/proc/stat`, during the load.
+Bytes written are the growth of `pgpgout` in `/proc/vmstat`. CPU times are for a write with its reads.
+
+## First sitting: `3ddc7533`
+
+This is before the release's last changes for speed, among them the mended balancing of connections. Each row is **one run**. The host took at most 0.2% of the cores.
+In the runs of `bench-cpu.py`, `bench-large.sh` and `bench-steady.sh`, no answer was wrong, no read was refused, the primary never changed, and `verify` found the nodes identical.
+
+### Untidy traffic, and one backup
+
+```sh
+scripts/bench-cpu.py --rate RATE --connections 2000 --pipeline 1 --seconds 60 --seed SEED    # 10,000 connections
+scripts/bench-cpu.py --rate RATE --burst 3 --heat-moves-ms 1000 --seconds 60 --seed SEED     # bursts
+scripts/bench-cpu.py --rate RATE --huge-share 0.0001 --seconds 60 --seed SEED                # huge requests
+BACKUPS=1 scripts/bench-cpu.py --rate RATE --reads-per-write 0.9334 --backup-share 0.5714 --seconds 300 --seed SEED
+```
+
+The first rate of each kind is its target. **All four targets are missed.** The steps down were coarse, so the highest fresh rate lies between the last two of each kind. The run at 1,000,000 was given only 60 s.
+
+| traffic | offered | seed | fresh | acks: p50; p99; p99.9; max | lag: p99; max | reads: p99; max | slow, % | idle, % | µs: primary; backup; generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10,000 connections | 250,000 | 635250 | no: it carried 211,301 | 2,484; ∞; ∞; 10,035 | 42; 87 | 2,388; 6,570 | 86 | 12 | 21.5; 19.6; 50.9 |
+| | 180,000 | 835709 | no | 6.7; 115; 250; 445 | 29; 54 | 39; 519 | 10.4 | 19 | 39.0; 17.8; 50.9 |
+| | **130,000** | 216486 | **yes** | 3.8; 10.8; 22.7; 49 | 9.9; 33 | 7.5; 80 | 0.17 | 44 | 38.3; 16.7; 50.5 |
+| bursts | 300,000 | 498313 | no | 4.5; 56; 75; 122 | 13; 35 | 12; 78 | 16.2 | 55 | 15.1; 7.8; 10.4 |
+| | 200,000 | 101300 | no, narrowly | 3.7; 20.3; 36; 68 | 11; 25 | 6.3; 36 | 1.05 | 69 | 16.6; 8.1; 11.9 |
+| | **140,000** | 248696 | **yes** | 3.2; 10.7; 15.4; 33 | 7.8; 17 | 4.3; 25 | 0.01 | 79 | 16.3; 7.7; 11.1 |
+| huge requests | 400,000 | 363461 | no | 10.1; 148; 286; 449 | 15; 41 | 11; 60 | 24.3 | 35 | 19.7; 8.3; 7.6 |
+| | 280,000 | 157294 | no | 5.1; 27.8; 63; 168 | 10; 17 | 5.3; 30 | 2.5 | 61 | 17.1; 7.2; 6.9 |
+| | **180,000** | 842998 | **yes** | 4.1; 14.2; 23.8; 54 | 6.6; 14 | 4.2; 21 | 0.23 | 77 | 15.1; 7.0; 6.5 |
+| one backup | 1,000,000 | 896392 | no: it carried 828,901 | 2,097; ∞; ∞; 7,197 | 22; 64 | ∞; 278 | 86 | 15 | 18.0; 9.1; 5.3 |
+| | **450,000** | 999540 | **yes** | 6.5; 14.1; 35; 158 | 12; 60 | 4.6; 27 | 0.26 | 53 | 17.9; 9.9; 6.0 |
+
+- **With 10,000 connections** the generator costs more than any node. It fell behind at the two higher rates, by 18 and 11 ms at p99. At 250,000, 1.6 million writes went unanswered for 10 s.
+- **A burst** is three times the mean, so a mean of 300,000 peaks at 900,000, which is above the ceiling.
+- **With huge requests** a write's mean wait for locks was 5.3, 1.2 and 0.3 ms. In the other runs it was at most 0.2.
+- **With one backup** at 1,000,000, the generator's backlog dropped 7.8 million writes and 7.3 million reads. At 450,000, 325,000 of the 344,000 slow writes were in the fourth minute. Each node wrote 260 bytes a write, and peaked at 25.8 GiB.
+  A time limit ended that run's script while it cleaned up, after it had printed everything.
+
+### A large store
+
+```sh
+MEMBERS=1029000000 scripts/bench-large.sh --rate 400000 --warmup 20 --seconds 70 --timeline --seed 998954
+```
+
+That is **1.54 billion objects** on each of two nodes of 20 GiB. It left 7 GB of the disk free, so two billion did not fit. The load took 551 s, which is 2.8 million objects a second.
+
+| | target | measured | |
+| --- | --- | --- | --- |
+| objects | 2 billion | 1.54 billion | limited by the disk |
+| writes a second | 400,000 | 399,889 for 70 s, with none missed | carried, but **not fresh** |
+| index and filters, bytes an object | 5 | 3.0 | met |
+| both nodes killed, until both served | 30 s | 3.0 s; the page cache was not emptied | met |
+
+Acknowledgements took 7.5 ms at p50, 267 at p99, 568 at p99.9 and 686 at most; 5.2% were slow. Lag was 30 at p99 and 164 at most, and reads 20 and 264. The cores were 27% idle. The page cache held the files: the disk was read 26 times a second.
+
+| the primary, MiB, at second | 60 | 180 | 300 | 420 | 540 | 660, after the start |
+| --- | --- | --- | --- | --- | --- | --- |
+| resident | 13,510 | 21,774 | 22,262 | 21,802 | 21,360 | 8,244 |
+| index and filters | 410 | 1,544 | 2,631 | 3,634 | 4,183 | 4,424 |
+| live | 2,373 | 10,107 | 16,288 | 23,086 | 27,707 | 29,192 |
+| runs | 2,376 | 10,222 | 16,579 | 23,633 | 28,389 | 30,858 |
+| the folder, with log and reserve | 8,636 | 17,385 | 23,527 | 32,270 | 35,576 | 36,454 |
+| compaction's debt | 0 | 4,529 | 2,986 | 5,442 | 1,432 | 1,310 |
+
+Resident memory peaked at 22,715 MiB, or 1.11 times `--memory`.
+
+### A store of level size
+
+```sh
+RATE=110000 DURATION=420 scripts/bench-steady.sh --timeline --seed 173066
+```
+
+Four nodes of 1 GiB held 21 million keys, about five times their memory, with deletions and expiring sessions. **It was fresh at 110,000 for seven minutes. The target of 250,000 for twenty was not tried.**
+Acknowledgements took 3.3 ms at p50, 10.5 at p99, 15.3 at p99.9 and 37 at most. Lag was 9.4 at p99 and 25 at most, and reads 6.0 and 32. The cores were 54% idle, and each node wrote 506 bytes a write.
+The preload of 60 million writes ended at second 119.
+
+| the primary, MiB, at second | 120 | 180 | 240 | 300 | 360 | 420 | 480 | 540 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| live | 1,105 | 1,038 | 1,026 | 1,024 | 1,015 | 1,030 | 991 | 948 |
+| the store on disk | 1,762 | 1,762 | 1,762 | 1,762 | 1,762 | 1,762 | 1,762 | 1,658 |
+| the folder, with log and reserve | 2,218 | 2,218 | 2,226 | 2,226 | 2,226 | 2,226 | 2,226 | 2,123 |
+| compaction's debt | 458 | 483 | 358 | 329 | 396 | 336 | 162 | 259 |
+| resident | 1,226 | 1,222 | 1,212 | 1,244 | 1,232 | 1,249 | 1,229 | 1,246 |
+
+So the store took 1.6 to 1.8 times its live bytes, where the target is 2, and the whole folder 2.0 to 2.2 times. The debt did not grow. The largest node peaked at 1,312 MiB.
+Deleting all 20.8 million keys then took 32 s, and every node had nine tenths of its store's disk back within 41 s.
+
+### Replay
+
+Every group of `scripts/replay/measure.py` but `sustained` ran once. [docs/img/replay/](../../docs/img/replay/) has all of their figures; its `sustained.csv` is of an older build. The stores' files were on the disk.
+
+| | target | measured | |
+| --- | --- | --- | --- |
+| 16 workers, no checkpoints | 5 million records a second | 9.4 million uniform, 7.5 viral; `graph` 0.9 | met |
+| 16 workers over one | 11 times | 7.9 uniform, 8.8 viral; 8.6 if they share nothing | **missed** |
+| 20% of writes on one album | 90% of the rate with none | 95%: 7.4 million | met |
+| 80% | 50% | 42%: 3.3 million, where `graph` has 0.64. An earlier single run had 50% | **missed** |
+| four shared counters in every record | not serial | 5.9 million; `graph` 0.55 | met |
+| the stall for 100,000 keys; 100,000 members; deleting ten million | 50 ms | 9.3; 9.6; 3.3 | met |
+| a worker held for 1 s | fresh in 0.5 s more | stale for 1,005 ms in all | met |
+| the stall with 8 readers and a digest: at 400,000 a second; flat out | 20 ms | 7.1, beside 4.1 million reads a second (181 with classic snapshots); 1.6 and 5.3 | met |
+| 4 workers' rate with readers | 95% | 93% with readers in turns; 86% of a run with neither readers nor digest | **missed** |
+| 16 workers with a classic snapshot after every batch; with ours | | 0.64 million; 7.0 | |
+| a backup stopped for 10 s at 400,000 a second | fresh in 10 s | 2 s | met |
+
+On a cluster that only wrote, flat out for 20 s at 0.79 to 1.17 million a second, a `serial` backup fell 12.3 s behind. The default one was at most 43 ms behind on five cores, and never a whole 20 ms sample on eight.
