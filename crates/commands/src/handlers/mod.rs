@@ -22,6 +22,7 @@ pub(crate) mod publish;
 pub(crate) mod ranges;
 pub(crate) mod scans;
 pub(crate) mod sets;
+mod small_maps;
 pub(crate) mod sort;
 pub(crate) mod sorted_sets;
 pub(crate) mod streams;

@@ -8,6 +8,7 @@ use abreast_view::View;
 use rand::seq::IndexedRandom;
 use rand::{Rng, rng};
 
+use super::small_maps::rows_if_small;
 use crate::args::{Rest, before_nul, integer, keyword, value};
 use crate::context::Context;
 use crate::failure::{Outcome, SYNTAX, error};
@@ -185,8 +186,13 @@ fn scan_map(view: &mut dyn View, args: &Args, kind: Kind, reply: &mut Reply) -> 
     // Redis does not look at the options for a key that is absent.
     let options = Options::parse(if map.len() == 0 { &[] } else { &args[3..] }, Some(kind))?;
     let mut next = 0;
-    let rows =
-        Rows::collect(|visit| map.scan(view, cursor, options.count, visit).map(|n| next = n))?;
+    let rows = if cursor == 0
+        && let Some(all) = rows_if_small(view, &map, kind)?
+    {
+        all
+    } else {
+        Rows::collect(|visit| map.scan(view, cursor, options.count, visit).map(|n| next = n))?
+    };
     begin_page(reply, next);
     let (array, mut len) = (reply.begin(Aggregate::Array), 0);
     for (member, value) in rows.iter() {

@@ -45,6 +45,17 @@ impl Rows {
         Ok(())
     }
 
+    /// A copy, in the order of each row's `key`.
+    pub(crate) fn sorted_by<'a, K: Ord>(
+        &'a self,
+        key: impl Fn((&'a [u8], &'a [u8])) -> K,
+    ) -> Outcome<Self> {
+        let (mut order, mut sorted) = (Vec::from_iter(self.iter()), Self::default());
+        order.sort_by_cached_key(|row| key(*row));
+        order.into_iter().try_for_each(|(member, value)| sorted.push(member, value))?;
+        Ok(sorted)
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.bounds.len()
     }

@@ -293,6 +293,33 @@ fn replies_match_when_every_value_is_in_many_parts() {
     }
 }
 
+#[test]
+fn small_collections_come_whole_and_in_the_same_order() {
+    let (mut redis, mut ours) = (Redis::start(), Local::at_present());
+    for n in 0..512 {
+        let member = n * 37 % 512 - 100;
+        let mut same = |request: &str| {
+            assert_eq!(ours.line(request), redis.client.line(request), "{request} after {n}");
+        };
+        same(&format!("sadd s {member}"));
+        ["sscan s 0", "smembers s", "sinter s s", "sunion s t", "sdiff s t"].map(&mut same);
+        if n < 128 {
+            same(&format!("zadd z {} m{member}", member % 7));
+            same("zscan z 0 match m*1 count 1");
+        }
+        same(&format!("hset h f{member} {}", "v".repeat(64)));
+        compare(&mut redis.client, &mut ours, &["hscan", "h", "0"]).unwrap();
+    }
+    // One more member, one that is no integer, or a longer value, and each comes in pages.
+    let longer = format!("hset h f0 {}", "v".repeat(65));
+    for (write, scan) in [("zadd z 0 x", "zscan z"), ("sadd s x", "sscan s"), (&longer, "hscan h")] {
+        ours.line("srem s 0");
+        ours.line(write);
+        assert!(!ours.line(&format!("{scan} 0")).starts_with("0 "), "{scan}");
+    }
+    assert_eq!(ours.call(&["smembers", "s"]).texts().len(), 512);
+}
+
 /// A few keys that are seldom deleted, so that their members move and their indexes grow and shrink.
 fn run_long_histories<T: Target>(ours: &mut T, audit: fn(&mut T)) {
     let mut redis = Redis::start();
