@@ -72,6 +72,25 @@ fn a_message_that_comes_during_a_slow_request_follows_its_reply() {
 }
 
 #[test]
+fn on_the_primary_a_published_message_comes_before_a_later_ping_or_unsubscribe() {
+    let cluster = Cluster::start(2);
+    let (mut publisher, mut listener) = (cluster.connect_primary(), cluster.connect_primary());
+    listener.ask("HELLO 3");
+    for round in 0..100 {
+        assert_eq!(listener.ask("SUBSCRIBE news"), "[subscribe news 1]");
+        for (request, reply) in [("PING", "PONG"), ("UNSUBSCRIBE", "[unsubscribe news 0]")] {
+            if round % 2 == 0 {
+                assert_eq!(write(&mut publisher, &["PUBLISH", "news", "text"]).int(), 1);
+            } else {
+                listener.queue("CLIENT REPLY SKIP").queue("PUBLISH news text");
+            }
+            assert_eq!(listener.ask(request), "[message news text]");
+            assert_eq!(listener.receive(), reply);
+        }
+    }
+}
+
+#[test]
 fn a_message_waits_for_its_commit() {
     let mut cluster = Cluster::start(2);
     let (mut publisher, mut listener) =

@@ -302,7 +302,9 @@ fn small_collections_come_whole_and_in_the_same_order() {
             assert_eq!(ours.line(request), redis.client.line(request), "{request} after {n}");
         };
         same(&format!("sadd s {member}"));
-        ["sscan s 0", "smembers s", "sinter s s", "sunion s t", "sdiff s t"].map(&mut same);
+        for read in ["sscan s 0", "smembers s", "sinter s s", "sunion s t", "sdiff s t"] {
+            same(read);
+        }
         if n < 128 {
             same(&format!("zadd z {} m{member}", member % 7));
             same("zscan z 0 match m*1 count 1");
@@ -312,7 +314,8 @@ fn small_collections_come_whole_and_in_the_same_order() {
     }
     // One more member, one that is no integer, or a longer value, and each comes in pages.
     let longer = format!("hset h f0 {}", "v".repeat(65));
-    for (write, scan) in [("zadd z 0 x", "zscan z"), ("sadd s x", "sscan s"), (&longer, "hscan h")] {
+    for (write, scan) in [("zadd z 0 x", "zscan z"), ("sadd s x", "sscan s"), (&longer, "hscan h")]
+    {
         ours.line("srem s 0");
         ours.line(write);
         assert!(!ours.line(&format!("{scan} 0")).starts_with("0 "), "{scan}");

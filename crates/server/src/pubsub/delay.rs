@@ -16,7 +16,7 @@ use crate::client::registry::Entry;
 
 /// A paused feed disconnects the subscribers that are this far behind, the furthest first. So a slow
 /// subscriber holds the others up for no longer than this, and only once.
-pub(super) const MAX_SUBSCRIBER_LAG: Duration = Duration::from_secs(1);
+pub(crate) const MAX_SUBSCRIBER_LAG: Duration = Duration::from_secs(1);
 /// No step of a match takes longer. Any more time was lost to a pause or a busy machine, and not to a pattern.
 const MOST_NANOS_A_STEP: u64 = 20;
 

@@ -51,6 +51,7 @@ async fn open_cursor(server: &Server) -> LogCursor {
 async fn follow(server: &Server, mut cursor: LogCursor) -> LogGap {
     let mut delay = Delay::default();
     loop {
+        server.broker.set_delivered(cursor.position());
         let readable = server.node.service().map(|service| service.store.readable().position);
         let batches = tokio::select! {
             batches = cursor.next() => batches,

@@ -11,6 +11,7 @@ pub(crate) mod feed;
 pub(crate) mod subscriptions;
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use abreast_budget::OverBudget;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 
+pub(crate) use self::delay::MAX_SUBSCRIBER_LAG;
 use self::delay::MatchCosts;
 use crate::client::mailbox::{Backlog, Push};
 use crate::client::registry::Entry;
@@ -89,6 +91,8 @@ pub(crate) struct Broker {
     topics: RwLock<Topics>,
     /// How many listeners are owed the log's messages. It changes under the lock of `topics`.
     log_listeners: watch::Sender<usize>,
+    /// The feed has put every message up to this position in its mailboxes.
+    delivered: AtomicU64,
     pub(crate) backlog: Backlog,
     /// For the feed to deliver, since trying patterns may take too long for a thread that serves clients.
     misses: Mutex<Vec<KeyMiss>>,
@@ -191,6 +195,15 @@ impl Broker {
             }
         };
         self.matching(message, costs, deliver).expect("no request is running");
+    }
+
+    /// The position up to which every message is in its mailboxes. It moves only while there are subscribers.
+    pub(crate) fn delivered(&self) -> Position {
+        Position(self.delivered.load(Ordering::Acquire))
+    }
+
+    fn set_delivered(&self, position: Position) {
+        self.delivered.store(position.0, Ordering::Release);
     }
 
     /// Has this node's subscribers told of reads that found no key.

@@ -23,6 +23,8 @@ const MAX_PATTERNS: usize = 1 << 10;
 pub(crate) struct Subscriptions {
     names: [BTreeSet<Bytes>; 3],
     bytes: usize,
+    /// The position whose messages the last `UNSUBSCRIBE` or `PING` has waited for.
+    pub(crate) awaited: Position,
 }
 
 /// The memory of one subscription, here and in the broker. A compiled pattern is larger than its text.
@@ -37,6 +39,11 @@ impl Subscriptions {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.bytes == 0
+    }
+
+    /// Whether any of them gets messages from the log.
+    pub(crate) fn reads_log(&self) -> bool {
+        self.names.iter().flatten().any(|name| !is_sentinel_channel(name))
     }
 
     /// The memory that they take.

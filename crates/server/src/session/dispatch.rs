@@ -119,6 +119,10 @@ impl Session {
             ServerCommand::Unsubscribe(kind) => {
                 self.unsubscribe((kind, command), &args[1..], flags.patience)
             }
+            ServerCommand::Ping if self.client.is_subscribed() => {
+                self.take_earlier_messages(flags.patience)?;
+                self.answer_locally(command, request, args, flags)
+            }
             ServerCommand::Monitor => {
                 self.client.monitor.get_or_insert_with(|| Monitor::start(&self.client.entry));
                 self.ok()

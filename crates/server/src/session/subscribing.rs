@@ -1,5 +1,7 @@
 //! Subscriptions, and the pushes that they bring, within the connection's memory budget.
 
+use std::time::{Duration, Instant};
+
 use abreast_budget::FREE_BYTES;
 use abreast_commands::{Command, Subscription};
 use abreast_log::Position;
@@ -8,10 +10,15 @@ use abreast_store::IoMode;
 use super::{Handled, Multi, QUICK_ARGS, Session};
 use crate::client::mailbox::PushKind;
 use crate::client::memory;
+use crate::commands::sentinel::Port;
 use crate::exec::runner::{Pause, wait_or_refuse};
 use crate::key_changes::feed::Interest;
 use crate::key_changes::newest_position;
+use crate::pubsub::MAX_SUBSCRIBER_LAG;
 use crate::pubsub::subscriptions::subscription_bytes;
+
+/// How often a request that waits for the feed looks at it.
+const FEED_POLL: Duration = Duration::from_millis(1);
 
 impl Session {
     pub(super) fn subscribe(
@@ -40,6 +47,7 @@ impl Session {
         names: &[&[u8]],
         io_mode: IoMode,
     ) -> Handled {
+        self.take_earlier_messages(io_mode)?;
         let count =
             if names.is_empty() { self.client.subscriptions.count(kind) } else { names.len() };
         needs_thread(count > QUICK_ARGS, io_mode)?;
@@ -50,6 +58,35 @@ impl Session {
         let reply = &mut self.output.reply(self.client.protocol);
         self.client.unsubscribe((kind, command.name), names, reply);
         Ok(())
+    }
+
+    /// On the primary, sends a subscriber the messages whose `PUBLISH` has been acknowledged, or was sent
+    /// on this connection. Otherwise its `UNSUBSCRIBE` would drop them, and its `PING` overtake them.
+    ///
+    /// It gives up if the feed or the client is far behind, since `UNSUBSCRIBE` is how a flood is ended.
+    pub(super) fn take_earlier_messages(&mut self, io_mode: IoMode) -> Handled {
+        let reads_log = self.client.subscriptions.reads_log() && self.client.port != Port::Sentinel;
+        let Some(service) = self.service.as_ref().filter(|_| reads_log && self.is_on_primary())
+        else {
+            return Ok(());
+        };
+        if let Some(own_write) = self.output.last_held() {
+            return Err(Pause::Position(own_write, None));
+        }
+        let (delivered, now) = (self.client.server.broker.delivered(), Instant::now());
+        let awaited = &mut self.client.subscriptions.awaited;
+        // If an earlier request has given up, later ones do not wait until the feed has got that far.
+        if self.deadline.is_none() && delivered >= *awaited {
+            *awaited = service.store.readable().position;
+            self.deadline = Some(now + MAX_SUBSCRIBER_LAG);
+        }
+        if delivered < *awaited && self.deadline.is_some_and(|deadline| now < deadline) {
+            return Err(Pause::Blocked(Some(now + FEED_POLL)));
+        }
+        match self.take_mail(io_mode) {
+            Err(Pause::Output) => Ok(()),
+            handled => handled,
+        }
     }
 
     /// Moves pushes from the mailbox to the output. They wait as requests do: for the client to take
