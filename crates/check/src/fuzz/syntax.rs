@@ -26,6 +26,8 @@ const SYNTAX: &str = "
     decrby incrby lindex: k i
     incrbyfloat: k f
     getex: k [ EX|PX|EXAT|PXAT i ] [ PERSIST ]
+    delex: k [ IFEQ|IFNE v ]
+    hgetdel: k FIELDS # ( m )
     getrange substr lrange ltrim zremrangebyrank: k i i
     getrange substr lrange zrange zrevrange: k 0 -1
     lcs: k k [ LEN|IDX ] [ MINMATCHLEN i ] [ WITHMATCHLEN ]

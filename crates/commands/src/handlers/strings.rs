@@ -3,8 +3,8 @@
 use abreast_resp::{Reply, parse_integer};
 use abreast_view::View;
 
-use super::answer;
 use super::expiry::Clock;
+use super::{answer, keys};
 use crate::args::{self, Rest, integer, keyword, value};
 use crate::failure::{
     Failure, NOT_A_FLOAT, NOT_AN_INTEGER, OVERFLOW, Outcome, SYNTAX, WRONG_TYPE, arity, error,
@@ -88,10 +88,37 @@ impl<'a> Lifetime<'a> {
     }
 }
 
+/// What must be true of a key for `SET` to write it.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Condition<'a> {
+    #[default]
+    Always,
+    /// It exists, or does not.
+    Exists(bool),
+    /// It has this value, or does not. An absent key has none.
+    Equals(bool, &'a [u8]),
+}
+
+impl Condition<'_> {
+    /// Takes in an option. One may be repeated, but not combined with another.
+    fn replace(&mut self, new: Self) -> Outcome {
+        match (std::mem::replace(self, new), new) {
+            (Self::Equals(old, _), Self::Equals(new, _)) if old == new => Ok(()),
+            (old, _) if old == Self::Always || old == new => Ok(()),
+            _ => Err(SYNTAX),
+        }
+    }
+}
+
+fn has_value(view: &mut dyn View, string: &Entry, value: &[u8]) -> Outcome<bool> {
+    Ok(string.exists()
+        && string.string_len() == value.len()
+        && string.read_string(view, 0..value.len(), |stored| stored == value)?)
+}
+
 #[derive(Default)]
 struct SetOptions<'a> {
-    /// Whether the key must exist, or must not.
-    only_if_exists: Option<bool>,
+    condition: Condition<'a>,
     get: bool,
     lifetime: Lifetime<'a>,
 }
@@ -100,8 +127,10 @@ pub(crate) fn set(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcom
     let (mut options, mut rest) = (SetOptions::default(), &args[3..]);
     while let Some(option) = rest.split_off_first() {
         match &keyword(option)[..] {
-            b"nx" if options.only_if_exists != Some(true) => options.only_if_exists = Some(false),
-            b"xx" if options.only_if_exists != Some(false) => options.only_if_exists = Some(true),
+            b"nx" => options.condition.replace(Condition::Exists(false))?,
+            b"xx" => options.condition.replace(Condition::Exists(true))?,
+            b"ifeq" => options.condition.replace(Condition::Equals(true, value(&mut rest)?))?,
+            b"ifne" => options.condition.replace(Condition::Equals(false, value(&mut rest)?))?,
             b"get" => options.get = true,
             b"persist" => return Err(SYNTAX),
             other => options.lifetime.parse(other, &mut rest)?,
@@ -132,14 +161,22 @@ fn set_with(
     reply: &mut Reply,
 ) -> Outcome {
     let deadline = options.lifetime.deadline(view, args)?;
-    let head = if options.get {
+    let mut allowed = true;
+    let head = if options.get || matches!(options.condition, Condition::Equals(..)) {
         let entry = open(view, args.key(1))?;
-        show(view, &entry, reply)?;
+        if let Condition::Equals(wanted, value) = options.condition {
+            allowed = has_value(view, &entry, value)? == wanted;
+        }
+        if options.get {
+            show(view, &entry, reply)?;
+        }
         Head::from(entry)
     } else {
         Head::load(view, args.key(1))?
     };
-    let allowed = options.only_if_exists.is_none_or(|exists| exists == head.exists());
+    if let Condition::Exists(wanted) = options.condition {
+        allowed = head.exists() == wanted;
+    }
     match (options.get, allowed) {
         (true, _) => {}
         (false, true) => reply.ok(),
@@ -201,6 +238,30 @@ pub(crate) fn getdel(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
     show(view, &entry, reply)?;
     entry.delete(view);
     Ok(())
+}
+
+/// `DELEX key [IFEQ value | IFNE value]`.
+pub(crate) fn delex(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let (condition, value) = match args[2..] {
+        [] => return keys::del(view, args, reply),
+        [condition, value] => (keyword(condition), value),
+        _ => return Err(arity("delex")),
+    };
+    let mut entry = Entry::load(view, args.key(1))?;
+    let wanted = match &condition[..] {
+        _ if !entry.exists() => return answer(reply, false),
+        _ if entry.kind != Kind::String => {
+            return Err(error("ERR Key should be of string type if conditions are specified"));
+        }
+        b"ifeq" => true,
+        b"ifne" => false,
+        _ => return Err(error("ERR Invalid condition. Use IFEQ or IFNE")),
+    };
+    let allowed = has_value(view, &entry, value)? == wanted;
+    if allowed {
+        entry.delete(view);
+    }
+    answer(reply, allowed)
 }
 
 pub(crate) fn getex(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {

@@ -32,15 +32,22 @@ enum Rule {
 fn rule(name: &'static str, args: &Args) -> Option<Rule> {
     use Rule::{Edits, Replaces, SetsWithDeadline, Touches};
     let has = |from: usize, options: &[&str]| {
-        args[from..]
-            .iter()
-            .any(|word| options.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(word)))
+        let mut words = args[from..].iter().map(|word| keyword(word));
+        while let Some(word) = words.next() {
+            match &word[..] {
+                // The value to compare with may look like an option.
+                b"ifeq" | b"ifne" => _ = words.next(),
+                word if options.iter().any(|it| it.as_bytes() == word) => return true,
+                _ => {}
+            }
+        }
+        false
     };
     let (generic, string, list) = (Classes::GENERIC, Classes::STRING, Classes::LIST);
     let (set, hash, sorted, stream) =
         (Classes::SET, Classes::HASH, Classes::SORTED_SET, Classes::STREAM);
     Some(match name {
-        "del" | "unlink" | "getdel" => Replaces(DELETED),
+        "del" | "unlink" | "getdel" | "delex" => Replaces(DELETED),
         "getex" if has(2, &["persist"]) => Edits((generic, "persist")),
         "expire" | "expireat" | "pexpire" | "pexpireat" | "getex" => Replaces((generic, "expire")),
         "persist" | "restore" => Replaces((generic, name)),
@@ -58,7 +65,7 @@ fn rule(name: &'static str, args: &Args) -> Option<Rule> {
         "hset" | "hmset" => Touches((hash, "hset")),
         "hsetnx" => Edits((hash, "hset")),
         "hincrby" | "hincrbyfloat" => Touches((hash, name)),
-        "hdel" => Edits((hash, name)),
+        "hdel" | "hgetdel" => Edits((hash, "hdel")),
         "sadd" | "srem" | "spop" => Edits((set, name)),
         "sdiffstore" | "sinterstore" | "sunionstore" => Replaces((set, name)),
         "zadd"

@@ -19,6 +19,7 @@ const COMMANDS: &[Command] = &[
     read("hexists", 3, ONE, maps::has::<HASH>, "Says whether a field exists.").costs(WHOLE_VALUE).at(Member(2)),
     read("hget", 3, ONE, hashes::hget, "Reads a field.").at(Member(2)),
     read("hgetall", 2, ONE, hashes::hgetall, "Reads every field and value."),
+    delete("hgetdel", -5, ONE, hashes::hgetdel, "Reads fields and removes them.").at(Member(4)),
     write("hincrby", 4, ONE, hashes::hincrby, "Adds to an integer in a field.").at(Member(2)),
     write("hincrbyfloat", 4, ONE, hashes::hincrbyfloat, "Adds to a decimal number in a field.").at(Member(2)),
     read("hkeys", 2, ONE, hashes::hkeys, "Lists the fields."),

@@ -4,6 +4,7 @@ use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 
 use crate::common::{Local, Remote, Target, Value};
+use crate::newer_commands::for_redis_7;
 use abreast_commands::limits::{Sizes, sizes};
 use abreast_commands::{Access, Classes, Command, Notification};
 use abreast_log::Event;
@@ -69,6 +70,7 @@ impl Requests {
         let at = self.rng.random_range(1..=args.len());
         match self.rng.random_range(0..30) {
             _ if shape.contains("rank K M") || shape.contains("scan") => {}
+            _ if ["ifeq", "hgetdel"].iter().any(|newer| shape.contains(newer)) => {}
             // Without STORE, Redis leaves a set unsorted, and compares texts only up to a zero byte.
             0 if shape.starts_with("sort") && shape.contains(" store ") => {}
             1 if shape.starts_with("pf") => {}
@@ -161,7 +163,7 @@ impl Requests {
 fn family(shape: &str) -> &str {
     let is = |prefixes: &[&str]| prefixes.iter().any(|prefix| shape.starts_with(prefix));
     match &shape[..1] {
-        _ if is(&["set", "strlen", "substr", "lcs"]) => "k",
+        _ if is(&["set", "strlen", "substr", "lcs", "delex"]) => "k",
         _ if is(&["sort", "rpush nl", "sadd ns", "zadd nz", "mset w", "hset row"]) => "sort",
         _ if is(&["geo"]) => "g",
         _ if is(&["rp", "bl", "br"]) => "l",
@@ -221,7 +223,8 @@ fn compare(redis: &mut impl Target, us: &mut impl Target, args: &[&str]) -> Resu
         // Redis's SORT trips over the `errno` of an earlier command. Parsing a score clears that.
         redis.line("zadd absent xx 0.5 m");
     }
-    let (ours, theirs) = (us.call_without_waiting(args), redis.call_without_waiting(args));
+    let (ours, theirs) =
+        (us.call_without_waiting(args), redis.call_without_waiting(&for_redis_7(args)));
     if name == "spop" && redis.line("exists backup") == "1" {
         // Have Redis lose the members that we lost, all of which it must have.
         redis.call(&["rename", "backup", args[1]]);

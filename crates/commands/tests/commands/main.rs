@@ -13,6 +13,7 @@ mod geo;
 mod hyperloglog;
 mod keys;
 mod lcs;
+mod newer_commands;
 mod object;
 mod streamed;
 mod streams;

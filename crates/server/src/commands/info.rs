@@ -119,6 +119,7 @@ fn memory(server: &Server, stats: &Stats, gauges: &Gauges) -> String {
         used_memory_rss_human = human(resident),
         used_memory_peak = peak,
         used_memory_peak_human = human(peak),
+        used_memory_peak_perc = format_args!("{:.2}%", 100.0 * used as f64 / peak.max(1) as f64),
         total_system_memory = installed,
         total_system_memory_human = human(installed),
         index_bytes = stats.index_bytes,
