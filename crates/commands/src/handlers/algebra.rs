@@ -8,7 +8,6 @@ use abreast_resp::Reply;
 use abreast_view::View;
 use hashbrown::HashTable;
 
-use super::small_maps::SetReply;
 use super::{Shown, answer};
 use crate::args::{self, Rest, at_least, float, integer, key_count, keyword, value};
 use crate::failure::{Outcome, SYNTAX, error, formatted};
@@ -317,9 +316,8 @@ fn limit(rest: &mut Rest) -> Outcome<usize> {
 
 pub(crate) fn sets<const OP: u8>(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (rows, _) = Query::open(view, OP, args.keys(1..args.len()), Kind::Set)?.run(view)?;
-    let mut reply = SetReply::new(reply);
-    reply.begin(rows.len());
-    rows.members().for_each(|member| reply.add(member));
+    reply.set(rows.len());
+    rows.members().for_each(|member| reply.bulk(member));
     Ok(())
 }
 

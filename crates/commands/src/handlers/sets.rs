@@ -5,7 +5,6 @@ use abreast_view::View;
 
 use super::answer;
 use super::maps::{SET, has, open};
-use super::small_maps::SetReply;
 use crate::args::pop_count;
 use crate::failure::{Outcome, SYNTAX};
 use crate::layout::{Kind, Map};
@@ -27,8 +26,9 @@ pub(crate) fn smismember(view: &mut dyn View, args: &Args, reply: &mut Reply) ->
 }
 
 pub(crate) fn smembers(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-    let (key, reply) = ((args.key(1), Kind::Set), &mut SetReply::new(reply));
-    Map::list(view, key, reply, SetReply::begin, |reply, member, _| reply.add(member))
+    Map::list(view, (args.key(1), Kind::Set), reply, Reply::set, |reply, member, _| {
+        reply.bulk(member)
+    })
 }
 
 pub(crate) fn smove(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
