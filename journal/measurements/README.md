@@ -13,6 +13,7 @@
 - [What the first outside tests found](first-user.md)
 - [The leads of the review of a240445](leads.md)
 - [The disk that a store of level size takes](level-size.md)
+- [Libraries' own test suites, beside Redis](libraries-own-tests.md)
 - [The main job's first four minutes, on `28b61ec7` and `49b7921f`](main-job-four-minutes.md)
 - [Thousands of connections](many-connections.md)
 - [Outside checks of ONCE, the change feed and restores](once-and-feed-checks.md)
