@@ -43,11 +43,6 @@ pub struct Bucket {
 }
 
 impl Bucket {
-    /// For how long its next turn has been free.
-    pub(crate) fn credit(self, now: Duration) -> Duration {
-        now.saturating_sub(self.next_turn)
-    }
-
     /// For work that sets its least rate by how long the log waits, and so need not pause for it too.
     pub fn ignoring_slow_syncs() -> Self {
         Self { ignores_slow_syncs: true, ..Self::default() }

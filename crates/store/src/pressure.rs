@@ -178,26 +178,6 @@ impl Shared {
         governor.delay(now, bucket, backlog, bytes)
     }
 
-    pub(crate) fn rest(
-        &self,
-        bucket: &Mutex<Bucket>,
-        resting: &Mutex<()>,
-        is_urgent: impl Fn() -> bool,
-    ) -> Result<bool, Error> {
-        let credit = || bucket.lock().credit(self.opened.elapsed());
-        if !credit().is_zero() || is_urgent() {
-            return Ok(false);
-        }
-        let _next = resting.lock();
-        while !is_urgent() {
-            self.pause(Duration::from_millis(5))?;
-            if credit() >= Duration::from_millis(15) {
-                break;
-            }
-        }
-        Ok(true)
-    }
-
     /// Waits until the governor allows `bytes` more of `backlog`, and says whether it had to.
     pub(crate) fn pace(
         &self,
@@ -209,12 +189,8 @@ impl Shared {
         const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
         /// A longer one is cut up, so that it does not hold up closing.
         const LONGEST_SLEEP: Duration = Duration::from_millis(100);
-        static RESTING: Mutex<()> = Mutex::new(());
-        let rested = abreast_view::x('c') > 0
-            && std::ptr::eq(bucket, &raw const self.compaction_bucket)
-            && self.rest(bucket, &RESTING, || backlog.slack_bytes == 0)?;
         let mut delay = self.delay(&mut bucket.lock(), backlog, bytes);
-        let waits = rested || delay >= SHORTEST_SLEEP;
+        let waits = delay >= SHORTEST_SLEEP;
         if backlog.slack_bytes > 0 && self.governor.lock().is_log_busy() {
             abreast_budget::priority::lower();
         }

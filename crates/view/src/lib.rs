@@ -327,17 +327,3 @@ pub trait View {
         panic!("{READ_ONLY}")
     }
 }
-
-/// THROWAWAY
-#[inline]
-pub fn x(letter: char) -> usize {
-    static X: std::sync::LazyLock<[usize; 26]> = std::sync::LazyLock::new(|| {
-        let name = std::env::args().skip_while(|it| it != "--name").nth(1).unwrap_or_default();
-        let mut all = [0; 26];
-        for word in std::env::var(format!("X_{name}")).unwrap_or_default().split_terminator(',') {
-            all[usize::from(word.as_bytes()[0] - b'a')] = word[1..].parse().unwrap();
-        }
-        all
-    });
-    X[letter as usize - 'a' as usize]
-}

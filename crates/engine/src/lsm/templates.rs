@@ -266,13 +266,6 @@ impl TemplateTable {
         &self.templates[..self.count]
     }
 
-    pub(super) fn prefetch(&self) {
-        use abreast_view::prefetch::prefetch;
-        self.matcher.buckets.chunks(512).for_each(prefetch);
-        self.matcher.patterns.chunks(16).for_each(prefetch);
-        self.codes.chunks(4).for_each(prefetch);
-    }
-
     /// The stored steps of `bytes`.
     #[inline]
     pub(super) fn encode<'b>(&self, bytes: &[u8], buffers: &'b mut Buffers) -> &'b [u8] {

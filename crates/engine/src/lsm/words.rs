@@ -180,16 +180,6 @@ impl Vocabulary {
         Self::new(std::iter::from_fn(next))
     }
 
-    pub(super) fn prefetch(&self) {
-        if abreast_view::x('l') > 0 {
-            self.ranks.iter().step_by(32).for_each(|it| _ = std::hint::black_box(*it));
-            self.words.iter().step_by(4).for_each(|it| _ = std::hint::black_box(it.0 as u8));
-            return;
-        }
-        self.ranks.chunks(512).for_each(prefetch);
-        self.words.chunks(64).for_each(prefetch);
-    }
-
     pub(super) fn is_empty(&self) -> bool {
         self.words.len() == FIRST_RANK
     }
@@ -213,19 +203,8 @@ impl Vocabulary {
                 found.push((word, self.first_slot(word), next));
             }
             // Misses overlap only in a loop that is short enough for many turns to be in flight.
-            if abreast_view::x('p') > 0 {
-                for (_, slot, _) in &mut found {
-                    let next = self.ranks[(*slot + 1) & (self.ranks.len() - 1)];
-                    *slot = usize::from(self.ranks[*slot]) | usize::from(next) << 16;
-                }
-                for (word, rank, _) in &mut found {
-                    let (first, second) = (*rank & 0xffff, *rank >> 16);
-                    *rank = select_unpredictable(self.words[first] == *word, first, second);
-                }
-            } else {
-                for (_, slot, _) in &mut found {
-                    *slot = self.ranks[*slot].into();
-                }
+            for (_, slot, _) in &mut found {
+                *slot = self.ranks[*slot].into();
             }
             for (word, rank, _) in &mut found {
                 *rank = select_unpredictable(self.words[*rank] == *word, *rank, LITERAL);

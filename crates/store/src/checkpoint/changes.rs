@@ -54,7 +54,6 @@ impl Span {
 }
 
 /// Some of the changes to one key: a clear, its header, or some of its members in order.
-#[derive(Clone)]
 struct Run {
     hash: u64,
     is_clear: bool,
@@ -226,26 +225,8 @@ impl Changes {
         };
         // A clear has no pairs, and a header's pair starts with a zero, so they sort in that order.
         let order = in_order(&self.runs, split);
-        let by_value = abreast_view::x('r');
-        let sorted: Vec<Run> =
-            if by_value > 0 { order.iter().map(|it| (*it).clone()).collect() } else { Vec::new() };
-        let mut burst = Burst::new();
         for (at, run) in order.iter().enumerate() {
-            let run = if by_value > 0 { &sorted[at] } else { *run };
-            if by_value == 1 {
-                if let Some(later) = sorted.get(at + RUNS_AHEAD) {
-                    Intent::Read.prefetch(&self.bytes[later.place.clone()]);
-                }
-            } else if by_value > 1 {
-                if at % 16 == 0 {
-                    sorted
-                        .iter()
-                        .skip(at + RUNS_AHEAD)
-                        .take(16)
-                        .for_each(|it| burst.add(&self.bytes[it.place.clone()], Intent::Read));
-                    burst.issue();
-                }
-            } else if let Some(later) = order.get(at + RUNS_AHEAD) {
+            if let Some(later) = order.get(at + RUNS_AHEAD) {
                 Intent::Read.prefetch_bytes(&raw const self.bytes[later.place.start], USUAL_RUN);
             }
             let (key, mut pairs) = split(run);

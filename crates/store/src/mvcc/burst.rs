@@ -38,21 +38,6 @@ impl Burst {
 
     /// Asks for all that has been added since the last call.
     pub(crate) fn issue(&mut self) {
-        if abreast_view::x('q') > 0 {
-            for intent in [Intent::Read, Intent::Write] {
-                for &(start, bytes) in &self.wanted[intent as usize] {
-                    if bytes <= 128 {
-                        for offset in [0, bytes / 2, bytes.saturating_sub(1)] {
-                            intent.prefetch_line(start.wrapping_add(offset));
-                        }
-                    } else {
-                        intent.prefetch_bytes(start, bytes);
-                    }
-                }
-                self.wanted[intent as usize].clear();
-            }
-            return;
-        }
         for intent in [Intent::Read, Intent::Write] {
             self.wanted[intent as usize].iter().for_each(|(start, _)| intent.prefetch_line(*start));
         }

@@ -14,41 +14,6 @@ impl Family {
 
     #[inline]
     pub(crate) fn of(key: &[u8]) -> Self {
-        if abreast_view::x('f') > 0 { Self::of_new(key) } else { Self::of_old(key) }
-    }
-
-    #[inline(never)]
-    fn of_new(key: &[u8]) -> Self {
-        let key = &key[..key.len().min(PATTERN_BYTES)];
-        // A bit for each byte.
-        let (mut digits, mut letters) = (0, 0);
-        for at in (0..key.len()).step_by(8) {
-            let bytes = eight_bytes(key, at);
-            digits |= bytes_within(bytes, b'0', b'9') << at;
-            letters |= bytes_within(bytes | (ONES * 0x20), b'a', b'z') << at;
-        }
-        // A carry runs through the letters that a word starts with, and stops at what follows them.
-        let in_words = digits | letters;
-        let starts = in_words & !(in_words << 1);
-        let mut rest = !in_words;
-        let ends_of_names = (letters + (starts & letters)) & rest;
-        let (mut hash, mut start) = (0_u64, 0);
-        // Each turn takes a word, which may be empty, and the byte after it.
-        while start < key.len() {
-            let end = rest.trailing_zeros() as usize;
-            let mut at = std::hint::select_unpredictable(ends_of_names >> end & 1 == 1, start, end);
-            while at <= end {
-                let bytes = eight_bytes(key, at) << (8 * (at + 7).saturating_sub(end));
-                hash = (hash ^ bytes).rotate_left(32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-                at += 8;
-            }
-            (start, rest) = (end + 1, rest & (rest - 1));
-        }
-        Self((((hash >> 32) * Self::COUNT as u64) >> 32) as u16)
-    }
-
-    #[inline(never)]
-    fn of_old(key: &[u8]) -> Self {
         let (mut hash, mut before_word, mut is_id) = (0_u32, 0, false);
         for &byte in key.iter().take(PATTERN_BYTES) {
             let is_in_word = byte.is_ascii_alphanumeric();
@@ -69,25 +34,6 @@ impl Family {
     pub(crate) fn index(self) -> usize {
         self.0.into()
     }
-}
-
-const ONES: u64 = u64::MAX / 0xff;
-
-/// The bytes of `key` from `at`, lowest first, with zeros for those past its end.
-#[inline(always)]
-fn eight_bytes(key: &[u8], at: usize) -> u64 {
-    let start = at.min(key.len().saturating_sub(8));
-    let short = || key.iter().rfold(0, |bytes, byte| bytes << 8 | u64::from(*byte));
-    let bytes = key[start..].first_chunk().map_or_else(short, |it| u64::from_le_bytes(*it));
-    bytes.unbounded_shr(8 * (at - start) as u32)
-}
-
-/// A bit for each of eight `bytes` that lies in a range of ASCII.
-#[inline(always)]
-fn bytes_within(bytes: u64, first: u8, last: u8) -> u64 {
-    let at_least = |least: u8| (bytes & (ONES * 0x7f)) + ONES * u64::from(0x80 - least);
-    let top_bits = at_least(first) & !at_least(last + 1) & !bytes & ONES << 7;
-    top_bits.wrapping_mul(0x0002_0408_1020_4081) >> 56
 }
 
 /// What the evictor's visits have found. The counts stop at their limits.
