@@ -27,8 +27,7 @@ const ROOM: usize = 128 << 10;
 /// Writing one huge collection takes seconds, and must not look like a disk that has stopped.
 const OBJECTS_A_NOTE: usize = 16 << 10;
 
-/// Sorted runs lie all over their buffer, so this much of each is prefetched so many runs ahead.
-const USUAL_RUN: usize = 128;
+/// Sorted runs lie all over their buffer, so each is prefetched this many runs ahead.
 const RUNS_AHEAD: usize = 4;
 
 /// The part of the log that a checkpoint covers.
@@ -54,6 +53,7 @@ impl Span {
 }
 
 /// Some of the changes to one key: a clear, its header, or some of its members in order.
+#[derive(Clone)]
 struct Run {
     hash: u64,
     is_clear: bool,
@@ -227,7 +227,7 @@ impl Changes {
         let order = in_order(&self.runs, split);
         for (at, run) in order.iter().enumerate() {
             if let Some(later) = order.get(at + RUNS_AHEAD) {
-                Intent::Read.prefetch_bytes(&raw const self.bytes[later.place.start], USUAL_RUN);
+                Intent::Read.prefetch(&self.bytes[later.place.clone()]);
             }
             let (key, mut pairs) = split(run);
             if run.is_clear {
@@ -252,7 +252,9 @@ impl Changes {
 
 /// Sorts `runs` by a `name` that begins with the hash. Plain numbers sort fastest, so each run is first
 /// sorted as the top half of what varies in its hash, with its index below that.
-fn in_order<K: Ord>(runs: &[Run], name: impl Fn(&Run) -> K) -> Vec<&Run> {
+///
+/// It returns copies. By the time that a reference was followed, its run would have left the processor's cache.
+fn in_order<K: Ord>(runs: &[Run], name: impl Fn(&Run) -> K) -> Vec<Run> {
     const INDEX: u64 = u32::MAX as u64;
     let hashes = runs.iter().map(|run| run.hash);
     let Some((least, most)) = hashes.clone().min().zip(hashes.clone().max()) else {
@@ -266,7 +268,7 @@ fn in_order<K: Ord>(runs: &[Run], name: impl Fn(&Run) -> K) -> Vec<&Run> {
     for tied in numbers.chunk_by_mut(|a, b| a & !INDEX == b & !INDEX) {
         tied.sort_unstable_by_key(|number| name(run(number)));
     }
-    numbers.iter().map(run).collect()
+    numbers.iter().map(run).cloned().collect()
 }
 
 /// Copying marks members as clean. If the copy is lost, this undoes that for all that were written
