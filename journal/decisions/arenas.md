@@ -30,7 +30,7 @@ These runs on four nodes had the small arenas too, and a host that was slower th
 | the same, with twelve client threads and six in the generator | 260,000 | not fresh from 150 s. Stopped |
 | `1ccc062` | 220,000 | fresh for seven minutes, and a p99 of 38 ms over all ten |
 
-So did [the race against RocksDB](lsm-engine.md#the-race), on both sides, and the runs on [separate machines](../../docs/separate-machines.md).
+So did [the race against RocksDB](lsm-engine.md#the-race), on both sides, and the runs on [separate machines](../measurements/before-0.3.0.md#without-zones).
 
 ## Wrong guesses
 

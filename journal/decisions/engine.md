@@ -3,7 +3,7 @@
 **Decision, superseded by [our own engine](lsm-engine.md): RocksDB with eight column families and tiered compaction.**
 
 **Problem.** 250,000 writes a second fell to 100,000 when memory filled, and nobody had profiled it. Merges also needed as much free disk as there was data,
-on all nodes at once. [docs/large-data.md](../../docs/large-data.md) has the results; this is how the settings were chosen.
+on all nodes at once. [before-0.3.0.md](../measurements/before-0.3.0.md#large-data-on-01) has the results; this is how the settings were chosen.
 
 **How it was measured.** A throwaway program took the 14.3 million objects that ten million writes of the photo workload leave (960 MB), fed them to the engine
 as 45 checkpoints, let it merge, and then read them at random from the page cache, on one thread. The machines were 8-core virtual ones, on which the same run

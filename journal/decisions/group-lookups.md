@@ -89,7 +89,7 @@ The load was stopped before it reported, so its checks of the answers were not r
 
 The parts were not timed apart on real nodes. By the ninth minute's profile, the steps that now overlap were 2.1 µs of a backup's write, and the table above gives the handles 0.15 µs a block.
 
-With the later work on codecs and eviction, `3b5f6337` carried [209,000 with the files cached, and 453,000 in memory](../../docs/performance.md#beyond-memory). `e71e858` had 160,000 and 338,000 on another host.
+With the later work on codecs and eviction, `3b5f6337` carried [209,000 with the files cached, and 453,000 in memory](../measurements/before-0.3.0.md#beyond-memory). `e71e858` had 160,000 and 338,000 on another host.
 **So the share is still 46%, where the aim is two thirds.** The store in memory is also a new one, whose pages of comments are mostly short, so not all of that gap is misses.
 Clients' threads were 59% of the primary's time, and 39% of a backup's.
 

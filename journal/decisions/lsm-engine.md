@@ -41,7 +41,7 @@ No other setting was clearly better. These are single runs beyond memory, on 8 c
   For b another process took the machine's spare memory, which left 28 to 35% of each engine's own files cached. So RocksDB had nearly twice the page cache that ours had.
 - **c and the main job** are scaled down: each pair ran in turn on an 8-core machine of its own, with the load. c had two nodes of 1 GiB, restarted after 80 million writes of `--churn 50 --albums 1500000 --session-share 0.1`.
   The main job had four nodes of 3.2 GiB.
-- The main job also ran at a fixed 120,000 on [separate machines](../../docs/separate-machines.md), which decided nothing. In five minutes, 27%, 5.0% and 1.1% of RocksDB's writes were slow, and 1.6%, 1.4% and 8.0% of ours.
+- The main job also ran at a fixed 120,000 on [separate machines](../measurements/before-0.3.0.md#without-zones), which decided nothing. In five minutes, 27%, 5.0% and 1.1% of RocksDB's writes were slow, and 1.6%, 1.4% and 8.0% of ours.
   In each pair the loser was the run whose host took more of the primary's cores.
 
 **Where RocksDB wins.** In b the four nodes share one disk, which gives 60,000 to 71,000 reads a second, and flat out that is the limit. RocksDB got more reads out of it, and had more cached.

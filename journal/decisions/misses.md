@@ -6,7 +6,7 @@ The sketch and the ranges below have since been replaced by [caching on the seco
 A third would take at most two. **No cache of this size gets there on this workload.** We got nearly a third fewer blocks.
 
 **How it was measured.** A throwaway program ran the real commands on two real stores, a primary and a backup, in `/dev/shm`, and counted fills and RocksDB's blocks.
-Everything was an eighth of the run in [large-data.md](../../docs/large-data.md), the shards too, and sizes below are scaled back up to `--memory 1GiB`.
+Everything was an eighth of the run in [before-0.3.0.md](../measurements/before-0.3.0.md#large-data-on-01), the shards too, and sizes below are scaled back up to `--memory 1GiB`.
 The data grew from 10 to 12.6 GiB. Counts are for the last 0.8 of 2.3 million writes, which at full scale is a quarter of an hour in: the cache had time to learn.
 *Four nodes* is the primary and three times the backup. Every figure is one run; repeats differed by about 1%. A block may come from the page cache, so these are not disk reads.
 

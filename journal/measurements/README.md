@@ -3,6 +3,7 @@
 <!-- Written by scripts/index-journal.py. -->
 
 - [The baseline](baseline.md)
+- [Figures that the manual gave before 0.3.0](before-0.3.0.md)
 - [The commit path's cost and tail](commit-path.md)
 - [What the fixes since a240445 cost](cost-of-the-fixes.md)
 - [Why the disk stops, and how not to make it](disk-stalls.md)
@@ -20,6 +21,7 @@
 - [Checks of the promises, after the fixes](promise-checks.md)
 - [Trials of recovery, copied folders and the clock, by somebody who wrote none of them](recovery-and-clock-trials.md)
 - [The figures of release 0.3.0](release-0.3.0.md)
+- [Release 0.3.0 on separate machines](release-on-separate-machines.md)
 - [The replay stall, at full size](replay-stall-at-full-size.md)
 - [Replay stops for a merge](replay-stall.md)
 - [The request path against its roofline](request-path-roofline.md)

@@ -168,16 +168,16 @@ One run each, of 12 s at `--rate 200000` unless said. They are from `eb956a7`, a
 | a slow command, client or backup costs under 10% | partly | no cost in rate at half load, but p99 rose 63% and 18%; [a slow backup's was lost in noise](commit-path.md) |
 | twice the load: bounded memory, full throughput, `TRYAGAIN` | partly | `TRYAGAIN` only with [`--max-delay-ms` or `CLIENT MAX-DELAY`](../../docs/clients.md), since [no default is safe](../decisions/request-path.md); otherwise requests queue |
 | the primary slows down when all replay is behind | tested, not measured | |
-| data ten times `--memory`, at a third of the rate | **missed** | [5%, or 15% from the page cache](../../docs/large-data.md) |
-| resident memory within 1.25 times `--memory` | **missed** on small nodes | 1.04 to 1.10 at 19 GiB, and up to 1.23 at 6; [1.3 at 1 GiB and below, and once 1.9](../../docs/large-data.md) |
-| 2 billion objects, and restarts under 30 s | reached | [tiny objects, one backup; 1 to 2.3 s](../../docs/large-data.md) |
+| data ten times `--memory`, at a third of the rate | **missed** | [5%, or 15% from the page cache](before-0.3.0.md#large-data-on-01) |
+| resident memory within 1.25 times `--memory` | **missed** on small nodes | 1.04 to 1.10 at 19 GiB, and up to 1.23 at 6; [1.3 at 1 GiB and below, and once 1.9](before-0.3.0.md#large-data-on-01) |
+| 2 billion objects, and restarts under 30 s | reached | [tiny objects, one backup; 1 to 2.3 s](before-0.3.0.md#large-data-on-01) |
 | separate machines: ten times Valkey's fresh rate | [7 to 15 times](#01-on-separate-machines) | 180,000 for ten minutes, on a slow network; lag passed 500 ms |
 | 15 backups, one of them far away, lose under 10% | [nearly](#more-backups) | 5%, and 12% with one 80 ms away |
 | writes resume within 1 s of a kill, and are fresh within 5 s | reached | 0.6 s, and within 3 s |
 
 ## What Lumen should buy
 
-**All of this is an estimate. No run shows 400,000 writes a second staying fresh for over 150 s. Far beyond memory, [the fresh rate is much lower](../../docs/large-data.md#fresh-beyond-memory).** Try it for a day on rented machines first.
+**All of this is an estimate. No run shows 400,000 writes a second staying fresh for over 150 s. Far beyond memory, [the fresh rate is much lower](before-0.3.0.md#fresh-beyond-memory).** Try it for a day on rented machines first.
 
 - **Four machines of 32 cores, one node on each,** and three small ones for etcd. At 400,000, the primary's 20 µs a write in memory is 8 cores, and more beyond memory.
   Any backup may become the primary, so buy them alike. Prefer fast cores that share a cache to many: the viral album's lock is what limits the primary.
@@ -305,7 +305,7 @@ nodes were started by hand, as the user `abreast`, and `abreast.service` only pa
 
 ## On separate machines, on the way to 0.2
 
-The machines and the workload are those of [docs/separate-machines.md](../../docs/separate-machines.md), but only one cluster ran at a time, on quieter hosts. One run each. Each generator's p99 is given.
+The machines and the workload are those of [the runs without zones](before-0.3.0.md#without-zones), but only one cluster ran at a time, on quieter hosts. One run each. Each generator's p99 is given.
 
 | writes/s | commit | `--memory` | generators | acks' p99 | |
 | --- | --- | --- | --- | --- | --- |

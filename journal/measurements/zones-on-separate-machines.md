@@ -9,7 +9,7 @@ The smallest cluster that can has five machines: one for each node, and one for 
 
 ## The answer
 
-**Nothing was lost. No rate was shown to be fresh for more than 15 s.** [docs/separate-machines.md](../../docs/separate-machines.md#in-three-zones) has the figures. The cluster was held for seven minutes.
+**Nothing was lost. No rate was shown to be fresh for more than 15 s.** [before-0.3.0.md](before-0.3.0.md#in-three-zones) has the figures. The cluster was held for seven minutes.
 
 - The tail did not follow the rate up to 180,000: that was fresh where 100,000 and 140,000 were not. In those two runs the host took up to 18% of the primary's CPU time, and in the fresh ones at most 3%.
   It took up to 39% of a backup's. So the rate on quiet machines is still unknown. At 180,000 the primary was about half idle.
