@@ -12,6 +12,7 @@
 - [Edited tests, run on their bugs](edited-tests-on-their-bugs.md)
 - [The features of 0.3 tested together](features-together.md)
 - [What the first outside tests found](first-user.md)
+- [Outside checks of 0.3.0, at half of the peak load and beyond memory](heavy-load-checks.md)
 - [The leads of the review of a240445](leads.md)
 - [The disk that a store of level size takes](level-size.md)
 - [Libraries' own test suites, beside Redis](libraries-own-tests.md)
