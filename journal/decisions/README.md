@@ -18,6 +18,7 @@
 - [The round trip before a write with a time to live](clock-check-round-trip.md)
 - [The time that keys expire by](cluster-clock.md)
 - [Serving Redis Cluster's clients](cluster-port.md)
+- [Cache misses in background work](cold-caches.md)
 - [How a collection is stored](collections.md)
 - [Noticing a restored coordinator, and recovering its value](coordinator-recovery.md)
 - [Noticing a folder that was put back from a copy](copied-folders.md)
