@@ -3,9 +3,6 @@
 //! A request costs less on a busy thread: it shares a wake-up and a prefetch with others, finds the
 //! code in the cache, and meets fewer threads at a hot key's lock. So two threads merge once their loads
 //! have fitted in one for some seconds. A thread that is nearly full gives connections away at once.
-//!
-//! Loads say little once all threads are nearly full. So a busy thread whose round is taking long also
-//! gives some of that round to one that is asleep. journal/decisions/client-thread-balance.md has the measurements.
 
 use std::time::{Duration, Instant};
 
@@ -60,23 +57,6 @@ pub(super) struct Balancer(Vec<Load>);
 impl Balancer {
     pub(super) fn new(threads: usize, now: Instant) -> Self {
         Self(vec![Load { at: now, average: 0.0, peak: 0.0 }; threads])
-    }
-
-    /// Which thread should take some of `thread`'s long round, if any. One that is mostly idle catches
-    /// up by itself, and sharing its rounds would only undo the merging.
-    pub(super) fn helper_for(
-        &self,
-        thread: usize,
-        now: Instant,
-        is_asleep: impl Fn(usize) -> bool,
-    ) -> Option<usize> {
-        if self.0[thread].average < MERGED {
-            return None;
-        }
-        let load = |other: &usize| self.0[*other].estimate(now, true).average;
-        (0..self.0.len())
-            .filter(|other| is_asleep(*other))
-            .min_by(|a, b| load(a).total_cmp(&load(b)))
     }
 
     /// Takes the share of the time since its last report in which `thread` was `busy`. A transfer is
@@ -179,19 +159,6 @@ mod tests {
             let transfer = balancer.report(0, 1.0, start + 25 * PERIOD, |it| it == 1 && is_asleep);
             assert_eq!(transfer.is_some(), is_asleep);
         }
-    }
-
-    #[test]
-    fn a_busy_thread_is_helped_by_the_least_loaded_of_those_asleep() {
-        let start = Instant::now();
-        let (mut balancer, now) = (Balancer::new(4, start), start + 20 * PERIOD);
-        for (thread, busy) in [0.5, 0.74, 0.7, 0.78].into_iter().enumerate() {
-            assert_eq!(balancer.report(thread, busy, now, |_| false), None);
-        }
-        let is_asleep = |thread| matches!(thread, 1 | 2);
-        assert_eq!(balancer.helper_for(3, now, is_asleep), Some(2));
-        assert_eq!(balancer.helper_for(3, now, |_| false), None);
-        assert_eq!(balancer.helper_for(0, now, is_asleep), None);
     }
 
     #[test]

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
-use std::vec::Drain;
 
 use abreast_log::Position;
 use arrayvec::ArrayVec;
@@ -40,10 +39,6 @@ const MAX_EVENTS: usize = 1024;
 /// Connections that wait for a position get a visit for each such time in which nothing commits. So
 /// they can give up, without a timer for every write.
 const STANDSTILL: Duration = Duration::from_secs(1);
-/// Each time that a round has taken this much longer, a sleeping worker may be given half of its
-/// remaining connections, up to so many. A move costs about as much as a small request.
-const SHARE_EVERY: Duration = Duration::from_millis(1);
-const MAX_SHARED: usize = 4;
 const INBOX: Token = Token(usize::MAX);
 
 /// What all of a node's workers share.
@@ -54,17 +49,6 @@ struct Team {
     /// It has the threads that may block, closes connections, and drives the timers and sockets of
     /// the futures that connections wait for.
     runtime: Runtime,
-}
-
-impl Team {
-    fn is_asleep(&self, worker: usize) -> bool {
-        self.inboxes[worker].is_asleep.load(Relaxed)
-    }
-
-    fn move_to(&self, worker: usize, connection: Connection) {
-        self.server.connection_moves.fetch_add(1, Relaxed);
-        self.inboxes[worker].hand_over(connection);
-    }
 }
 
 /// Starts `count` workers, and returns where to hand them connections.
@@ -151,14 +135,11 @@ impl Worker {
             let began = Instant::now();
             self.take_events(&events, began);
             std::mem::swap(&mut round, &mut self.slots.ready);
-            let (mut due, mut now, mut shared_at) = (round.drain(..), began, began);
+            let (mut due, mut now) = (round.drain(..), began);
             while due.len() > 0 {
                 self.visit_group(&mut due, now);
                 self.follow_commits();
                 now = Instant::now();
-                if due.len() > 0 && now - shared_at > SHARE_EVERY && self.share(&mut due, now) {
-                    shared_at = now;
-                }
             }
             self.period.busy += now - began;
             if now - self.period.began >= PERIOD {
@@ -256,27 +237,16 @@ impl Worker {
             match (slots.all[number].connection.finish(&visit), moves_to) {
                 (Err(error), _) => slots.fail(number, poll, &error),
                 (Ok(Next::Close), _) => slots.remove(number, poll).close(),
-                (Ok(_), Some(to)) => team.move_to(to, slots.remove(number, poll)),
+                (Ok(_), Some(to)) => {
+                    team.server.connection_moves.fetch_add(1, Relaxed);
+                    team.inboxes[to].hand_over(slots.remove(number, poll));
+                }
                 (Ok(Next::Round), None) => slots.wake(number),
                 (Ok(Next::Wait(position, deadline)), None) => {
                     slots.set_waits(number, position, deadline);
                 }
             }
         }
-    }
-
-    /// Gives the last of the connections that are `due` to a sleeping worker. Says whether it found one.
-    fn share(&mut self, due: &mut Drain<'_, usize>, now: Instant) -> bool {
-        let Self { team, number, poll, slots, .. } = self;
-        let balancer = team.balancer.try_lock();
-        let helper =
-            balancer.and_then(|it| it.helper_for(*number, now, |other| team.is_asleep(other)));
-        let Some(helper) = helper else { return false };
-        // Other workers must not choose it too while it wakes.
-        team.inboxes[helper].is_asleep.store(false, Relaxed);
-        let count = due.len().div_ceil(2).min(MAX_SHARED);
-        due.rev().take(count).for_each(|slot| team.move_to(helper, slots.remove(slot, poll)));
-        true
     }
 
     fn adopt(&mut self, mut connection: Connection) {
@@ -295,7 +265,7 @@ impl Worker {
     fn begin_period(&mut self, now: Instant) {
         let Period { number, began, busy, reads, readers, .. } = self.period;
         let load = busy.div_duration_f32(now - began);
-        let is_asleep = |worker| self.team.is_asleep(worker);
+        let is_asleep = |worker: usize| self.team.inboxes[worker].is_asleep.load(Relaxed);
         self.period = Period {
             round_length: coalesce::round_length(now - began, reads, readers),
             transfer: self.team.balancer.lock().report(self.number, load, now, is_asleep),
@@ -323,7 +293,7 @@ impl Slots {
         self.deadlines.set(number, deadline);
     }
 
-    /// Takes out a connection during its visit or in place of it, when no list of ready slots has it.
+    /// Takes out a connection during its visit, when no list of ready slots has it.
     fn remove(&mut self, number: usize, poll: &Poll) -> Connection {
         self.set_waits(number, None, None);
         let mut connection = self.all.remove(number).connection;
