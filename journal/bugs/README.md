@@ -270,3 +270,4 @@
 | [B265](265-followed-flush-deletes-own-keys.md) | a followed source's `FLUSHALL` deletes keys that others wrote to the cluster | mended | [1](../../tests/bugs/data_loss/followed_flush_deletes_own_keys.py) |
 | [B266](266-frequent-flushdb-is-slow.md) | an import cannot follow a source that runs `FLUSHDB` very often | mended | [1](../../tests/bugs/requests/frequent_flushdb_is_slow.py) |
 | [B267](267-saved-replies-block-flushall.md) | with `ONCE` in use, a full disk refuses `FLUSHALL` | mended | [1](../../tests/bugs/disk_space/saved_replies_block_flushall.py) [2](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
+| [B268](268-busiest-thread-taken-for-idle.md) | the busiest client thread is taken for idle, and is given more connections | mended |  |
