@@ -49,4 +49,4 @@ A transaction now builds an ordered index of those keys when it first lists keys
 | Import and export of large streams, groups, sorted sets, lists and bitmaps, by Redis's `DEBUG DIGEST` | up to 88 MiB |
 
 The first two also showed where Redis has changed since 7.0, which we follow: when a consumer is created, a group's lag, and how a blocked client meets a key of another type.
-One blocked `BLMOVE` was served after a script where Redis 8.8 left it waiting. That was not traced.
+When `SORT … STORE` turns a key of another type into a list, we serve a client that is blocked on it, and Redis 8.8 leaves it waiting.
