@@ -9,7 +9,7 @@ usage: trust_of_doubted_node_clears_wrong_one.py ABREAST [control]   (exit 1: th
 import contextlib
 
 from rewind import *
-from wrong_value import RIGHT, WRONG, ScrubbedLast, plant
+from wrong_value import RIGHT, WRONG, ScrubbedLast, plant_values, wait_until
 
 
 def shows():
@@ -17,18 +17,23 @@ def shows():
     assert cl.ready() == 0
     for n in range(80):
         assert cl.conn(0)("SET", f"picture:{n}", os.urandom(1 << 18)) == "OK"
+    save(cl, RIGHT)
     assert cl.cli("verify", 0)[0] == 0
-    plant(cl)
-    assert cl.conn(0)("GET", "balance") == WRONG
-    assert cl.cli("switchover", 0, "--to", "n1")[0] == 0
     cl.kill(2)
     wait_for_sync_set(cl, 0, 1)
     time.sleep(2)
+    # This comes while n0 is still right. Later it would have n0 compared and rebuilt.
     if "control" not in sys.argv:
         assert cl.cli("trust", 1, "n1")[0] == 0
+    wait_until(lambda: cl.cli("switchover", 1, "--to", "n1")[0] == 0)
+    plant_values(cl, cl.ready(), {0: WRONG})
+    wait_until(lambda: cl.cli("switchover", 1, "--to", "n1")[0] == 0)
+    wait_until(lambda: cl.conn(0)("GET", "balance") == WRONG)
     assert cl.cli("verify", 1)[0] != 0
+    wait_until(lambda: isinstance(cl.conn(0)("GET", "balance"), Err))
     time.sleep(1)
     cl.kill(1)
+    assert not os.path.exists(f"{cl.dir}/n0/kept"), "n0 has been rebuilt, and so is no longer wrong"
     cl.start(2)
     time.sleep(3)
     print(cl.cli("status", 2)[1])

@@ -61,12 +61,12 @@ def wait_until(holds: Callable[[], bool]) -> None:
 
 
 def plant_values(cl: Cluster, primary: int, wrong: dict[int, bytes]) -> None:
-    """Gives some nodes a `wrong` value at rest that no digest has shown, and restarts all.
+    """Gives some nodes a `wrong` value at rest that no digest has shown, and restarts all that run.
 
     The value is changed in their memory, and what the nodes conclude from the next checkpoint is deleted.
     A node that has a kept store does not rebuild itself meanwhile.
     """
-    nodes = range(cl.n)
+    nodes = [i for i in range(cl.n) if cl.alive(i)]
     assert cl.conn(primary)("SET", "balance", RIGHT) == "OK"
     assert b"balance" in cl.conn(primary)("KEYS", "*")[-8:], "the scrub would come to it too early"
     written = readable(cl, primary)
