@@ -1,0 +1,62 @@
+# An audit of late changes, edited tests and unsteady tests
+
+A model that wrote none of this code read it, attacked it as a user, and ran edited tests on planted bugs.
+It follows [the earlier audit](edited-tests-on-their-bugs.md). All builds used the `quick` profile, on a busy machine. A result is of one run unless it gives a count.
+
+## Changes that only their authors had read
+
+No bug was found in any of them.
+
+| change | why it is safe |
+| --- | --- |
+| Replay's cheap wipe (`e0d5e9d8`) | It applies only if the wipe directly follows the readable position, so every earlier write is installed. A collection that it skips has no rows, early or late. |
+| The cache of `DBSIZE`'s counts (`0fcebe02`) | A commit overwrites a shard's `changed_at`, and replay raises it. They cannot race: a transaction checks its sequencer after locking, and a roll-back waits for those locks. |
+| Skipping empty shards in listings (`c6a6c56c`) | A record can be readable before it is installed. But its shard then counts as in a transaction, and loses its mark before it is unlocked. |
+| `FLUSHALL` on a full disk, with `ONCE` (B267) | Every number below the kept head is refused. A copy that runs out of memory fails the whole commit. |
+
+**The first three** were attacked together, on three nodes. Six writers sent transactions with flushes, swaps, moves and large sets in three databases, through switchovers, `verify`, and kills and rebuilds of backups.
+Six readers asked every node for `DBSIZE`, `KEYS`, `SCAN`, `RANDOMKEY` and `SMEMBERS`, and a model checked each answer at its position.
+Three runs had 210,000 transactions, 3,900 `FLUSHALL`s and 224,000 answers. None was wrong, and the digests agreed.
+The same script found both bugs that were planted for it: the cheap wipe used for every wipe, and counts that ignore a wipe.
+
+**The last** was attacked with twelve clients that sent numbers out of order, with short and long replies. The disk was filled and flushed in six ways, each followed by a restart or a switchover.
+No write ran twice, no repeat got another reply, and scripts and functions survived. A `FLUSHALL` inside a script is refused on a full disk, and writes nothing.
+
+## Edited tests, on their bugs
+
+| test | planted bug | outcome |
+| --- | --- | --- |
+| `huge_record_meets_another_seal.py` (`e821dc95`) | a seal runs under the driver's lock | Both modes failed, with `NOREPLICAS`. |
+| the promise checker's `serving` (`e821dc95`) | the lease lapses for about 0.1 s, after each second | Failed. **With 4 s between lapses it passed,** despite 58 refused writes: it judges writes only in the 1.5 to 3 s of calm between faults. |
+| B262's script (`d69fb746`), as rewritten below | an overtaken read does not turn to the checkpoint | `longer` failed, with 16 of 22 reads refused. The plain case passes, as was known. |
+| `every_changed_byte…` (`cb1f1b52`) | a follower does not check its archive's end | Failed. That commit's rest between reads of `CHANGES`, and its bound on a restore's memory, came with no test. |
+| `feed_check.py`, as CI runs it (`fbc9f587`, `9ef82360`) | `ONCE` forgets one number in 64; the feed skips one record in 997; a restore does; a renewed key is swept at its old deadline | Failed on each, in the check meant for it. |
+| its upgrade (`9ef82360`) | `finish-upgrade` accepts a mixed cluster | Failed. |
+| `zone_check.py` (`fbc9f587`, `81777ff5`) | a backup in the primary's zone confirms a write | Failed. |
+| `python_package` (`fbc9f587`) | the package does not use `ONCE` | Failed. **But it passed when all its writers had crashed.** It now fails then. |
+| `feed_of_databases` (`3b5f6337`) | one database's swaps are not listed | Failed. |
+| `renewed_deadlines` (`3b5f6337`) | a renewed key is swept at its old deadline | Failed. With its earlier, shorter deadlines it passed, so lengthening them made it stricter. |
+| the fuzzer's short run | no limit on CPU time | It now starts with a script that never ends, and failed after 10 s. |
+| a new unit test of `25048842` | a rebuilt member's old digest counts | Failed. It stages the order of digests and reports, not whole nodes. |
+| `damage_that_is_met_only_after_the_start`, and eight of the engine's tests | blocks' checksums are ignored | Failed. So the fault checker's random `damaged-disk`, which can miss that, was left alone. |
+
+## Unsteady tests
+
+| test | cause | change | check |
+| --- | --- | --- | --- |
+| `parking::parked_requests…` | A pause ends the lease. An error of one line then replaces a reply of three, and the client waits for ever. | The server's tests inject no node faults, so their leases are 60 s. A missing reply fails. | 10 of 10 passed while stopped again and again for 1.1 s. |
+| B262's script | It needed a number of reads within 15 s. | It runs until it has nine reads, where `longer` needed four. Writes outlast the reads, and answers are checked. | Both cases passed 10 of 10. |
+| nine scripts that plant a wrong value, B22's among them | Each election scrubs a slice, and the hash secret was random. By calculation, B22's slices found the value too early in a few runs of 100. | A fixed secret puts the key last. The set-up waits for states. | Each failed on a planted form of its bug. |
+
+That last check showed that **B133's script had stopped testing anything.** Its first `trust` had come to compare and rebuild the wrong node, so no wrong value was left.
+It now plants the value after that `trust`, and asserts that the node was not rebuilt. It failed on its bug, and passed 10 of 10 without.
+
+## Open bugs
+
+[B211](../bugs/211-trust-stops-healthy-cluster.md) is mended. These were read and left:
+
+| bug | why |
+| --- | --- |
+| B98, B104 | Both need huge requests to be spilled to disk. The smaller fixes in their entries only moved the limit. |
+| B179 | A larger reserve makes B48 worse. Admitting writes against preallocated space is a redesign. |
+| B222 | The fix changes when a node gives up its log during an election. A mistake there loses data, while the bug only costs time. |
