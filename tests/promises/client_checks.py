@@ -131,6 +131,20 @@ def shard_channels(bed: Bed) -> None:
             listener.close()
 
 
+@scene()
+def message_before_ping(bed: Bed) -> None:
+    for kill in False, True:
+        change_primary(bed, kill)
+        publisher, listener, late = bed.client(), bed.client(), None
+        for number, command in enumerate(["PING", "UNSUBSCRIBE"] * 1000):
+            assert listener("SUBSCRIBE", "news")[0] == b"subscribe" and publisher("PUBLISH", "news", number) == 1
+            if (reply := listener(command)) != [b"message", b"news", b"%d" % number]:
+                late = number, reply
+                break
+            listener.read()
+        expect("P201", not late, f"no later command overtook an acknowledged message on the primary: {late}")
+
+
 @scene(memory=32)
 def import_loses_its_source(bed: Bed) -> None:
     """The import is frozen and its link is cut, while the source renews keys whose old deadlines then pass."""
