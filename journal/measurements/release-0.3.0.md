@@ -114,3 +114,35 @@ Every group of `scripts/replay/measure.py` but `sustained` ran once. [docs/img/r
 | a backup stopped for 10 s at 400,000 a second | fresh in 10 s | 2 s | met |
 
 On a cluster that only wrote, flat out for 20 s at 0.79 to 1.17 million a second, a `serial` backup fell 12.3 s behind. The default one was at most 43 ms behind on five cores, and never a whole 20 ms sample on eight.
+
+## Second sitting: `3f758547`
+
+Each row is **one run**, and they ran in this order, with the rebuild third. No answer was wrong and no read was refused in the four runs of the table.
+`verify` passed after the first three. A time limit ended the fourth while it verified.
+
+```sh
+scripts/bench-cpu.py --ceiling --seconds 30 --seed 909214
+PRELOAD=44000000 scripts/bench-beyond-memory.sh --ceiling --warmup 10 --seconds 30 --seed 400678
+scripts/bench-cpu.py --ceiling --seconds 20 --seed 545281     # the nodes of e6a5c54, with this build's generator
+PRELOAD=30000000 TOTAL_MEMORY=7500M scripts/bench-beyond-memory.sh --rate 45000 --warmup 22 --seconds 30 --seed 610520
+```
+
+| | writes a second | acks: p50; p99; p99.9; max | lag: p99; max | reads: p99; max | idle; stolen, % |
+| --- | --- | --- | --- | --- | --- |
+| flat out, in memory | 547,046 | 17; 93; 132; 174 | 47; 113 | 20; 102 | 16; 3.0 |
+| flat out, ten times `--memory`, files cached | 201,106 | 33; 286; 406; 552 | 127; 340 | 83; 385 | 16; 3.8 |
+| the baseline, flat out, in memory | 154,585 | 28; 732; 824; 895 | 4.7; 35 | 72; 325 | 55; 0.2 |
+| 45,000 offered, about a third of the files cached | 45,079 | 8.0; 174; 265; 944 | 65; 255 | 29; 759 | 65; 0.0 |
+
+- **Ten times memory keeps 37% of the ceiling. The target of two thirds is missed.** The largest node peaked at 1,296 MiB. In memory a write cost the primary 15.4 µs and a backup 8.5; the baseline's took 28.7 and 16.0.
+- **With a third of the files cached, 45,000 was carried but was not fresh:** 13.8% of the writes were slow. The disk was read 110,000 times a second, which is 78% of the 140,000 that such a disk has given. So the target, fresh at 80%, is **missed**.
+  The cached share is that of an earlier run with the same sizes, and was not read again.
+
+### A rebuild that did not end in time
+
+```sh
+scripts/bench-rebuild.py --rate 120000 --memory 4GiB --ballast 6000 --after 40 --seed 749591
+```
+
+**The empty node did not serve within the 40 s that the command allows,** so the script failed and printed no figures. The store had over 6 GB, so it was slower than about 160 MB a second, where the target is 350.
+Over the whole script the cores were 85% idle, and none were stolen. The logs had one warning, `the checkpoint was not delivered: Connection reset by peer`. Its time was not kept, so it may be from the script's own stopping of the nodes.
