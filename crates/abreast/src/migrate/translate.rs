@@ -59,7 +59,6 @@ pub(super) fn translate<'a>(words: &[&'a [u8]]) -> Step<'a> {
         (b"hpersist", _) => Some(Step::Ignore),
         (b"hpexpireat", _) => Some(Step::Replace(Vec::new(), Some(LACKS_FIELD_DEADLINES))),
         (b"hsetex", [key, rest @ ..]) => hsetex(key, rest),
-        (b"hgetdel", [key, _, _, fields @ ..]) => Some(replace_with(&[&[b"HDEL", key], fields])),
         (b"xdelex", [key, rest @ ..]) => ids(rest).map(|ids| replace_with(&[&[b"XDEL", key], ids])),
         (b"xackdel", [key, group, rest @ ..]) => {
             ids(rest).map(|ids| replace_with(&[&[b"EVAL", XACKDEL, b"1", key, group], ids]))
@@ -154,7 +153,7 @@ mod tests {
             ("HSETEX h KEEPTTL FIELDS 1 EX v", "HSET h EX v"),
             ("HSETEX h FNX PXAT 9 FIELDS 1 f v", "HSET h f v!"),
             ("HPEXPIREAT h 9 FIELDS 1 f", "!"),
-            ("HGETDEL h FIELDS 2 f g", "HDEL h f g"),
+            ("HGETDEL h FIELDS 2 f g", "HGETDEL h FIELDS 2 f g"),
             ("XADD s KEEPREF MAXLEN = 1 1-0 KEEPREF 1", "XADD s MAXLEN = 1 1-0 KEEPREF 1"),
             ("XADD s IDMP p 1 1-2 a 1", "XADD s 1-2 a 1!"),
             ("XTRIM s MAXLEN 3 KEEPREF", "XTRIM s MAXLEN 3"),
