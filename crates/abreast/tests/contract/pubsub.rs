@@ -91,6 +91,25 @@ fn on_the_primary_a_published_message_comes_before_a_later_ping_or_unsubscribe()
 }
 
 #[test]
+fn a_burst_that_overfills_the_output_still_comes_before_a_later_unsubscribe() {
+    let cluster = Cluster::start(2);
+    let (mut listener, text) = (cluster.connect_primary(), "x".repeat(40_000));
+    listener.ask("HELLO 3");
+    for _ in 0..5 {
+        assert_eq!(listener.ask("SUBSCRIBE news"), "[subscribe news 1]");
+        for _ in 0..10 {
+            listener.queue("CLIENT REPLY SKIP").queue(&format!("PUBLISH news {text}"));
+        }
+        let mut reply = listener.ask("UNSUBSCRIBE");
+        for number in 0..10 {
+            assert!(reply == &format!("[message news {text}]")[..], "message {number} is missing");
+            reply = listener.receive();
+        }
+        assert_eq!(reply, "[unsubscribe news 0]");
+    }
+}
+
+#[test]
 fn a_message_waits_for_its_commit() {
     let mut cluster = Cluster::start(2);
     let (mut publisher, mut listener) =

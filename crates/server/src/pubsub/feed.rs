@@ -99,17 +99,21 @@ pub(crate) async fn make_room(server: &Server) {
     }
 }
 
+/// Whether the mailboxes have no room for more.
+pub(crate) fn is_full(server: &Server) -> bool {
+    server.broker.backlog.bytes() > MAX_BACKLOG_BYTES
+}
+
 /// Says whether the mailboxes were full. If so, it disconnects the clients that are too far behind.
 pub(crate) fn disconnect_if_full(server: &Server) -> bool {
-    let is_full = || server.broker.backlog.bytes() > MAX_BACKLOG_BYTES;
-    if !is_full() {
+    if !is_full(server) {
         return false;
     }
     let lag = |entry: Arc<Entry>| Some((entry.mailbox.waiting_since()?.elapsed(), entry));
     let mut behind = Vec::from_iter(server.clients.entries().into_iter().filter_map(lag));
     behind.retain(|(lag, _)| *lag > MAX_SUBSCRIBER_LAG);
     behind.sort_by_key(|(lag, _)| *lag);
-    while is_full()
+    while is_full(server)
         && let Some((lag, entry)) = behind.pop()
     {
         tracing::warn!(address = %entry.address, ?lag, "disconnecting a slow subscriber");

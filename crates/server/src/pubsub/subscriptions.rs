@@ -1,6 +1,7 @@
 //! One connection's subscriptions: `SUBSCRIBE`, `UNSUBSCRIBE` and their relatives.
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use abreast_commands::{MAX_CHANNEL_BYTES, Subscription, is_sentinel_channel};
 use abreast_log::Position;
@@ -25,6 +26,8 @@ pub(crate) struct Subscriptions {
     bytes: usize,
     /// The position whose messages the last `UNSUBSCRIBE` or `PING` has waited for.
     pub(crate) awaited: Position,
+    /// When that wait for the feed ended. Messages that are made later are not waited for.
+    pub(crate) awaited_until: Option<Instant>,
 }
 
 /// The memory of one subscription, here and in the broker. A compiled pattern is larger than its text.

@@ -14,10 +14,10 @@ use crate::commands::sentinel::Port;
 use crate::exec::runner::{Pause, wait_or_refuse};
 use crate::key_changes::feed::Interest;
 use crate::key_changes::newest_position;
-use crate::pubsub::MAX_SUBSCRIBER_LAG;
-use crate::pubsub::subscriptions::subscription_bytes;
+use crate::pubsub::subscriptions::{Subscriptions, subscription_bytes};
+use crate::pubsub::{MAX_SUBSCRIBER_LAG, feed};
 
-/// How often a request that waits for the feed looks at it.
+/// How often a request that waits for earlier messages looks for them.
 const FEED_POLL: Duration = Duration::from_millis(1);
 
 impl Session {
@@ -74,19 +74,30 @@ impl Session {
             return Err(Pause::Position(own_write, None));
         }
         let (delivered, now) = (self.client.server.broker.delivered(), Instant::now());
-        let awaited = &mut self.client.subscriptions.awaited;
+        let Subscriptions { awaited, awaited_until, .. } = &mut self.client.subscriptions;
         // If an earlier request has given up, later ones do not wait until the feed has got that far.
         if self.deadline.is_none() && delivered >= *awaited {
-            *awaited = service.store.readable().position;
+            (*awaited, *awaited_until) = (service.store.readable().position, None);
             self.deadline = Some(now + MAX_SUBSCRIBER_LAG);
         }
         if delivered < *awaited && self.deadline.is_some_and(|deadline| now < deadline) {
             return Err(Pause::Blocked(Some(now + FEED_POLL)));
         }
+        let until = *awaited_until.get_or_insert(now);
         match self.take_mail(io_mode) {
+            Err(Pause::Output) if self.can_await_mail(until, now) => {
+                Err(Pause::Blocked(Some(now + FEED_POLL)))
+            }
             Err(Pause::Output) => Ok(()),
             handled => handled,
         }
+    }
+
+    /// Whether the mailbox still has a push from before `until`, and its client is not far behind.
+    fn can_await_mail(&self, until: Instant, now: Instant) -> bool {
+        let oldest = self.client.entry.mailbox.waiting_since();
+        oldest.is_some_and(|made| made <= until && now - made < MAX_SUBSCRIBER_LAG)
+            && !feed::is_full(&self.client.server)
     }
 
     /// Moves pushes from the mailbox to the output. They wait as requests do: for the client to take
