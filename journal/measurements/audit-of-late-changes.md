@@ -60,3 +60,27 @@ It now plants the value after that `trust`, and asserts that the node was not re
 | B98, B104 | Both need huge requests to be spilled to disk. The smaller fixes in their entries only moved the limit. |
 | B179 | A larger reserve makes B48 worse. Admitting writes against preallocated space is a redesign. |
 | B222 | The fix changes when a node gives up its log during an election. A mistake there loses data, while the bug only costs time. |
+
+## A second review
+
+Another model, which wrote neither the changes nor the edits above, read the changes of behaviour from `3ddc7533` to `5421c0b1`. It did not read the code that was only moved. It found two faults.
+
+- **The importer's unit test failed.** It expected `HGETDEL` to become `HDEL`, but that is now a known command and is passed on. The unreachable translation is removed.
+- **A burst of over 64 KiB was still dropped by a later `UNSUBSCRIBE`.** A full output buffer was taken for a client that does not read. With 200 messages of 1 KB, 22 of 40 runs lost some; now none does.
+  The request waits until the earlier messages have left the mailbox. It still gives up if the oldest is 1 s old, or if the node's mailboxes are full, so that `UNSUBSCRIBE` ends a flood.
+
+On three nodes, `SET … IFEQ`, `DELEX` and `HGETDEL` gave the right replies and notifications, also with a 300 KB value and 200,000 fields, and the digests agreed.
+Subscribers sent 110,000 `PING`s through four switchovers and a kill, before the mend and again after it. None took over about 20 ms.
+The balancer, checkpoints and the index of a transaction's keys were only read.
+
+It also ran the edited scripts on the planted bugs. Each of these cases failed:
+
+| planted bug | cases |
+| --- | --- |
+| `trust` puts nobody in doubt | B22 (all three), B124, and both of `trust_clears_late_node.py` |
+| `trust` takes all sound nodes to be alike | B172 (all three), B191 |
+| `trust` clears suspects on the trusted side | B133, B145 |
+| a node that has an ally condemns itself | B122 |
+| a right node stays suspect | B23 |
+
+It read the edits of B171's and B262's scripts, and found them as strict as before, but did not run them.
