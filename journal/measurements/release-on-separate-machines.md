@@ -8,3 +8,5 @@ One 32-core machine cannot answer it, since four nodes and the load share its co
 The smallest cluster that can answer has five machines of 8 cores: one for each node, and one for the load.
 
 The plan is to find the rate by short steps, and to hold it on a new store for as much of ten minutes as the disks allow. Each machine's stolen time is sampled every second. If time is left, the primary loses power once under `--once`.
+
+The 32-core runs then left a second question of the same kind. [A rebuild under load was slow](release-0.3.0.md#a-rebuild-that-did-not-end-in-time) where sender and receiver shared a disk. Is it slow when they do not? One rebuild on the long run's store shows that.
