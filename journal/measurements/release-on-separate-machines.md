@@ -10,3 +10,31 @@ The smallest cluster that can answer has five machines of 8 cores: one for each 
 The plan is to find the rate by short steps, and to hold it on a new store for as much of ten minutes as the disks allow. Each machine's stolen time is sampled every second. If time is left, the primary loses power once under `--once`.
 
 The 32-core runs then left a second question of the same kind. [A rebuild under load was slow](release-0.3.0.md#a-rebuild-that-did-not-end-in-time) where sender and receiver shared a disk. Is it slow when they do not? One rebuild on the long run's store shows that.
+
+## The answer
+
+**With the data in memory, a write costs the primary 13 to 17 µs, 430 bytes received and about 600 sent. The fresh rate is still unknown:** the primary's host took 12 to 21% of its CPU time in every step.
+The cluster started late and was held for five minutes. So the longest run took 75 s and not ten minutes, it did not have a new store, and **no rebuild was made.**
+
+The build was `5421c0b1` with PGO. [The manual](../../docs/separate-machines.md) has the setup, and the medians and p99s. These are all the runs but the power loss, in order, on one store, which was not verified afterwards.
+CPU times are from `/proc`, sampled each second. "The machine" adds the tunnel and the rest of the kernel. Bytes include TCP's headers, with packets of up to 60,000 bytes.
+
+| offered | seed | acks, ms: p99.9; max | stolen, %: the primary; the worst backup; the load | the primary's idle share, % | µs a write: its process; its machine | its bytes a write: in; out |
+| --- | --- | --- | --- | --- | --- | --- |
+| 150,000 | 277110846 | 426; 504 | 19.5; 5.5; 0.3 | 40 | 15.0; 21.2 | 428; 576 |
+| 220,000 | 3666468665 | 308; 368 | 15.9; 8.3; 1.0 | 34 | 13.7; 18.0 | 428; 587 |
+| 300,000 | 3939735300 | 4,833; 5,054 | 12.3; 11.7; 16.1 | 26 | 13.1; 16.0 | 429; 622 |
+| flat out: 314,732 | 1471989332 | 117; 150 | 17.7; 6.0; 5.5 | 19 | 13.0; 16.0 | 435; 602 |
+| 100,000 | 1797800568 | 40; 53 | 21.3; 15.3; 0.6 | 44 | 16.5; 27.6 | 429; 569 |
+| 60,000, fresh | 3299836910 | 17; 32 | 2.3; 5.9; 1.0 | 66 | 24.1; 41.6 | 442; 661 |
+
+- The only fresh run had both the lowest rate and the only quiet host, so these runs cannot tell the two causes apart.
+- At 300,000 the primary retransmitted 2,370 segments, and at most 71 in each other run. One call to etcd timed out then too.
+- At 60,000 a backup's cost doubled too, to about 15 µs, and each node wrote 400 bytes a write where it had written 130 to 200. Merges of the earlier steps' data are the likely cause. No profile was taken.
+- **What to do differently:** read each machine's stolen time under load first, and give the primary to the quietest. Two of the backups' machines never lost over 6%.
+
+### The power loss
+
+On a new store, with seed 3568295936, the primary lost power in second 10 of 32, and was started again about 7 s later. 147,906 uncertain writes were sent again, and none was missed.
+The run was not fresh before the fault either, so it says nothing of the time to be fresh again. Only the load's own checks and `verify` judged it: no history was recorded.
+35,728 reads found no connection or lost theirs in the second of the fault. So did 775 in second 19, soon after the old primary came back. The cause of those was not established.
