@@ -28,7 +28,7 @@ CPU times are from `/proc`, sampled each second. "The machine" adds the tunnel a
 | 100,000 | 1797800568 | 40; 53 | 21.3; 15.3; 0.6 | 44 | 16.5; 27.6 | 429; 569 |
 | 60,000, fresh | 3299836910 | 17; 32 | 2.3; 5.9; 1.0 | 66 | 24.1; 41.6 | 442; 661 |
 
-- The only fresh run had both the lowest rate and the only quiet host, so these runs cannot tell the two causes apart.
+- In this table, the only fresh run had both the lowest rate and the only quiet host, so these runs cannot tell the two causes apart.
 - At 300,000 the primary retransmitted 2,370 segments, and at most 71 in each other run. One call to etcd timed out then too.
 - At 60,000 a backup's cost doubled too, to about 15 µs, and each node wrote 400 bytes a write where it had written 130 to 200. Merges of the earlier steps' data are the likely cause. No profile was taken.
 - **What to do differently:** read each machine's stolen time under load first, and give the primary to the quietest. Two of the backups' machines never lost over 6%.
@@ -36,5 +36,6 @@ CPU times are from `/proc`, sampled each second. "The machine" adds the tunnel a
 ### The power loss
 
 On a new store, with seed 3568295936, the primary lost power in second 10 of 32, and was started again about 7 s later. 147,906 uncertain writes were sent again, and none was missed.
-The run was not fresh before the fault either, so it says nothing of the time to be fresh again. Only the load's own checks and `verify` judged it: no history was recorded.
+The run was not fresh before the fault either, so it says nothing of the time to be fresh again. The primary's host took only 0.3% then, and the worst backup's 8.5%, so stolen time may not explain every miss. This run's data was on a loop device, which the power loss needs.
+Only the load's own checks and `verify` judged it: no history was recorded.
 35,728 reads found no connection or lost theirs in the second of the fault. So did 775 in second 19, soon after the old primary came back. The cause of those was not established.
