@@ -83,4 +83,4 @@ It also ran the edited scripts on the planted bugs. Each of these cases failed:
 | a node that has an ally condemns itself | B122 |
 | a right node stays suspect | B23 |
 
-It read the edits of B171's and B262's scripts, and found them as strict as before, but did not run them.
+It read the edits of B171's and B262's scripts, and found them as strict as before. A third reader then ran them: B262's `longer` failed on `b7ed51c`, with 56 of 56 reads refused, and B171 failed with the recipe's `recover` step deleted.
