@@ -43,3 +43,44 @@ These ran on eight cores of a machine with a load of 25 to 90, but for 104 and 1
 | `BLPOP` in a script gave nil, and Redis 7.0 an error | [queues.md](../../docs/queues.md) promises nil, but the page on scripts did not list that difference. | It does now, and the scene wants nil. |
 | `DBSIZE` after an import differed from the source's, in two runs | The scene's helpers write two keys of their own. | The source gets them too. |
 | A waiter on a backup was told of a cut after 6.9 s, and not the documented 5 | Probably the 5 s begin when the node stops serving, 2 s after the cut. | The manual says about 7 s. The scene allows 10. |
+
+## The whole check, on `5421c0b1`
+
+This was the release's program, built with profile-guided optimization. Up to seven checks shared one 32-core machine, whose load reached 110. For some minutes a build and other clusters ran there too.
+Data was in memory-backed files, but for seed 50105. Each seed and scene ran once. **No saved write was lost and no reply to a client was wrong, but two runs failed.**
+
+| check | seed | offered, median and mean writes a second | `--memory`; stored data, MiB | recorded requests | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `promise_check.py` | 50101 | 200,000; 198,941; 171,499 | 4,096; 0 to 2,376 | 585,822 | 13 | **failed** `serving` |
+| `zone_check.py` | 50102 | 200,000; 200,772; 197,504 | 4,096; 0 to 684 | 100,130 | 10 | passed |
+| `feed_check.py` | 50103 | 200,000; 199,602; 190,111 | 3,072; 30 to 421 | 68,699 | 4 | passed |
+| `promise_check.py` | 50104 | 60,000; 59,353; 53,195 | 256; 1,185 to 2,220 | 707,228 | 21 | passed |
+| `zone_check.py` | 50105 | 10,000; 9,979; 10,011 | 64; 304 to 412 | 95,579 | 9 | passed |
+| `feed_check.py` | 50106 | 10,000; 9,964; 9,818 | 64; 357 to 416 | 196,964 | 12 | passed |
+| `keyspace_check.py` | 50107 | light | | 39,515 | 20 | passed |
+| `zone_check.py`, three layouts | 50108 | light | | 429,123 | 54 | passed |
+| `feed_check.py --next` | 50109 | light | | 329,415 | 22 | **failed** `restored_point` |
+| `promise_check.py` | 50111, 50112 | light | | 1,594,995 | 53, of all 49 kinds | passed |
+| 58 staged scenes | | | | | | all 215 checks held |
+
+The longest judged gap in writes was 3.1 s. Writes resumed at most 1.5 s after a zone was lost, and a rolling upgrade stopped them for at most 0.14 s.
+`down_to_two`, which [had failed on starved CPUs](zone-and-queue-checks.md#what-failed), was played once and passed. `abreast-check` ran only as part of `make test`.
+
+### What failed
+
+Neither run was repeated, and neither check was changed. Neither cause has been found.
+
+- **A healthy primary handed over (seed 50101).** It was 23 s into `slow_link_and_late_clock`, which slows no disk, and the machine's load was about 110.
+  The primary logged "this disk is far slower than a backup's", and another served 80 ms later. The old one turned away 32 reads over 1.3 s, as after any handover.
+  A guess is that starved CPUs made its syncs look slow. The test's library for wrong clocks may have added to that, since it reads files at each sync and each reading of the time of day.
+- **`check-backup` named a flush that nobody sent (seed 50109).** It listed record 646055 beside the run's one `FLUSHALL`, at 1016365.
+  That record was written 1.8 s into `cut_then_destroy`, so near an election, and after a finished upgrade. No client sent a flush then, and `CHANGES` lists none.
+  Every node, and the clusters restored to before and after it, equalled the model. So only the report seems to be wrong, but an operator who trusts it would restore too early a point.
+  The command was `feed_check.py PROGRAM --seed 50109 --crowd 5000 --next NEXT`.
+
+That run also showed that `restore`, just after a flush in the background, counts the flushed keys in the total that it prints. No check judges that total.
+
+### After the last fix
+
+A review then found that `PING` could overtake a burst of messages, which the scene `message_before_ping` had missed by sending one at a time. The scene now sends bursts too, and fails on `5421c0b1`.
+On a release build of `70071b30`, which has the fix, it held. So did the seven other short scenes of `client_checks.py`, and 22 s of `promise_check.py` (seed 50120). The rest was not repeated.

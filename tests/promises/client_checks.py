@@ -137,11 +137,15 @@ def message_before_ping(bed: Bed) -> None:
         change_primary(bed, kill)
         publisher, listener, late = bed.client(), bed.client(), None
         for number, command in enumerate(["PING", "UNSUBSCRIBE"] * 1000):
-            assert listener("SUBSCRIBE", "news")[0] == b"subscribe" and publisher("PUBLISH", "news", number) == 1
-            if (reply := listener(command)) != [b"message", b"news", b"%d" % number]:
-                late = number, reply
+            count = 200 if number % 100 < 2 else 1
+            assert listener("SUBSCRIBE", "news")[0] == b"subscribe"
+            assert publisher.pipeline([("PUBLISH", "news", b"x" * 1000)] * count) == [1] * count
+            kinds = [listener(command)[0]]
+            while kinds[-1] == b"message":
+                kinds.append(listener.read()[0])
+            if len(kinds) != count + 1:
+                late = f"{command} was answered after {len(kinds) - 1} of {count} messages"
                 break
-            listener.read()
         expect("P201", not late, f"no later command overtook an acknowledged message on the primary: {late}")
 
 
