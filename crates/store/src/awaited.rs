@@ -99,11 +99,17 @@ impl AwaitedKeys {
     /// Takes what has been reported, if anything has.
     #[inline]
     pub fn take_written(&self) -> Option<Written> {
-        self.has_written.load(Relaxed).then(|| {
+        self.has_written().then(|| {
             let mut written = self.written.lock();
             self.has_written.store(false, Relaxed);
             std::mem::take(&mut *written)
         })
+    }
+
+    /// Whether a report is waiting to be taken.
+    #[inline]
+    pub fn has_written(&self) -> bool {
+        self.has_written.load(Relaxed)
     }
 }
 

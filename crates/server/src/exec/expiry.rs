@@ -30,12 +30,19 @@ pub(super) const HOOKS: SweepHooks =
     SweepHooks { expiry_of: stored_expiry, announce: notify_expired };
 
 pub(crate) fn run(server: &Arc<Server>) {
+    let mut saw_report = false;
     loop {
         let service = server.node.service().filter(|service| wait_for_admission(service));
         std::thread::sleep(service.map_or(PAUSE, |service| {
             let pause = lap(&service);
-            key_changes::pass_on(server, &service);
-            pause
+            // A request's own thread gets a pause's time to pass its writes on, since only that thread
+            // can hold the reply until the blocked commands have been served.
+            if std::mem::take(&mut saw_report) || pause.is_some() {
+                key_changes::pass_on(server, &service);
+            } else {
+                saw_report = service.store.awaited().has_written();
+            }
+            pause.unwrap_or(PAUSE)
         }));
     }
 }
@@ -57,11 +64,11 @@ fn is_held(service: &Service) -> bool {
     abreast_commands::import_holds_expired_keys(view, service.clock.now_ms()) != Ok(false)
 }
 
-/// Sweeps each shard that is due, and returns how long to pause.
-fn lap(service: &Service) -> Duration {
+/// Sweeps each shard that is due, and returns how long to pause. It is `None` if there was nothing to sweep.
+fn lap(service: &Service) -> Option<Duration> {
     let due = service.store.shards_due(service.clock.now_ms());
-    if !due.is_empty() && is_held(service) {
-        return PAUSE;
+    if due.is_empty() || is_held(service) {
+        return None;
     }
     let (mut blocked, mut has_more) = (Vec::new(), false);
     for &shard in &due {
@@ -82,7 +89,7 @@ fn lap(service: &Service) -> Duration {
             has_more |= thread.join().expect("a sweep panicked");
         }
     });
-    if has_more { Duration::ZERO } else { PAUSE + PAUSE_A_SHARD * due.len() as u32 }
+    Some(if has_more { Duration::ZERO } else { PAUSE + PAUSE_A_SHARD * due.len() as u32 })
 }
 
 /// Deletes some of a shard's expired keys, and says whether more can be deleted at once.

@@ -254,7 +254,7 @@ impl Session {
             let otherwise = if writes { errors::UNCERTAIN } else { errors::ROLE_CHANGED };
             self.output.hold(offset, position, otherwise);
         }
-        self.note_data_command(Some(position), writes);
+        self.note_answer(Some(position), writes);
     }
 }
 

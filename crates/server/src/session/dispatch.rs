@@ -253,7 +253,19 @@ impl Session {
         Ok(())
     }
 
+    /// Ends a command that this connection has run, and serves the blocked commands that its writes allow.
     pub(super) fn note_data_command(&mut self, position: Option<Position>, writes: bool) {
+        self.note_answer(position, writes);
+        if let Some(service) = &self.service
+            && let Some(served) = key_changes::pass_on(&self.client.server, service)
+        {
+            // Whoever has the reply to a push then finds the element gone, as in Redis.
+            position.inspect(|own| self.output.prolong_hold(*own, served));
+        }
+    }
+
+    /// Ends a command, which another thread may have run.
+    pub(super) fn note_answer(&mut self, position: Option<Position>, writes: bool) {
         self.client.written = position.filter(|_| writes).unwrap_or(self.client.written);
         self.client.position = position.or(self.client.position);
         self.used_primary |= self.met_primary && (self.is_on_primary() || position.is_none());
@@ -262,12 +274,6 @@ impl Session {
         }
         if let Some(misses) = KeyMiss::take_all().filter(|_| position.is_some()) {
             self.client.server.broker.add_misses(misses);
-        }
-        if let Some(service) = &self.service
-            && let Some(served) = key_changes::pass_on(&self.client.server, service)
-        {
-            // Whoever has the reply to a push then finds the element gone, as in Redis.
-            position.inspect(|own| self.output.prolong_hold(*own, served));
         }
     }
 
