@@ -16,7 +16,7 @@ use std::time::Duration;
 /// The log's rate is averaged over about this long.
 const SMOOTHING: Duration = Duration::from_secs(1);
 /// Time that work loses is not made up at once, beyond this much.
-pub(crate) const MOST_CREDIT: Duration = Duration::from_millis(20);
+const MOST_CREDIT: Duration = Duration::from_millis(20);
 /// How long background work leaves the disk to the log after one slow sync.
 const YIELD: Duration = Duration::from_millis(50);
 /// Bytes a second: about 30,000 writes of the photo workload.
@@ -46,11 +46,6 @@ impl Bucket {
     /// For work that sets its least rate by how long the log waits, and so need not pause for it too.
     pub fn ignoring_slow_syncs() -> Self {
         Self { ignores_slow_syncs: true, ..Self::default() }
-    }
-
-    /// For how long its next turn has been free. It is zero if the work is ahead of its rate.
-    pub(crate) fn credit(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.next_turn)
     }
 }
 
@@ -84,11 +79,6 @@ impl Governor {
     /// Clients wait for the log's syncs, and nobody waits for background work.
     pub(crate) fn note_slow_sync(&mut self, now: Duration) {
         self.yield_until = now + YIELD;
-    }
-
-    /// Whether background work is leaving the disk to the log.
-    pub(crate) fn is_yielding(&self, now: Duration) -> bool {
-        now < self.yield_until
     }
 
     /// How long to wait before a step of `bytes` from `backlog`.
@@ -164,21 +154,9 @@ mod tests {
     }
 
     #[test]
-    fn credit_buys_a_few_steps_in_a_row_and_comes_back_with_time() {
-        let (governor, mut bucket, now) = (Governor::default(), Bucket::default(), SMOOTHING);
-        let backlog = Backlog { least_rate: 300 * MB, ..checkpoint(0)(MB, 0) };
-        let step = || {
-            (!bucket.credit(now).is_zero()).then(|| governor.delay(now, &mut bucket, backlog, MB))
-        };
-        assert_eq!(Vec::from_iter(std::iter::from_fn(step).take(100)), [Duration::ZERO; 7]);
-        assert_eq!(bucket.credit(now + MOST_CREDIT).as_millis(), 16);
-    }
-
-    #[test]
     fn only_urgent_work_goes_on_after_a_slow_sync() {
         let (mut governor, now) = (Governor::default(), Duration::from_secs(1));
         governor.note_slow_sync(now);
-        assert!(governor.is_yielding(now) && !governor.is_yielding(now + YIELD));
         let delay = |backlog| governor.delay(now, &mut Bucket::default(), backlog, MB);
         assert_eq!(delay(checkpoint(0)(MB, 0)), YIELD);
         assert_eq!(delay(Backlog { slack_bytes: 0, ..checkpoint(0)(MB, 0) }), Duration::ZERO);
