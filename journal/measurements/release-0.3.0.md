@@ -146,3 +146,82 @@ scripts/bench-rebuild.py --rate 120000 --memory 4GiB --ballast 6000 --after 40 -
 
 **The empty node did not serve within the 40 s that the command allows,** so the script failed and printed no figures. The store had over 6 GB, so it was slower than about 160 MB a second, where the target is 350.
 Over the whole script the cores were 85% idle, and none were stolen. The logs had one warning, `the checkpoint was not delivered: Connection reset by peer`. Its time was not kept, so it may be from the script's own stopping of the nodes.
+
+## Third sitting: `5421c0b1`, the release's main figures
+
+There were three rounds, each of four ceilings and then a run of ten minutes. In none of those was an answer wrong, a request missed or a read refused. `verify` found Abreast's nodes identical after each.
+
+### The main job
+
+```sh
+WINDOW=480-540 scripts/bench-cpu.py --rate 260000 --seconds 600 --timeline --seed SEED
+```
+
+**It was fresh at 260,000 writes a second for ten minutes, three times of three. The target of 400,000 is missed.** That is 520,000 reads and 952,000 objects a second, on 320 connections.
+The rate was chosen beforehand, and no higher one was tried on this build, so it is a lower bound for such a quiet host. On another host, which took cores, `d69fb746` was not fresh at 300,000.
+
+| | run 1 | run 2 | run 3 | target |
+| --- | --- | --- | --- | --- |
+| seed | 171808 | 469207 | 437494 | |
+| writes a second | 259,995 | 260,010 | 259,970 | 400,000 |
+| acks: p50; p99; p99.9; max | 5.1; 11.4; 17.7; 96 | 5.1; 14.4; 29.4; 101 | 4.9; 10.4; 13.8; 73 | p99 20; p99.9 50 |
+| lag: the same | 5.5; 11.9; 17.6; 32 | 5.4; 12.4; 19.8; 51 | 5.4; 10.8; 14.3; 27 | p99 100 |
+| reads: the same | 1.7; 5.0; 8.2; 63 | 1.7; 4.8; 7.5; 82 | 1.7; 4.7; 7.0; 47 | p99 100 |
+| slow writes, %: in all; in the tenth minute | 0.07; 0.29 | 0.37; 2.5 | 0.01; 0.01 | 1 in all |
+| idle; stolen, % | 44; 0.1 | 48; 0.0 | 47; 0.0 | |
+| a node's bytes a write: written; held when the load ended | 306; 82 | 300; 88 | 306; 81 | 190; 67 |
+| GiB on disk after `verify`, all nodes | 44 | 47 | 45 | |
+| the largest node's peak resident memory, MiB | 13,903 | 14,114 | 13,809 | |
+
+Run 2's tenth minute would not have been fresh by itself. In every run, the median second's p99 rose from 7 or 8 ms in the first minute to between 11 and 16 in the tenth.
+
+| µs of CPU a write, in the ninth minute | run 1 | run 2 | run 3 | target |
+| --- | --- | --- | --- | --- |
+| **the primary** | 27.79 | 26.35 | 26.43 | |
+| `clients` | 18.57 | 17.57 | 17.81 | 6 |
+| all other threads | 9.22 | 8.78 | 8.62 | 4.5 |
+| `checkpoint`; `compact`; `evict` | 2.73; 1.52; 1.10 | 2.59; 1.43; 1.04 | 2.65; 1.30; 1.05 | |
+| `packer`; `compressor`; `shipper` | 1.10; 0.85; 0.75 | 1.05; 0.82; 0.71 | 1.03; 0.81; 0.73 | |
+| **the first backup** (the others were within 0.3) | 15.59 | 14.47 | 14.57 | |
+| `clients` | 6.20 | 5.73 | 5.94 | 2 |
+| all other threads | 9.39 | 8.74 | 8.63 | 4.5 |
+| `replay`; `peer-in` | 3.02; 0.52 | 2.88; 0.50 | 2.89; 0.51 | |
+| `checkpoint`; `compact`; `evict` | 2.66; 1.57; 1.03 | 2.44; 1.33; 0.99 | 2.36; 1.31; 0.99 | |
+| **the generator** | 10.10 | 9.52 | 9.67 | |
+
+So the targets for CPU time and for bytes are all **missed**.
+
+`c0f0f06` was offered the same rate (seed 432387), but the sitting ended after 147 s. Until then it carried it, with 0.48% of writes slow, 42% of the cores idle and 0.7% stolen. Its report and its checks of the answers were not read.
+**That does not show whether the last release holds this rate for ten minutes.**
+
+### The ceilings
+
+```sh
+scripts/bench-cpu.py --ceiling --seconds 20 --seed SEED
+scripts/bench-cpu.py --redis --ceiling --seconds 20 --seed SEED
+```
+
+The data fits in memory. All four had this build's generator. The two older builds have no `make release`, and were built by `cargo build --release`. Each cell has the three rounds.
+
+| | writes a second | median | the primary's µs a write | a backup's | acks' p99 | stolen, % | seeds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `5421c0b1` | 561,154; 623,710; 609,786 | **609,786** | 15.1; 13.7; 13.8 | 8.2; 7.2; 7.1 | 87; 83; 76 | 2.1; 0.6; 3.3 | 958013; 118589; 719727 |
+| `c0f0f06`, the last release | 459,411; 448,622; 474,233 | 459,411 | 19.4; 19.9; 18.7 | 9.7; 9.8; 9.3 | 136; 160; 137 | 2.7; 0.8; 2.6 | 102378; 938939; 233068 |
+| Redis 8.8.0, as durable | 46,537; 48,962; 51,063 | 48,962 | 18.1; 17.3; 16.4 | 18.0; 17.0; 16.2 | 526; 495; 466 | 0.0; 0.0; 0.0 | 458762; 158723; 684966 |
+| `e6a5c54`, the baseline | 96,244; 112,852; 96,119 | 96,244 | 38.9; 35.8; 39.9 | 21.3; 18.6; 20.7 | 1,189; 706; 921 | 2.0; 0.1; 0.3 | 182494; 420569; 786553 |
+
+**The ceiling is 12.5 times Redis's (11.9 to 12.7 by round), at 0.8 times its primary's CPU a write. That meets the target** of ten times at no more CPU. It is 1.33 times the last release's.
+It is 6.3 times the baseline's here, but the single runs of the second sitting gave 3.5: the baseline varies widely from host to host.
+
+### The rebuild, again
+
+```sh
+scripts/bench-rebuild.py --rate 120000 --memory 4GiB --ballast 6000 --after 60 --seed 930272
+```
+
+The empty node got 6,686 MB, and served after 18.7 s. **That is 357 MB a second, which meets the target's rate, but the cluster was not fresh:** 1.8% of writes were slow meanwhile, and 8.3% in the ten seconds before.
+Lag was 9.5 at p99, and no answer was wrong. So one run of two reached the rate. This run does not explain why the other took over twice as long.
+
+### Not measured
+
+The cost of deadlines was not measured again, and the level store was not run at 250,000 or for twenty minutes. The runs of the first two sittings were not repeated on this build, except for the ceilings and the rebuild.
