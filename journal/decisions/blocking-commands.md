@@ -39,3 +39,16 @@ The price of separate records is that a plain `LPOP` can come between a push and
 The table in `docs/queues.md` of `28b61ec7` has 0.7 to 1.9 times Redis's rate, though only we wait for a second node, at 1.6 to 2.8 times its CPU time. Each job is two synced records with one request a system call, so the commit dominates.
 With 16 producers and 64 workers, the runs gave 0.41, 0.57, 0.61, 0.78, 0.80, 0.82 of Redis's rate, on a disk that other work shared. So one fell below half.
 All queues share one mutex, which is held only for bookkeeping. It has not been profiled at rates above these.
+
+## Other threads took over a push's waiters
+
+A test of a chain of 40 `BRPOPLPUSH`s failed once: the push was answered before the chain had ended. Written keys are reported in one list for the whole node, and whichever thread takes a report serves its waiters.
+Only the pusher's thread can hold the reply meanwhile. A script repeated the chain on a busy machine:
+
+| build, on 24 cores | pushes answered early |
+| --- | --- |
+| `70071b30` | 775 of 9,155 |
+| an idle expiry sweep leaves a report alone for one pause | 1,572 of 16,986 |
+| and a waiter that another thread has served takes no report (`0326f485`) | 1 of 11,563 |
+
+The sweep was the first guess, from 5 of 6,023 on four cores, and it was not the main cause. It still passes on any report that nobody has taken. Other clients' commands can still take one, so the manual says "usually".

@@ -1,6 +1,8 @@
 # Cache misses in background work
 
-**Decision, in force: a checkpoint keeps only as many threads at work as its rate needs, and copies its list of changed keys into sorted order before it writes them.**
+**Decision, in force: a checkpoint copies its list of changed keys into sorted order before it writes them.**
+Resting threads (`3f758547`), described below, were taken out again in `a442b213`, just before the release. With them, B45's script could not set its scene in three runs of four, and without them in one of six. So the link was not proved.
+That script now fills the disk again if the reserve is not whole. The release's figures were measured with resting threads, which are worth an estimated 1% of its CPU time.
 The other changes below gained too little. The aim of 4.5 µs a write on each node, outside client threads, is still missed.
 
 ## The problem
@@ -27,7 +29,7 @@ The checkpoints of two nodes with no switch differed by under 1%.
 | --- | --- | --- |
 | the list is copied into sorted order, and all of a key's bytes are prefetched (`r1`) | **7% of a checkpoint**, at 12 GiB | kept |
 | the same, with prefetches in bursts of 16 (`r2`) | no more | |
-| a thread works until the checkpoint is ahead, and resting ones return one at a time (`g1`) | **7% of a checkpoint at 12 GiB, and 20% at 1.5 GiB** | kept |
+| a thread works until the checkpoint is ahead, and resting ones return one at a time (`g1`) | **7% of a checkpoint at 12 GiB, and 20% at 1.5 GiB** | kept, then removed |
 | a thread asks the governor for 32 shards at once (`s32`) | 27% at 1 GiB | threads would sleep for up to 2 s, and miss that the checkpoint had become urgent |
 | one thread (`t7`) | 27% at 1 GiB | too few above 300,000 writes a second |
 | compaction's threads rest in the same way (`c1`) | 2 to 6% of compaction, which differs by 4% between equal nodes | |
