@@ -2,7 +2,7 @@
 
 **Decision, in force: a checkpoint copies its list of changed keys into sorted order before it writes them.**
 Resting threads (`3f758547`), described below, were taken out again in `a442b213`, just before the release. With them, B45's script could not set its scene in three runs of four, and without them in one of six. So the link was not proved.
-That script now fills the disk again if the reserve is not whole. The release's figures were measured with resting threads, which are worth an estimated 1% of its CPU time.
+That script now waits for a whole reserve, and fills the disk again only if it sees the reserve lent. The release's figures were measured with resting threads, which are worth an estimated 1% of its CPU time.
 The other changes below gained too little. The aim of 4.5 µs a write on each node, outside client threads, is still missed.
 
 ## The problem
