@@ -72,6 +72,6 @@ python:
 # The tests run against a real etcd and HAProxy, compare replies with a real Redis, and open the dashboard.
 # Debian starts a service for each of the first three. The tests start their own, and need none.
 test-tools: tools python
-	@scripts/install-packages.sh etcd-server etcd-client haproxy redis-server chromium e2fsprogs iproute2 libxxhash0 mount openssl patch xz-utils
+	@scripts/install-packages.sh etcd-server etcd-client haproxy redis-server chromium e2fsprogs iproute2 libxxhash0 mount nftables openssl patch strace xz-utils
 	@scripts/install-test-clients.sh
 	@scripts/install-nextest.sh

@@ -1,0 +1,65 @@
+"""With a space after each comma of `coordinator`, a cluster looks healthy, and does not survive the loss of one
+machine.
+
+docs/runbooks.md, A node is down: "if it was the primary, a backup has taken over within a second or two".
+
+This is docs/deploying.md's cluster, with etcd on a, b and c, but `coordinator = "etcd://a:2379, b:2379,
+c:2379/albums"`. `init`, the nodes, `status` and `verify` take that without a word. Then the machine a is lost, with its
+node and its etcd. Refusing the spaces, ignoring them and warning of them all count as right. `control` has no spaces.
+"""
+
+import os
+import re
+import signal
+import time
+
+from cluster import Err
+from deploy_rig import Site, get, host, main, need, shipped, wait_for
+
+
+class ThreeEtcds(Site):
+    def start_etcd(self) -> None:
+        self.etcds = {}
+        for name in "abc":
+            settings = dict(re.findall(r"(?m)^(\w+)=(.*)", shipped("etcd.env")))
+            for key in [key for key in settings if key.endswith("_URLS")]:
+                settings[key] = settings[key].replace(host("a"), host(name))
+            settings |= {"ETCD_NAME": name, "ETCD_DATA_DIR": str(self.dir / f"etcd-{name}")}
+            self.etcds[name] = self.spawn(f"etcd-{name}", "etcd", env=os.environ | settings)
+        for name in "abc":
+            need(wait_for(lambda name=name: b"true" in get(f"http://{host(name)}:2379/health")), "etcd did not start")
+
+
+def scene(program: str, is_control: bool) -> tuple[object, str]:
+    site = ThreeEtcds(program, start=False)
+    endpoints = ("," if is_control else ", ").join(f"{host(name)}:2379" for name in "abc")
+    for name in site.names:
+        site.configure(name, coordinator=f"etcd://{endpoints}/albums")
+    code, text = site.run("init")
+    if code != 0:
+        need(not is_control, text)
+        return False, f"`init` refuses the list: {text.splitlines()[0]}"
+    for name in site.names:
+        site.start(name)
+    site.wait_ready()
+    need(site.client("a")("SET", "key", 1) == "OK", "a is not the primary")
+    time.sleep(5)
+    if "Trouble:" in site.run("status", "127.0.0.1:7000")[1]:
+        return False, "`status` warns"
+    need(site.run("verify", "127.0.0.1:7000")[0] == 0, "`verify` failed")
+
+    site.etcds["a"].kill()
+    site.stop("a", signal.SIGKILL)
+    began = time.time()
+    if wait_for(lambda: any(not isinstance(site.client(name)("SET", "key", 2), Err) for name in "bcd"), 30):
+        return False, f"a backup took over after {time.time() - began:.1f} s"
+    need(b"true" in get("http://127.0.0.2:2379/health"), "etcd has no quorum")
+    troubles = re.findall("Trouble: (.*)", site.run("status", "127.0.0.2:7000")[1])
+    read = site.client("b")("GET", "key")
+    return (
+        True,
+        f"30 s after one machine was lost, etcd is healthy, but no node takes writes. GET gives {read!r}. {troubles}",
+    )
+
+
+main(scene)
