@@ -19,10 +19,6 @@ class KeyspaceRun(MixedRun):
         jobs = [(role, number, *shared) for role, count in roles.items() for number in range(count)]
         self.record([multiprocessing.Process(target=keyspace_process, args=job) for job in jobs])
 
-    def saved_by(self, slot: int) -> bool:
-        """This write makes no key."""
-        return bool(self.bed.access.ask(slot, "PUBLISH", "probe", 1, timeout=6) == 0)
-
     def before_pause(self) -> None:
         """In the second half of the run ONCE remembers a large reply, so FLUSHALL has to work in the background."""
         if 2 * self.faults_begun >= len(self.settings["faults"]) * self.settings["rounds"]:
