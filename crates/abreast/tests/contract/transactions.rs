@@ -312,3 +312,18 @@ fn a_block_with_hot_keys_runs_as_if_in_order() {
     counts.sort_unstable();
     assert!(counts.into_iter().eq(1..=4 * ROUNDS));
 }
+
+#[test]
+fn a_score_that_stays_the_same_is_no_write_however_its_set_was_built() {
+    let cluster = Cluster::start(2);
+    let mut client = cluster.connect_primary();
+    for members in [3, 300] {
+        let add = (0..members).fold("ZADD old".to_owned(), |add, n| add + &format!(" {n} m{n}"));
+        for build in ["RENAME old z", "COPY old z", "ZRANGESTORE z old 0 -1", "ZUNIONSTORE z 1 old"]
+        {
+            client.pipeline(&["DEL old z", &add, build, "WATCH z"]);
+            let requests = ["ZADD z CH 1 m1", "ZINCRBY z 0 m2", "MULTI", "EXEC"];
+            assert_eq!(client.pipeline(&requests), "[0 2 OK []]", "{build}");
+        }
+    }
+}

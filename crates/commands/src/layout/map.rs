@@ -258,8 +258,11 @@ impl<'k> Map<'k> {
     ) -> Outcome<bool> {
         let kind = self.collection.entry.kind;
         // As in Redis, setting a hash's field is always a write, which `WATCH` notices.
-        let is_no_change =
-            |old: &[u8], new: &[u8]| kind == Kind::Set || kind == Kind::SortedSet && old == new;
+        let is_no_change = |old: &[u8], new: &[u8]| match kind {
+            // A score is stored with or without its trailing zeros.
+            Kind::SortedSet => Score::decode(old) == Score::decode(new),
+            _ => kind == Kind::Set,
+        };
         let Some(mut rows) = self.collection.packed() else {
             let field = self.hashed.field(view.hash_secret(), member);
             let (new, old) = self.read_field(view, &field, |old| {
