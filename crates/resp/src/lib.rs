@@ -10,3 +10,4 @@ mod translate;
 pub use number::{Double, parse_integer};
 pub use parser::{Limits, MOST_LISTED_ARGS, Parser, ProtocolError, take_unlisted};
 pub use reply::{Aggregate, Pending, Protocol, Reply};
+pub use translate::items_of_array;

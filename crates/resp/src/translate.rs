@@ -1,4 +1,4 @@
-//! Converts an encoded reply from one version of the protocol to the other.
+//! Reads a reply that was encoded here: splits it, or converts it to the other version of the protocol.
 
 use crate::{Protocol, Reply, parse_integer};
 
@@ -11,11 +11,9 @@ impl Reply<'_> {
         if protocol == self.protocol() {
             return self.encoded(bytes);
         }
-        while let Some(end) = bytes.iter().position(|byte| *byte == b'\r') {
-            let line = bytes.split_off(..end + 2).expect(WELL_FORMED);
-            let text = &line[1..end];
+        while let Some((marker, text)) = take_line(&mut bytes) {
             let len = || parse_integer(text).expect(WELL_FORMED) as usize;
-            match (line[0], text) {
+            match (marker, text) {
                 (b'_', _) | (b'$', b"-1") => self.null(),
                 (b'*', b"-1") => self.null_array(),
                 (marker @ (b'$' | b'='), _) => {
@@ -27,10 +25,38 @@ impl Reply<'_> {
                 (b'#', _) => self.integer((text == b"t").into()),
                 (b'%', _) => self.map(len()),
                 (b'~', _) => self.set(len()),
-                _ => self.encoded(line),
+                _ => [&[marker], text, b"\r\n"].into_iter().for_each(|part| self.encoded(part)),
             }
         }
     }
+}
+
+/// The encoded items of a whole `reply`. There are none unless it is an array.
+pub fn items_of_array(reply: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut rest = if reply.starts_with(b"*") { reply } else { &[] };
+    take_line(&mut rest);
+    std::iter::from_fn(move || {
+        let (item, mut values) = (rest, 1_usize);
+        while values > 0 {
+            let (marker, text) = take_line(&mut rest)?;
+            let len = parse_integer(text).and_then(|len| usize::try_from(len).ok());
+            match (marker, len) {
+                (b'$' | b'=', Some(len)) => rest = &rest[len + 2..],
+                (b'*' | b'~', Some(len)) => values += len,
+                (b'%', Some(pairs)) => values += 2 * pairs,
+                _ => {}
+            }
+            values -= 1;
+        }
+        Some(&item[..item.len() - rest.len()])
+    })
+}
+
+/// Takes a line, as its marker and its text.
+fn take_line<'a>(bytes: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
+    let end = bytes.iter().position(|byte| *byte == b'\r')?;
+    let line = bytes.split_off(..end + 2).expect(WELL_FORMED);
+    Some((line[0], &line[1..end]))
 }
 
 #[cfg(test)]
@@ -63,6 +89,16 @@ mod tests {
         assert_eq!(resp2, written(Resp2, every_type));
         let of_scripts = written(Resp2, |reply| reply.translated(b"#t\r\n#f\r\n(12\r\n", Resp3));
         assert_eq!(of_scripts, ":1\r\n:0\r\n$2\r\n12\r\n");
+    }
+
+    #[test]
+    fn an_array_is_split_into_its_own_items() {
+        let items = ["+OK\r\n", "*2\r\n$5\r\n+OK\r\n\r\n*-1\r\n", "%1\r\n:3\r\n~0\r\n", "$-1\r\n"];
+        let array = format!("*4\r\n{}", items.concat());
+        assert!(items_of_array(array.as_bytes()).eq(items.map(str::as_bytes)));
+        for other in ["*-1\r\n", "_\r\n", "+OK\r\n", "$3\r\n+OK\r\n"] {
+            assert_eq!(items_of_array(other.as_bytes()).count(), 0);
+        }
     }
 
     #[test]

@@ -49,3 +49,12 @@ fn a_backup_redirects_all_but_the_reads_of_a_client_that_has_said_readonly() {
     assert_eq!(backup.ask("READWRITE"), "OK");
     assert_eq!(backup.ask("GET foo"), &for_foo[..]);
 }
+
+#[test]
+fn no_block_runs_after_a_watch_that_was_redirected() {
+    let cluster = Cluster::start_with_cluster_ports(2);
+    let mut backup = connect(&cluster, cluster.backups()[0]);
+    assert_eq!(backup.ask("WATCH foo").code(), "MOVED");
+    let replies = backup.pipeline(&["READONLY", "MULTI", "GET foo", "EXEC"]);
+    assert_eq!(replies.list()[3].code(), "EXECABORT");
+}

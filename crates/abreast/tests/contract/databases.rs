@@ -51,6 +51,8 @@ fn watch_follows_its_own_database_through_flushes_and_swaps() {
         ("b", "FLUSHDB; SET b new; FLUSHALL", "nil"),
         ("b", "SWAPDB 1 2; FLUSHDB", "nil"),
         ("b", "SWAPDB 1 2", "nil"),
+        ("b", "SWAPDB 1 2; DEL b", "nil"),
+        ("b", "SWAPDB 1 2; RENAME b c", "nil"),
         ("b", "SWAPDB 1 3", "[PONG]"),
         ("b", "SELECT 2; MOVE b 1", "nil"),
     ] {
@@ -59,6 +61,16 @@ fn watch_follows_its_own_database_through_flushes_and_swaps() {
         last(other, meanwhile);
         assert_eq!(last(watcher, "MULTI; PING; EXEC"), outcome, "{watched}: {meanwhile}");
     }
+}
+
+#[test]
+fn watch_notices_a_key_that_was_swapped_in_and_then_wiped() {
+    let cluster = Cluster::start(2);
+    let (watcher, other) = (&mut cluster.connect_primary(), &mut cluster.connect_primary());
+    last(other, "SET job 1; SWAPDB 0 1");
+    last(watcher, "WATCH job");
+    last(other, "SWAPDB 0 1; FLUSHALL");
+    assert_eq!(last(watcher, "MULTI; PING; EXEC"), "nil");
 }
 
 #[test]

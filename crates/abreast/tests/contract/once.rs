@@ -115,6 +115,7 @@ fn a_refusal_leaves_the_number_unused_and_ends_the_block() {
         ("ONCE c 1 NOPE", "ERR"),
         ("ONCE c 1 EXEC", "ERR"),
         ("ONCE c 1 MULTI", "ERR"),
+        ("ONCE c 1 CONFIG SET slowlog-max-len 1", "ERR"),
         ("ONCE c 1 ONCE c 1 INCR n", "ERR"),
         ("ONCE c 1 AT 0 0 INCR n", "ERR"),
         ("AT 0 0 ONCE c 1", "ERR"),
@@ -195,4 +196,51 @@ fn racing_copies_count_once_while_primaries_are_killed() {
     assert_eq!(HashSet::<&i64>::from_iter(&counts).len(), counts.len());
     assert_eq!(cluster.connect_primary().ask("GET n").int(), counts.len() as i64);
     cluster.admin("verify", &[]).success();
+}
+
+#[test]
+fn a_repeat_leaves_its_connection_as_its_reply_says() {
+    let cluster = Cluster::start(2);
+    let block = |number| {
+        format!("MULTI; MGET a b; SELECT 3; CLIENT SETNAME ann; SELECT 99; ONCE c {number} EXEC")
+    };
+    let (ran, failed) = (block(1), block(2));
+    let watched = format!("WATCH w; SET w 1; {failed}");
+    last(&mut cluster.connect_primary(), "SELECT 3; SET here 3");
+    for (requests, outcome) in [
+        (&ran[..], "[3 ann]"),
+        (&ran, "[3 ann]"),
+        (&format!("HELLO 3; {ran}"), "[3 ann]"),
+        ("MULTI; ONCE c 1 EXEC", "[nil nil]"),
+        ("MULTI; SELECT 3; ONCE c 1 EXEC", "[nil nil]"),
+        (&watched, "[nil nil]"),
+        (&failed, "[nil nil]"),
+    ] {
+        let client = &mut cluster.connect_primary();
+        last(client, requests);
+        assert_eq!(client.pipeline(&["GET here", "CLIENT GETNAME"]), outcome, "{requests}");
+    }
+}
+
+#[test]
+fn wait_after_a_repeat_counts_only_the_backups_that_have_the_write() {
+    let mut cluster = Cluster::start(3);
+    let (primary, incr) = (cluster.primary(), "EVAL return(redis.call('incr','n')) 0");
+    cluster.pause(cluster.backups()[0]);
+    for requests in [format!("ONCE c 1 {incr}"), format!("MULTI; {incr}; ONCE c 2 EXEC")] {
+        for _ in 0..2 {
+            let client = &mut cluster.connect(primary);
+            wait_until("it is answered", || last(client, &requests).code().is_empty());
+            assert_eq!(client.pipeline(&["WAIT 2 10", "WAITAOF 1 2 10"]), "[1 [1 1]]");
+        }
+    }
+}
+
+#[test]
+fn a_repeat_of_a_flush_leaves_no_line_in_the_log() {
+    let cluster = Cluster::start(2);
+    let flushes = "ONCE c 1 FLUSHALL; ONCE c 1 FLUSHALL; AT 0 0 ONCE c 1 FLUSHALL; FLUSHDB";
+    assert_eq!(last(&mut cluster.connect_primary(), flushes), "OK");
+    let log = || Some(cluster.log(cluster.primary())).filter(|log| log.contains("FLUSHDB"));
+    assert_eq!(eventually("the last is logged", log).matches("FLUSHALL").count(), 1);
 }

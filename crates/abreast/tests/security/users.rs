@@ -67,6 +67,15 @@ fn once_shows_no_user_anothers_reply_and_gives_no_rights() {
 }
 
 #[test]
+fn a_readers_once_is_a_read_and_waits_for_its_position() {
+    let cluster = start_guarded(2, &[]);
+    let requests = "AUTH rae sesame-r; AT 999999999 1 ONCE c 1 GET a; \
+        MULTI; GET a; AT 999999999 1 ONCE c 1 EXEC";
+    let replies = codes(&mut cluster.connect_backup(), requests);
+    assert_eq!(replies, "OK; TRYAGAIN; OK; QUEUED; TRYAGAIN");
+}
+
+#[test]
 fn a_reader_may_follow_the_changed_keys() {
     let cluster = start_guarded(2, &[]);
     let mut client = stranger(&cluster);

@@ -26,7 +26,7 @@ pub(crate) use self::queues::{Next, Queues, Turn};
 use crate::client::memory::QUICK_LIMIT;
 use crate::client::registry::Entry;
 use crate::exec::jobs::Single;
-use crate::exec::runner::QUICK_CPU;
+use crate::exec::runner::{Done, QUICK_CPU};
 use crate::exec::{Job, Outcome, execute};
 use crate::once::{Once, Ticket};
 use crate::{Server, errors};
@@ -114,10 +114,10 @@ pub(crate) struct BlockedRequest {
     pub(crate) entry: Arc<Entry>,
 }
 
-/// The reply of a command that was run on its client's behalf. It may be sent once `position` is committed.
+/// The reply of a command that was run on its client's behalf. It may be sent once its position is committed.
 pub(crate) struct Served {
     pub(crate) reply: Vec<u8>,
-    pub(crate) position: Position,
+    pub(crate) done: Done,
     _memory: Account,
 }
 
@@ -153,16 +153,17 @@ impl BlockedRequest {
         // This thread may still hold the tracked reads of its own client's request.
         let context =
             Context { attempt: Attempt::Ready(place), space, tracked: None, ..self.context };
-        let outcome = account.track(QUICK_LIMIT, || {
+        let (outcome, writes) = account.track(QUICK_LIMIT, || {
             abreast_budget::limit_cpu(Some(QUICK_CPU));
             let reply = &mut Reply::new(&mut bytes, self.protocol);
             // Even a read must see the write, which on the primary is not committed yet.
             let (service, io_mode) = (&self.service, IoMode::NonBlocking);
             let admission = (&mut Default::default(), self.arrival);
             let run = |job: &BlockingJob<'_>| match &self.ticket {
-                None => execute(job, service, admission, true, io_mode, reply),
+                None => (execute(job, service, admission, true, io_mode, reply), job.writes()),
                 Some(ticket) => {
-                    execute(&Once::new(job, ticket), service, admission, true, io_mode, reply)
+                    let job = &Once::new(job, ticket);
+                    (execute(job, service, admission, true, io_mode, reply), job.writes())
                 }
             };
             self.with_job(context, run)
@@ -170,7 +171,10 @@ impl BlockedRequest {
         match outcome {
             Outcome::Read(position, wait) | Outcome::Tentative(position, wait) => match wait {
                 Some(_) => Attempted::InVain(position),
-                None => Attempted::Served(Served { reply: bytes, position, _memory: account }),
+                None => {
+                    let done = Done { position, writes };
+                    Attempted::Served(Served { reply: bytes, done, _memory: account })
+                }
             },
             _ => Attempted::NeedsItsConnection,
         }
@@ -205,7 +209,7 @@ impl Blocked {
             let id = request.entry.id;
             match MutexGuard::unlocked(&mut queues, || request.attempt(server, turn.place)) {
                 Attempted::Served(served) => {
-                    last = Some(served.position);
+                    last = Some(served.done.position);
                     queues.end_turn_served(id, served);
                 }
                 Attempted::InVain(position) => queues.end_turn(id, turn, position),

@@ -80,6 +80,11 @@ pub(crate) trait Job {
     fn has_answered(&self, _effect: &Self::Effect) -> bool {
         true
     }
+    /// Its effect when it is not run, and [`ONCE`](crate::once) gives it `saved_reply` instead. The
+    /// connection must become what that reply says. With None it has the default effect.
+    fn effect_of_repeat(&self, _saved_reply: &[u8]) -> Option<Self::Effect> {
+        None
+    }
     /// The keys that it names. It may [declare](abreast_view::View::declare) more as it runs.
     fn lock_set(&self, store: &Store) -> LockSet;
     /// Shows `visit` each key of its lock set. A slow write is validated by these, and those that it declares.

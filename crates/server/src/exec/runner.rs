@@ -108,17 +108,8 @@ pub(crate) struct RequestFlags {
     pub(crate) late: bool,
     /// Its client may take this backup for the primary, so it is refused.
     pub(crate) misplaced: bool,
-    /// It came inside an `AT`, so its reply goes out with its position.
-    pub(crate) wrapped: bool,
     /// If the service ends, the connection goes on with the node's next, rather than close.
     pub(crate) outlasts_service: bool,
-}
-
-impl RequestFlags {
-    fn refusal(self, writes: bool) -> Option<&'static str> {
-        let ended = || errors::unavailable(Unavailable::Ended, writes);
-        self.misplaced.then(ended).or(self.late.then_some(errors::LATE))
-    }
 }
 
 /// When a connection's requests began to be held back, for each reason that still applies.
@@ -225,6 +216,47 @@ pub(crate) fn limit_work(max_cpu: Option<Duration>, io_mode: IoMode, writes: boo
     }
 }
 
+/// What `AT` asks for.
+#[derive(Clone, Copy)]
+pub(crate) struct Minimum {
+    pub(crate) position: Position,
+    /// When it stops waiting for that.
+    pub(crate) deadline: Instant,
+}
+
+impl Minimum {
+    /// Whether a job has yet to wait for it. One that is sure to be refused does not.
+    fn is_awaited(self, service: &Service, writes: bool) -> bool {
+        let is_refused = service.has_ended() || writes && service.sequencer.is_none();
+        !is_refused && service.store.readable().position < self.position
+    }
+}
+
+/// What stands in front of the request that is being run.
+#[derive(Default)]
+pub(crate) struct Prefixes {
+    /// That of its `AT`. Its reply then goes out with its position.
+    pub(crate) minimum: Option<Minimum>,
+    /// That of its `ONCE`.
+    pub(crate) ticket: Option<Ticket>,
+}
+
+/// What a request has really done. Its words cannot tell: a script may or may not write, and `ONCE`
+/// makes a write of a read, but only for some users. So whatever depends on that goes by this.
+#[derive(Clone, Copy)]
+pub(crate) struct Done {
+    pub(crate) position: Position,
+    /// It ran as a write. It may have changed nothing, or have been a repeat.
+    pub(crate) writes: bool,
+}
+
+impl Done {
+    /// The error that replaces its reply if its position never commits.
+    pub(crate) fn error_if_lost(self) -> &'static str {
+        if self.writes { errors::UNCERTAIN } else { errors::ROLE_CHANGED }
+    }
+}
+
 /// The parts of a session that running a job needs.
 pub(crate) struct Runner<'a> {
     pub(crate) service: Option<&'a Service>,
@@ -235,8 +267,7 @@ pub(crate) struct Runner<'a> {
     pub(crate) admission: &'a mut Admission,
     /// The CPU time that a job may use on a thread of its own.
     pub(crate) max_cpu: Option<Duration>,
-    /// That of the `ONCE` in front of the request.
-    pub(crate) ticket: Option<&'a Ticket>,
+    pub(crate) prefixes: &'a Prefixes,
 }
 
 impl Runner<'_> {
@@ -247,25 +278,26 @@ impl Runner<'_> {
         job: &J,
         load: Load,
         how: RequestFlags,
-    ) -> Result<Option<(Position, J::Effect)>, Pause> {
-        match self.ticket {
+    ) -> Result<Option<(Done, J::Effect)>, Pause> {
+        match &self.prefixes.ticket {
             None => self.run(job, load, how),
             Some(ticket) => self.run(&Once::new(job, ticket), load, how),
         }
     }
 
-    /// Runs `job` and replies. Returns the position that it ran at and its effect, unless it was refused.
+    /// Runs `job` and replies. Returns what it did and its effect, unless it was refused.
     pub(crate) fn run<J: Job>(
         self,
         job: &J,
         load: Load,
         how: RequestFlags,
-    ) -> Result<Option<(Position, J::Effect)>, Pause> {
+    ) -> Result<Option<(Done, J::Effect)>, Pause> {
         let (offset, drawn) = (self.output.end(), self.account.drawn());
         let (writes, own_writes) = (job.writes(), self.output.last_held());
         let must_drain = must_drain_first(self.account, self.output);
+        let refusal = self.refusal(writes, how)?;
         let mut reply = self.output.reply(self.protocol);
-        if let Some(error) = how.refusal(writes) {
+        if let Some(error) = refusal {
             reply.error(error);
             return Ok(None);
         }
@@ -314,9 +346,9 @@ impl Runner<'_> {
         }
         let HeldBack { overload, clock, check, spent, .. } = self.held_back;
         clock.take_if(|_| outcome.is_answer());
-        let (position, effect, tentative) = match (outcome, first_wait_for) {
-            (Outcome::Read(position, effect), _) => (position, effect, false),
-            (Outcome::Tentative(position, effect), _) => (position, effect, true),
+        let (done, effect, tentative) = match (outcome, first_wait_for) {
+            (Outcome::Read(position, effect), _) => (Done { position, writes }, effect, false),
+            (Outcome::Tentative(position, effect), _) => (Done { position, writes }, effect, true),
             (Outcome::Refused(_), None)
                 if how.outlasts_service && self.service.is_some_and(Service::has_ended) =>
             {
@@ -362,32 +394,39 @@ impl Runner<'_> {
             }
             (Outcome::TooSlow | Outcome::Locked, None) => return Err(Pause::Thread),
         };
-        self.finish(offset, position, drawn, writes, tentative, how);
-        Ok(Some((position, effect)))
+        self.finish(offset, done, drawn, tentative);
+        Ok(Some((done, effect)))
+    }
+
+    /// Why the job is not to be tried at all, once it has waited for its minimum.
+    #[inline]
+    fn refusal(&self, writes: bool, how: RequestFlags) -> Result<Option<&'static str>, Pause> {
+        if let Some(minimum) = self.prefixes.minimum
+            && self.service.is_some_and(|service| minimum.is_awaited(service, writes))
+        {
+            return match Instant::now() < minimum.deadline {
+                true => Err(Pause::Position(minimum.position, Some(minimum.deadline))),
+                false => Ok(Some(errors::NOT_REACHED)),
+            };
+        }
+        let ended = || errors::unavailable(Unavailable::Ended, writes);
+        Ok(how.misplaced.then(ended).or(how.late.then_some(errors::LATE)))
     }
 
     /// Deals with the reply at `offset`, of a job that began with `drawn` bytes in the account.
     #[inline]
-    fn finish(
-        self,
-        offset: usize,
-        position: Position,
-        drawn: usize,
-        writes: bool,
-        tentative: bool,
-        how: RequestFlags,
-    ) {
+    fn finish(self, offset: usize, done: Done, drawn: usize, tentative: bool) {
+        let Done { position, writes } = done;
         self.output.waits.add_lock_waits();
         crate::stats::attempt::keep(writes);
         if writes {
             self.held_back.overload = None;
         }
-        if how.wrapped {
+        if self.prefixes.minimum.is_some() {
             self.output.wrap(offset, position);
         }
         if tentative {
-            let otherwise = if writes { errors::UNCERTAIN } else { errors::ROLE_CHANGED };
-            self.output.hold(offset, position, otherwise);
+            self.output.hold(offset, position, done.error_if_lost());
             if writes {
                 self.output.count_write(self.account.drawn() - drawn);
             }

@@ -248,9 +248,10 @@ impl<'a> History<'a> {
         Ok(())
     }
 
-    /// Counts a repeat as a use of the client.
+    /// Counts a request that saves nothing as a use of the client, if that is known.
     pub(super) fn renew(&mut self, view: &mut (impl View + ?Sized)) {
-        if view.count_from_ms() / 1000 >= self.head.used_at_seconds + RENEW_SECONDS {
+        let is_due = view.count_from_ms() / 1000 >= self.head.used_at_seconds + RENEW_SECONDS;
+        if self.head.highest > 0 && is_due {
             self.write_head(view);
         }
     }

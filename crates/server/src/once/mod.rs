@@ -28,11 +28,13 @@ use abreast_view::Interrupted;
 use self::history::{History, MAX_SHORT_REPLY, Seen};
 pub(crate) use self::ticket::Ticket;
 use crate::exec::Job;
+use crate::stats;
 
 const TOO_OLD: &str =
     "TOOOLD that number is no longer remembered: only a client's latest 1024 are, at most";
 
-/// Runs `job` unless its ticket has been used. A repeat has the default effect.
+/// Runs `job` unless its ticket has been used. A repeat has only [its effect](Job::effect_of_repeat)
+/// on the connection.
 pub(crate) struct Once<'a, E> {
     job: &'a dyn Job<Effect = E>,
     ticket: &'a Ticket,
@@ -55,22 +57,31 @@ impl<'a, E: Default> Once<'a, E> {
         reply: &mut Reply<'_>,
         run: impl FnOnce(&mut V, &mut Reply<'_>) -> Result<E, Interrupted>,
     ) -> Result<E, Interrupted> {
-        let mut history = History::new(self.ticket);
-        match history.look_up(view, reply)? {
+        let (mut history, start) = (History::new(self.ticket), reply.mark());
+        let effect = match history.look_up(view, reply)? {
             Seen::Never => {
-                let start = reply.mark();
                 view.defer_no_counts();
                 let effect = run(view, reply)?;
                 if self.job.has_answered(&effect) {
                     self.has_long_reply.set(reply.since(start).len() > MAX_SHORT_REPLY);
                     history.save(view, reply.since(start), reply.protocol())?;
+                    return Ok(effect);
                 }
-                return Ok(effect);
+                effect
             }
-            Seen::Before => history.renew(view),
-            Seen::TooOld => reply.error(TOO_OLD),
-        }
-        Ok(E::default())
+            Seen::Before => {
+                // A reply that is over the budget is not whole.
+                abreast_budget::check()?;
+                stats::attempt::note_repeat();
+                self.job.effect_of_repeat(reply.since(start)).unwrap_or_default()
+            }
+            Seen::TooOld => {
+                reply.error(TOO_OLD);
+                E::default()
+            }
+        };
+        history.renew(view);
+        Ok(effect)
     }
 }
 

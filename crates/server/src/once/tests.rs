@@ -5,7 +5,7 @@ use std::ops::Bound::Unbounded;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use abreast_commands::{Args, Context};
+use abreast_commands::{Args, Attempt, Context};
 use abreast_log::{Epoch, Point, Position, Sequencer};
 use abreast_resp::Protocol;
 use abreast_store::Options;
@@ -14,6 +14,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::blocking::BlockingJob;
 use crate::exec::jobs::Single;
 use crate::exec::{Limits, Outcome, transact};
 
@@ -140,6 +141,20 @@ fn a_client_is_remembered_for_ten_minutes_after_a_write_or_a_repeat() {
     primary.now_ms += 11 * MINUTE_MS;
     primary.sweep();
     assert_eq!(primary.once("c", 1, "INCR n"), ":2");
+}
+
+#[test]
+fn a_command_that_has_to_wait_counts_as_a_use() {
+    let mut primary = Primary::new();
+    primary.once("c", 1, "INCR n");
+    primary.now_ms += 9 * MINUTE_MS;
+    let words = [&b"BLPOP"[..], b"q", b"0"];
+    let context = Context { attempt: Attempt::First, ..Context::PUBLIC };
+    let pop = BlockingJob(Single { args: Args::new(&words, &context), ..Single::of(&words) });
+    assert!(primary.log(&Once::new(&pop, &ticket("c", 2))).1.is_some());
+    primary.now_ms += 9 * MINUTE_MS;
+    primary.sweep();
+    assert_eq!(primary.once("c", 1, "INCR n"), ":1");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::{Handled, MAX_WAIT, Session};
 use crate::blocking::{BlockedRequest, BlockingJob, Ending, Next, TimedOut, Turn};
 use crate::client::request::Request;
 use crate::exec::jobs::Single;
-use crate::exec::runner::{Load, Pause, RequestFlags, wait_or_refuse};
+use crate::exec::runner::{Done, Load, Pause, RequestFlags, wait_or_refuse};
 use crate::key_changes::feed::Interest;
 use crate::{Server, errors, key_changes, once};
 
@@ -96,15 +96,14 @@ impl Session {
     ) -> Result<Option<(Position, Box<Wait>)>, Pause> {
         let offset = self.output.end();
         match self.runner().run_unless_repeat(job, load, flags)? {
-            Some((position, Some(wait))) => {
+            Some((Done { position, .. }, Some(wait))) => {
                 self.output.retract(offset);
-                self.note_data_command(None, false);
+                self.note_data_command(None);
                 Ok(Some((position, wait)))
             }
             ran => {
                 self.parked = None;
-                let writes = job.0.command.access == Access::Write || self.ticket.is_some();
-                self.note_data_command(ran.map(|(position, _)| position), writes);
+                self.note_data_command(ran.map(|(done, _)| done));
                 Ok(None)
             }
         }
@@ -134,7 +133,7 @@ impl Session {
             context: *args.context(),
             protocol: self.client.protocol,
             arrival: flags.arrival,
-            ticket: self.ticket,
+            ticket: self.prefixes.ticket,
             is_large: load.large,
             service: self.service.clone().expect("the request has just run on it"),
             entry: Arc::clone(&self.client.entry),
@@ -200,9 +199,9 @@ impl Session {
                 parked.has_timed_out = true;
                 let ran = self.runner().run_unless_repeat(&TimedOut, load, flags)?;
                 self.parked = None;
-                self.note_data_command(ran.map(|(position, ())| position), true);
+                self.note_data_command(ran.map(|(done, ())| done));
             }
-            Next::End(ending) => self.answer_parked(ending, flags),
+            Next::End(ending) => self.answer_parked(ending),
         }
         // It may have another turn already, but other connections come first.
         if self.parked.is_some() { Err(Pause::Blocked(Some(Instant::now()))) } else { Ok(()) }
@@ -231,30 +230,29 @@ impl Session {
         Ok(())
     }
 
-    fn answer_parked(&mut self, ending: Ending, flags: RequestFlags) {
+    fn answer_parked(&mut self, ending: Ending) {
         let (parked, offset) =
             (self.parked.take().expect("a command is parked"), self.output.end());
-        let BlockedRequest { service, command, ticket, .. } = &*parked.request;
-        let (position, writes) = match ending {
+        let service = &parked.request.service;
+        let done = match ending {
             Ending::Served(served) => {
                 self.reply().encoded(&served.reply);
-                (served.position, command.access == Access::Write || ticket.is_some())
+                served.done
             }
             Ending::TimedOut if service.may_read() != Err(Unavailable::Stale) => {
                 self.reply().null_array();
-                (parked.position, false)
+                Done { position: parked.position, writes: false }
             }
             Ending::TimedOut => return self.reply().error(errors::STALE),
             Ending::Failed(error) => return self.reply().error(error),
         };
-        if flags.wrapped {
-            self.output.wrap(offset, position);
+        if self.prefixes.minimum.is_some() {
+            self.output.wrap(offset, done.position);
         }
         if service.sequencer.is_some() {
-            let otherwise = if writes { errors::UNCERTAIN } else { errors::ROLE_CHANGED };
-            self.output.hold(offset, position, otherwise);
+            self.output.hold(offset, done.position, done.error_if_lost());
         }
-        self.note_answer(Some(position), writes);
+        self.note_answer(Some(done));
     }
 }
 

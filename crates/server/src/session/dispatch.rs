@@ -3,10 +3,9 @@
 
 use abreast_budget::OverBudget;
 use abreast_commands::{
-    Access, ClientCommand, Command, Context, Flags, KeyMiss, ServerCommand, unknown_command,
+    ClientCommand, Command, Context, Flags, KeyMiss, ServerCommand, unknown_command,
     unknown_subcommand, wrong_arity,
 };
-use abreast_log::Position;
 use abreast_store::IoMode;
 
 use super::{Handled, Multi, QUICK_ARGS, QUICK_BYTES, ReplyMode, Session};
@@ -15,10 +14,9 @@ use crate::client::memory;
 use crate::client::monitor::Monitor;
 use crate::client::request::Request;
 use crate::commands::{admin, auth, config, sentinel};
-use crate::exec::Job;
 use crate::exec::jobs::Single;
 use crate::exec::runner::{
-    Load, Pause, QUICK_CPU, RequestFlags, Runner, limit_work, wait_or_refuse,
+    Done, Load, Pause, QUICK_CPU, RequestFlags, Runner, limit_work, wait_or_refuse,
 };
 use crate::scripting::ScriptRequest;
 use crate::{errors, key_changes};
@@ -58,7 +56,7 @@ impl Session {
             None if command.has(Flags::BLOCKING) => {
                 self.run_blocking(command, request, args, flags)
             }
-            None if command.has(Flags::CONFIGURES) && config::is_local(&args[2..]) => {
+            None if is_local_setting(command, args) => {
                 match config::set(&self.client.server, self.client.port, &args[2..]) {
                     Ok(()) => self.ok(),
                     Err(error) => self.error(error),
@@ -233,7 +231,7 @@ impl Session {
         let context = Context { is_disk_full: self.node_state().is_full, ..self.client.context() };
         let job = Single { command, args: request.args(args, &context) };
         let ran = self.runner().run_unless_repeat(&job, load_of(request), flags)?;
-        self.note_data_command(ran.map(|(position, ())| position), command.access == Access::Write);
+        self.note_data_command(ran.map(|(done, ())| done));
         Ok(())
     }
 
@@ -248,25 +246,27 @@ impl Session {
         let (runner, client) = self.runner_and_client();
         let job = ScriptRequest::new(command, request.args(args, &context), client, node_state);
         let ran = runner.run_unless_repeat(&job, load_of(request), flags)?;
-        let writes = job.writes();
-        self.note_data_command(ran.map(|(position, ())| position), writes);
+        self.note_data_command(ran.map(|(done, ())| done));
         Ok(())
     }
 
     /// Ends a command that this connection has run, and serves the blocked commands that its writes allow.
-    pub(super) fn note_data_command(&mut self, position: Option<Position>, writes: bool) {
-        self.note_answer(position, writes);
+    pub(super) fn note_data_command(&mut self, done: Option<Done>) {
+        self.note_answer(done);
         if let Some(service) = &self.service
             && let Some(served) = key_changes::pass_on(&self.client.server, service)
         {
             // Whoever has the reply to a push then finds the element gone, as in Redis.
-            position.inspect(|own| self.output.prolong_hold(*own, served));
+            done.inspect(|own| self.output.prolong_hold(own.position, served));
         }
     }
 
     /// Ends a command, which another thread may have run.
-    pub(super) fn note_answer(&mut self, position: Option<Position>, writes: bool) {
-        self.client.written = position.filter(|_| writes).unwrap_or(self.client.written);
+    pub(super) fn note_answer(&mut self, done: Option<Done>) {
+        let position = done.map(|done| done.position);
+        if let Some(Done { position, writes: true }) = done {
+            self.client.written = position;
+        }
         self.client.position = position.or(self.client.position);
         self.used_primary |= self.met_primary && (self.is_on_primary() || position.is_none());
         if self.client.tracker.is_some() && position.is_some() {
@@ -283,14 +283,19 @@ impl Session {
 
     fn runner_and_client(&mut self) -> (Runner<'_>, &Client) {
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
-        let (max_cpu, ticket) = (self.client.server.max_cpu, self.ticket.as_ref());
+        let (max_cpu, prefixes) = (self.client.server.max_cpu, &self.prefixes);
         let (account, held_back) = (&mut self.account, &mut self.held_back);
         let (output, admission) = (&mut self.output, &mut self.admission);
         (
-            Runner { service, output, protocol, account, held_back, admission, max_cpu, ticket },
+            Runner { service, output, protocol, account, held_back, admission, max_cpu, prefixes },
             &self.client,
         )
     }
+}
+
+/// Whether it is a `CONFIG SET` of this node's own settings, which is no data command.
+pub(super) fn is_local_setting(command: &Command, args: &[&[u8]]) -> bool {
+    command.has(Flags::CONFIGURES) && config::is_local(&args[2..])
 }
 
 #[inline]

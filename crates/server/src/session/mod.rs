@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 
 use abreast_budget::Account;
 use abreast_cluster::{Moment, Service};
-use abreast_commands::{Command, Subscription};
+use abreast_commands::{Command, ServerCommand, Subscription};
 use abreast_resp::Reply;
 use abreast_store::IoMode;
 
@@ -42,8 +42,7 @@ use crate::commands::sentinel;
 use crate::exec::admission::Admission;
 use crate::exec::jobs::{Queue, Watched};
 use crate::exec::misses::MAX_PARKS;
-use crate::exec::runner::{HeldBack, Pause, RequestFlags};
-use crate::once::Ticket;
+use crate::exec::runner::{HeldBack, Pause, Prefixes, RequestFlags};
 use crate::scripting::NodeState;
 use crate::stats::counters::count_error;
 
@@ -76,8 +75,7 @@ pub(crate) struct Session {
     multi: Multi,
     queue: Queue,
     watched: Watched,
-    /// That of the `ONCE` whose command is being run.
-    ticket: Option<Ticket>,
+    prefixes: Prefixes,
     parked: Option<Box<blocking::Parked>>,
     /// While a push waits for its position, since the feed is what wakes the connection then.
     feed: Option<crate::key_changes::feed::Interest>,
@@ -129,7 +127,7 @@ impl Session {
             multi,
             queue,
             watched,
-            ticket: None,
+            prefixes: Prefixes::default(),
             parked: None,
             feed: None,
             backup: HeldBackup::default(),
@@ -177,18 +175,10 @@ impl Session {
             self.client.settings().max_delay.is_some_and(|limit| input.behind_for(now) > limit);
         // A thread is given only for a request that needs one.
         let (slow, may_park) = (patience == IoMode::Blocking, self.parks < MAX_PARKS);
-        let (misplaced, wrapped, outlasts_service) = (self.is_misplaced(), false, false);
+        let (misplaced, outlasts_service) = (self.is_misplaced(), false);
         let arrival = self.arrived.1;
-        let flags = RequestFlags {
-            patience,
-            arrival,
-            slow,
-            may_park,
-            late,
-            misplaced,
-            wrapped,
-            outlasts_service,
-        };
+        let flags =
+            RequestFlags { patience, arrival, slow, may_park, late, misplaced, outlasts_service };
         let turn = if patience == IoMode::NonBlocking { QUICK_TURN } else { PATIENT_TURN };
         let pause = self.take_turn(input, flags, now + turn);
         self.end_group();
@@ -250,6 +240,9 @@ impl Session {
             flags.slow = false;
             let is_answered = !handled.as_ref().is_err_and(Pause::repeats_request);
             self.observe(&request, before_last, offset, &handled);
+            if is_answered {
+                self.note_if_watch(&request, offset);
+            }
             if self.reply_mode != ReplyMode::On && is_answered {
                 self.drop_reply(&request, offset);
             }
@@ -290,9 +283,9 @@ impl Session {
 
     /// Whether the request that has paused may write.
     pub(crate) fn may_write(&self, input: &Input) -> bool {
-        let request = input.peek().map(|request| request.innermost());
-        let command = request.and_then(|request| request.command);
-        self.queue.may_write() || command.is_some_and(Command::may_write)
+        let request = input.peek().map(|it| it.inside(ServerCommand::At).unwrap_or(it));
+        let may_write = |it: &Command| it.may_write() || it.server() == Some(ServerCommand::Once);
+        self.queue.may_write() || request.and_then(|it| it.command).is_some_and(may_write)
     }
 
     /// Whether the node serves as a backup, and the client may have come for the primary.

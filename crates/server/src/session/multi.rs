@@ -11,8 +11,9 @@ use crate::client::request::Request;
 use crate::commands::sentinel::Port;
 use crate::errors;
 use crate::exec::jobs::{Block, Seen, Watch, Watched};
-use crate::exec::runner::{Load, Pause, RequestFlags, Runner, wait_or_refuse};
+use crate::exec::runner::{Done, Load, RequestFlags, Runner, wait_or_refuse};
 use crate::once::Ticket;
+use crate::stats::error_codes::error_in;
 
 /// Whether the connection is inside `MULTI`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -94,9 +95,9 @@ impl Session {
         if block.writes {
             self.queue.start_writing();
         }
-        self.ticket = block.ticket;
+        self.prefixes.ticket = block.ticket;
         let handled = self.exec(Some(block.commands.clone()), flags);
-        self.ticket = None;
+        self.prefixes.ticket = None;
         if self.multi == Multi::Open {
             for request in block.commands {
                 self.queue.push(request.command.expect("it is a data command"), &request);
@@ -154,7 +155,7 @@ impl Session {
         let bytes = self.block_size();
         let load = Load { bytes, large: bytes > QUICK_BLOCK_BYTES };
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
-        let (max_cpu, ticket) = (self.client.server.max_cpu, self.ticket.as_ref());
+        let (max_cpu, prefixes) = (self.client.server.max_cpu, &self.prefixes);
         let (client, node_state) = (&self.client, self.node_state());
         let context =
             &abreast_commands::Context { is_disk_full: node_state.is_full, ..client.context() };
@@ -164,12 +165,12 @@ impl Session {
         let (account, held_back) = (&mut self.account, &mut self.held_back);
         let (output, admission) = (&mut self.output, &mut self.admission);
         let runner =
-            Runner { service, output, protocol, account, held_back, admission, max_cpu, ticket };
-        let (position, settings) = runner.run_unless_repeat(&job, load, flags)?.unzip();
+            Runner { service, output, protocol, account, held_back, admission, max_cpu, prefixes };
+        let (done, settings) = runner.run_unless_repeat(&job, load, flags)?.unzip();
         if let Some(settings) = settings.flatten() {
             self.client.adopt(*settings);
         }
-        self.note_data_command(position, self.queue.writes());
+        self.note_data_command(done);
         self.end_block();
         Ok(())
     }
@@ -180,31 +181,33 @@ impl Session {
         keys: &[&[u8]],
         flags: RequestFlags,
     ) -> Handled {
-        let succeeded = self.try_watch(request, keys, flags)?;
-        self.watched.note_answer(keys, succeeded);
-        Ok(())
-    }
-
-    /// Answers a `WATCH`, and says whether it has succeeded.
-    fn try_watch(
-        &mut self,
-        request: &Request<'_>,
-        keys: &[&[u8]],
-        flags: RequestFlags,
-    ) -> Result<bool, Pause> {
         if let Err(why) = self.grow_block(keys.iter().copied().map(Watched::size_of).sum()) {
-            return self.error(wait_or_refuse(&self.account, why)?).and(Ok(false));
+            return self.error(wait_or_refuse(&self.account, why)?);
         }
         if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
-            return self.error(KEY_TOO_LONG).and(Ok(false));
+            return self.error(KEY_TOO_LONG);
         }
         let context = &self.client.context();
         let ran = self.runner().run(&Watch { keys, context }, load_of(request), flags)?;
-        self.note_data_command(None, false);
-        let Some((position, (location, lives))) = ran else { return Ok(false) };
+        self.note_data_command(None);
+        let Some((Done { position, .. }, (location, time_ms, lives))) = ran else { return Ok(()) };
         for (key, life) in keys.iter().zip(lives) {
-            self.watched.add(context.database, key, Seen { position, life, location });
+            self.watched.add(context.database, key, Seen { position, time_ms, life, location });
         }
-        Ok(true)
+        Ok(())
+    }
+
+    /// Notes whether `request` was refused, if it is a `WATCH`. That goes by its reply, which is at
+    /// `offset`, so it does not matter what refused it.
+    #[inline]
+    pub(super) fn note_if_watch(&mut self, request: &Request<'_>, offset: usize) {
+        let request = request.innermost();
+        if request.command.and_then(Command::server) == Some(ServerCommand::Watch)
+            && request.count() > 1
+            && self.multi == Multi::No
+        {
+            let succeeded = error_in(self.output.since(offset)).is_none();
+            self.watched.note_answer(request.words().skip(1), succeeded);
+        }
     }
 }

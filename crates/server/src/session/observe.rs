@@ -129,7 +129,8 @@ impl Session {
 
     #[cold]
     fn show(&self, ran: &Ran<'_>) {
-        if ran.command.has(Flags::LOGGED) && !ran.has_failed {
+        let is_repeat = ran.inner.is_some_and(|inner| inner.is_repeat);
+        if ran.command.has(Flags::LOGGED) && !ran.has_failed && !is_repeat {
             let database = self.client.settings().database;
             self.client.log_command(database, &quoted(&ran.words(Clip::SHORT)));
         }

@@ -1,15 +1,16 @@
 //! `AT` and `ONCE`, which go in front of a data command or of `EXEC`. `AT` may go in front of `ONCE`.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use abreast_commands::{Access, Command, Permission, ServerCommand};
+use abreast_commands::{Command, Permission, ServerCommand};
 use abreast_log::Position;
 use abreast_resp::parse_integer;
 
+use super::dispatch::is_local_setting;
 use super::{Handled, Multi, Session};
 use crate::client::request::{PREFIX_WORDS, Request};
 use crate::errors;
-use crate::exec::runner::{Pause, RequestFlags};
+use crate::exec::runner::{Minimum, RequestFlags};
 use crate::once::Ticket;
 
 const CHECKED: &str = "its arity was checked";
@@ -23,40 +24,22 @@ impl Session {
         flags: RequestFlags,
     ) -> Handled {
         let request = outer.inside(ServerCommand::At).expect(CHECKED);
-        let inside_once = request.inside(ServerCommand::Once);
-        let target = inside_once.as_ref().unwrap_or(&request);
+        let target = &outer.innermost();
         let target_args = &args[outer.count() - target.count()..];
         if let Some(refusal) = self.refuse_prefix("AT", target, target_args, flags) {
             return refusal;
         }
-        let writes = inside_once.is_some()
-            || self.queue.writes()
-            || target.command.is_some_and(|command| command.access == Access::Write);
         let number = |arg| parse_integer(arg).and_then(|number| u64::try_from(number).ok());
-        let error = match (number(args[1]).map(Position), number(args[2])) {
-            (Some(min), Some(timeout_ms)) if self.is_short_of(min, writes) => {
-                let timeout = Duration::from_millis(timeout_ms).min(self.max_wait);
-                let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + timeout);
-                if Instant::now() < deadline {
-                    return Err(Pause::Position(min, Some(deadline)));
-                }
-                errors::NOT_REACHED
-            }
-            (Some(_), Some(_)) => {
-                let flags = RequestFlags { wrapped: true, ..flags };
-                return self.handle(&request, &args[PREFIX_WORDS..], flags);
-            }
-            _ => errors::NOT_AN_INTEGER,
+        let Some((position, timeout_ms)) = number(args[1]).map(Position).zip(number(args[2]))
+        else {
+            return self.fail_prefix(errors::NOT_AN_INTEGER);
         };
-        self.fail_prefix(error)
-    }
-
-    /// Whether a command has to wait for `min`. One that will be refused anyway does not.
-    fn is_short_of(&self, min: Position, writes: bool) -> bool {
-        self.service.as_ref().is_some_and(|service| {
-            let refused = service.has_ended() || writes && service.sequencer.is_none();
-            !refused && service.store.readable().position < min
-        })
+        let timeout = Duration::from_millis(timeout_ms).min(self.max_wait);
+        let deadline = *self.deadline.get_or_insert(self.stopwatch.last_reading + timeout);
+        self.prefixes.minimum = Some(Minimum { position, deadline });
+        let handled = self.dispatch(&request, &args[PREFIX_WORDS..], flags);
+        self.prefixes.minimum = None;
+        handled
     }
 
     /// `ONCE client number command [arg…]`.
@@ -70,12 +53,12 @@ impl Session {
         if let Some(refusal) = self.refuse_prefix("ONCE", &request, &args[PREFIX_WORDS..], flags) {
             return refusal;
         }
-        self.ticket = match self.ticket_of(outer) {
+        self.prefixes.ticket = match self.ticket_of(outer) {
             Ok(ticket) => ticket,
             Err(error) => return self.fail_prefix(error),
         };
         let handled = self.dispatch(&request, &args[PREFIX_WORDS..], flags);
-        self.ticket = None;
+        self.prefixes.ticket = None;
         handled
     }
 
@@ -95,16 +78,17 @@ impl Session {
         flags: RequestFlags,
     ) -> Option<Handled> {
         let is_exec = request.command.and_then(Command::server) == Some(ServerCommand::Exec);
+        let only_for_data = || format!("ERR {name} is only for data commands");
         match request.command {
             _ if self.multi != Multi::No && is_exec => None,
             _ if self.multi != Multi::No => {
                 self.multi = Multi::Spoiled;
                 Some(self.error(format!("ERR inside MULTI, {name} is only for EXEC")))
             }
-            Some(command) if !is_exec && !command.uses_data() => {
-                Some(self.error(format!("ERR {name} is only for data commands")))
+            Some(command) if !is_exec && !command.uses_data() => Some(self.error(only_for_data())),
+            Some(it) if !is_exec && it.accepts(request.count()) && self.client.may(it) => {
+                is_local_setting(it, args).then(|| self.error(only_for_data()))
             }
-            Some(it) if !is_exec && it.accepts(request.count()) && self.client.may(it) => None,
             // It gets the error that it would get by itself, and at once.
             _ => Some(self.handle(request, args, flags)),
         }

@@ -46,6 +46,8 @@ pub(crate) struct Inner {
     script_start: usize,
     /// For the node's log.
     pub(crate) logged: Vec<Shown>,
+    /// Nothing has run, not even the request's own command, since `ONCE` had its reply.
+    pub(crate) is_repeat: bool,
 }
 
 pub(crate) struct Calls {
@@ -79,10 +81,12 @@ impl Inner {
         shown_bytes: 0,
         script_start: 0,
         logged: Vec::new(),
+        is_repeat: false,
     };
 
     #[inline]
     fn clear(&mut self) {
+        self.is_repeat = false;
         if !self.calls.is_empty() {
             self.calls.clear();
             self.errors.clear();
@@ -110,6 +114,11 @@ pub(crate) fn begin() {
             notes.inner.clear();
         }
     });
+}
+
+/// The attempt has found its reply saved, and runs nothing.
+pub(crate) fn note_repeat() {
+    CURRENT.with_borrow_mut(|notes| notes.inner.is_repeat |= notes.kept.is_none());
 }
 
 /// The attempt has run a command inside a block or a script, which gave `reply`.

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use abreast_commands::{Access, Command, Context, Flags, ServerCommand};
-use abreast_resp::Reply;
+use abreast_resp::{Reply, items_of_array};
 use abreast_store::{LockSet, Store, Transaction, Versioned};
 use abreast_view::{Interrupted, Space, View};
 
@@ -56,6 +56,21 @@ impl Job for Block<'_> {
 
     fn also_reads(&self) -> bool {
         !self.all(Command::may_write)
+    }
+
+    /// Each command that sets something, and that the reply answers with OK, is run.
+    fn effect_of_repeat(&self, saved_reply: &[u8]) -> Option<Self::Effect> {
+        let (mut draft, mut replies) = (self.client.draft(), items_of_array(saved_reply));
+        self.each(|command, request| {
+            use ServerCommand::{Client, ReadBackups, Select};
+            let sets = matches!(command.server(), Some(Select | ReadBackups(_) | Client(_)));
+            if replies.next() == Some(b"+OK\r\n") && sets {
+                let mut unused = Vec::new();
+                let reply = &mut Reply::new(&mut unused, self.client.protocol);
+                request.with_args(|args| self.client.answer_on(&mut draft, command, args, reply));
+            }
+        });
+        Some(changed(draft).map(Box::new))
     }
 
     fn lock_set(&self, store: &Store) -> LockSet {

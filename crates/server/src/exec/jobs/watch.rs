@@ -15,22 +15,27 @@ use crate::exec::Job;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Seen {
     pub(crate) position: Position,
+    /// The time by which it judged deadlines.
+    pub(crate) time_ms: u64,
     /// Expiry and `FLUSHALL` end a key without writing to it, so this is compared as well.
     pub(crate) life: Life,
     pub(crate) location: Location,
 }
 
 /// Where a database's keys are, and how often it has moved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Location {
     space: Space,
     moves: u32,
+    /// Another database has this one's home, to which a swap would then bring it as a wipe does.
+    is_home_taken: bool,
 }
 
 impl Location {
     fn of(view: &mut dyn Versioned, database: Database) -> Result<Self, Interrupted> {
         let catalog = view.catalog()?;
-        Ok(Self { space: catalog.space(database), moves: catalog.moves(database) })
+        let is_home_taken = catalog.database_of(database.home()).is_some_and(|it| it != database);
+        Ok(Self { space: catalog.space(database), moves: catalog.moves(database), is_home_taken })
     }
 
     fn key<'a>(self, name: &'a [u8], context: &Context) -> Key<'a> {
@@ -55,19 +60,17 @@ impl Seen {
     ) -> Result<bool, Interrupted> {
         // As in Redis, a flush or a swap changes a key that exists before it or after it.
         let location = Location::of(view, *database)?;
-        if location != self.location {
-            let key = &location.key(name, context);
-            view.declare(key.hashed())?;
-            let has_changed = match (self.life, life(view, key)?) {
-                // What it was between two moves is not known.
-                _ if location.moves.wrapping_sub(self.location.moves) > 1 => true,
-                (Life::Alive, _) | (_, Life::Alive) => true,
-                (_, Life::Absent) => view.came_and_went(key.hashed().bytes(), self.position)?,
-                (_, Life::Expired) => view.changed_since(key.hashed().bytes(), self.position)?,
-            };
-            if has_changed {
-                return Ok(true);
+        let has_moved = match location.moves.wrapping_sub(self.location.moves) {
+            0 => false,
+            1 => {
+                self.life == Life::Alive
+                    || self.may_have_lived(view, &location.key(name, context))?
             }
+            // What it was between two moves is not known.
+            _ => true,
+        };
+        if has_moved {
+            return Ok(true);
         }
         let key = &self.location.key(name, context);
         let stored = key.hashed().bytes();
@@ -76,6 +79,19 @@ impl Seen {
             (Life::Expired, Life::Absent) => view.came_and_went(stored, self.position)?,
             (then, now) => now != then || view.changed_since(stored, self.position)?,
         })
+    }
+
+    /// Whether `key`, in the space that its database has moved to, may have been alive at any time
+    /// since the `WATCH`. It may have been written long before, in another database, so what counts
+    /// is whether it can have ended since: by a write, by its deadline or by a wipe.
+    fn may_have_lived(self, view: &mut dyn Versioned, key: &Key<'_>) -> Result<bool, Interrupted> {
+        view.declare(key.hashed())?;
+        let stored = key.hashed().bytes();
+        Ok(life(view, key)? == Life::Alive
+            || view.changed_since(stored, self.position)?
+            || abreast_commands::deadline(view, key.clone())?.is_some_and(|ms| ms > self.time_ms)
+            // A wipe leaves every database at home, so after any other swap it is a second move.
+            || self.location.is_home_taken && view.cleared_since(stored, self.position)?)
     }
 }
 
@@ -111,11 +127,15 @@ impl Watched {
     }
 
     /// Notes how a `WATCH` of `keys` was answered.
-    pub(crate) fn note_answer(&mut self, keys: &[&[u8]], succeeded: bool) {
+    pub(crate) fn note_answer<'a>(
+        &mut self,
+        keys: impl Iterator<Item = &'a [u8]>,
+        succeeded: bool,
+    ) {
         if succeeded && self.refused.is_empty() {
             return;
         }
-        let hash = self.keys.hasher().hash_one(keys);
+        let hash = keys.fold(0, |hash: u64, key| self.keys.hasher().hash_one((hash, key)));
         self.refused.retain(|&it| it != hash);
         match succeeded {
             true => {}
@@ -183,8 +203,8 @@ pub(crate) struct Watch<'a> {
 }
 
 impl Job for Watch<'_> {
-    /// Where it looked, and what it found of each key.
-    type Effect = (Location, Vec<Life>);
+    /// Where and when it looked, and what it found of each key.
+    type Effect = (Location, u64, Vec<Life>);
 
     fn writes(&self) -> bool {
         false
@@ -217,6 +237,53 @@ impl Job for Watch<'_> {
         };
         let lives = self.keys.iter().map(look_at).collect::<Result<_, _>>()?;
         reply.ok();
-        Ok((location, lives))
+        Ok((location, view.expiry_time_ms(), lives))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_cluster::ClockTrust;
+    use abreast_log::{Epoch, Point, Sequencer};
+    use abreast_resp::Protocol;
+    use abreast_store::{IoMode, Options};
+
+    use super::*;
+    use crate::exec::jobs::Single;
+    use crate::exec::{Limits, Outcome, transact};
+
+    #[test]
+    fn a_key_that_is_swapped_in_and_expires_is_a_change_unless_it_had_expired_before() {
+        for (watched_ms, is_change) in [(1050, true), (1150, false)] {
+            let dir = tempfile::tempdir().unwrap();
+            let store =
+                Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+            let (sequencer, context) =
+                (Sequencer::new(store.readable(), Epoch(1)), &Context::PUBLIC);
+            let write = |request: &str, now_ms: u64| {
+                let words = Vec::from_iter(request.split(' ').map(str::as_bytes));
+                let (job, mut out) = (Single::of(&words), Vec::new());
+                let limits = Limits { disks: None, clock: ClockTrust::held_back_from(0) };
+                let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+                let outcome =
+                    transact(&job, &store, &sequencer, || now_ms, IoMode::Blocking, limits, reply);
+                assert!(matches!(outcome, Ok(Outcome::Tentative(..))), "{request}");
+                sequencer.seal(Point::Plain).iter().for_each(|it| store.publish(it.header()));
+            };
+            write("SET job 1 PX 100", 1000);
+            write("MOVE job 1", 1000);
+            write("SET other 1", watched_ms);
+
+            let (view, mut out) = (&mut store.snapshot(IoMode::Blocking), Vec::new());
+            let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+            let (location, time_ms, lives) =
+                Watch { keys: &[b"job"], context }.run(view, reply).unwrap();
+            let seen = Seen { position: view.end().position, time_ms, life: lives[0], location };
+            write("SWAPDB 0 1", watched_ms);
+            write("SET other 2", 1200);
+            let (view, key) =
+                (&mut store.snapshot(IoMode::Blocking), (Database::ZERO, b"job".into()));
+            assert_eq!(seen.has_changed(view, &key, context), Ok(is_change));
+        }
     }
 }

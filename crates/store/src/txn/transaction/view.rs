@@ -85,6 +85,10 @@ impl Versioned for Transaction<'_> {
         self.reader.changed_since(self.reader.key(key), position)
     }
 
+    fn cleared_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
+        self.reader.cleared_since(self.reader.key(key), position)
+    }
+
     fn came_and_went(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
         self.reader.came_and_went(self.reader.key(key), position)
     }
