@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 import redis
 
-from .errors import Declined, Trimmed
+from .errors import Declined, Trimmed, Unavailable
 from .node import Node
 
 if TYPE_CHECKING:
@@ -70,7 +70,8 @@ class Changes:
         return changes
 
     def _fetch(self) -> None:
-        trimmed: set[Node] = set()
+        # What each node has said whose log is too short. Another may have more, even one that is restarting.
+        trimmed: dict[Node | None, str] = {}
 
         def attempt(node: Node) -> None:
             request = ("CHANGES", self._fetched_to, "BLOCK", BLOCK_MS, *self._options)
@@ -79,11 +80,9 @@ class Changes:
             except redis.ResponseError as error:
                 if not str(error).startswith("TRIMMED"):
                     raise
-                # Another node may have more log. By this one's second turn, all have been asked.
-                if node in trimmed:
-                    raise Trimmed(f"{node.address}: {error}") from error
-                trimmed.add(node)
-                raise Declined(f"{node.address}: {error}") from error
+                trimmed[node], members = f"{node.address}: {error}", self._cluster.members
+                is_final = bool(members) and all(member in trimmed for member in members)
+                raise (Trimmed if is_final else Declined)(trimmed[node]) from error
             self._fetched.extend(Change(*record) for record in records)
             self._fetched_to, self._node = last, node
 
@@ -91,7 +90,12 @@ class Changes:
             try:
                 attempt(self._node)
             except Declined:
-                trimmed.clear()
                 self._node = None
         if self._node is None:
-            self._cluster.run(attempt, on_primary=False)
+            try:
+                self._cluster.run(attempt, on_primary=False)
+            except Unavailable as error:
+                # The cluster works without the members that have not answered, so they may never be back.
+                if self._cluster.primary in trimmed:
+                    raise Trimmed(trimmed[self._cluster.primary]) from error
+                raise

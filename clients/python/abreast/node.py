@@ -1,13 +1,19 @@
 """One node. This uses redis-py's connections directly: its `Redis` sends a command again when the
 connection breaks, and so can apply a write twice."""
 
+from collections.abc import Callable
+
 import redis
 from redis.backoff import NoBackoff
+from redis.client import NEVER_DECODE
 from redis.retry import Retry
 
+from . import commands
 from .errors import Declined, UncertainWrite, is_refusal
 
 BROKEN = (redis.ConnectionError, redis.TimeoutError)
+# In seconds: how often a node that holds a blocking command must show that it is alive.
+PROBE = 1.0
 
 
 class Node:
@@ -15,10 +21,16 @@ class Node:
         self.address = f"{host}:{port}"
         self.redis = redis.Redis(host, port, retry=Retry(NoBackoff(), 0), **options)
 
-    def ask(self, requests: list[tuple], writes: bool = False):
+    def ask(
+        self,
+        requests: list[tuple],
+        writes: bool = False,
+        while_held: Callable[[], None] | None = None,
+    ):
         """Sends the requests once, and returns the last one's reply or raises the first error.
 
         The reply is left as bytes for `parse`, since decoding can fail after a block has run.
+        With `while_held`, it may take as long as the node answers `PING`s. Each answer calls that.
         """
         pool = self.redis.connection_pool
         try:
@@ -27,8 +39,20 @@ class Node:
             raise
         except BROKEN as error:
             raise Declined(f"{self.address}: {error}") from error
+
+        def wait() -> None:
+            while while_held and not connection.can_read(timeout=PROBE):
+                try:
+                    self.redis.ping()
+                except redis.RedisError as error:
+                    # Whatever it is, it says nothing of the command that waits.
+                    raise redis.ConnectionError(f"no answer to PING: {error}") from error
+                while_held()
+
+        # The next session expects the connection in the database that it started in.
+        selects = any(commands.name(request) == b"SELECT" for request in requests)
         try:
-            return _exchange(connection, requests)
+            return _exchange(connection, requests, wait, [("SELECT", connection.db or 0)] * selects)
         except (*BROKEN, redis.ResponseError) as error:
             what = f"{self.address}: {error}"
             unanswered = isinstance(error, BROKEN) or str(error).startswith("UNCERTAIN")
@@ -42,9 +66,10 @@ class Node:
 
     def parse(self, name: str, reply, options: dict):
         """Turns a reply into what redis-py's method for that command returns."""
-        reply = _decoded(reply, self.redis.get_encoder())
+        if NEVER_DECODE not in options:
+            reply = _decoded(reply, self.redis.get_encoder())
         callback = self.redis.response_callbacks.get(name)
-        options = {key: value for key, value in options.items() if key != "keys"}
+        options = {key: it for key, it in options.items() if key not in ("keys", NEVER_DECODE)}
         return callback(reply, **options) if callback else reply
 
 
@@ -56,15 +81,23 @@ def _decoded(reply, encoder):
     return encoder.decode(reply)
 
 
-def _exchange(connection, requests: list[tuple]):
+def _exchange(connection, requests: list[tuple], wait: Callable[[], None], undo: list[tuple]):
+    """Calls `wait` before it reads the last request's reply. The requests of `undo` come after that."""
     reply, errors = None, []
     try:
-        connection.send_packed_command(connection.pack_commands(requests))
-        for _ in requests:
+        connection.send_packed_command(connection.pack_commands(requests + undo))
+        for left in reversed(range(len(requests))):
+            if not left:
+                wait()
             try:
                 reply = connection.read_response(disable_decoding=True)
             except redis.ResponseError as error:
                 errors.append(error)
+        for _ in undo:
+            try:
+                connection.read_response()
+            except redis.RedisError:
+                connection.disconnect()
     except BaseException:
         # Replies that are still to come would be taken for those of the next request.
         connection.disconnect()

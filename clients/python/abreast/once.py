@@ -15,8 +15,6 @@ class Ticket:
     client: str
     number: int
     process: int
-    # An attempt has gone unanswered.
-    in_doubt: bool = False
 
 
 class Tickets:

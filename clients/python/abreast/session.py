@@ -1,22 +1,26 @@
 """Commands, and the position that ties them together."""
 
+import inspect
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from redis.client import EMPTY_RESPONSE
 from redis.commands import CoreCommands
-from redis.exceptions import DataError, ExecAbortError, RedisError, ResponseError
+from redis.exceptions import AuthenticationError, DataError, ExecAbortError, RedisError, ResponseError
 from redis.utils import str_if_bytes as text
 
+from .blocking import repeatable
+from .commands import BUFFERS, check, name, words
 from .errors import Declined, UncertainWrite
 from .node import Node
 from .once import Ticket
+from .patience import Patience
+from .script import Script
 
 if TYPE_CHECKING:
     from .cluster import Cluster
 
-BUFFERS = (bytes, bytearray, memoryview)
-# A node does not queue these, so the reply would not say whether the block has run.
-RUN_AT_ONCE = (b"AT", b"DISCARD", b"EXEC", b"MULTI", b"ONCE", b"QUIT", b"RESET", b"WATCH")
+# What an attempt raises if it has certainly not run.
+NOT_RUN = (Declined, ResponseError, AuthenticationError, DataError)
 
 
 class Result(NamedTuple):
@@ -33,12 +37,14 @@ class Session:
     """One user's view of the store, which never goes back in time. Not for sharing among threads.
 
     It has redis-py's methods for the data commands, each of which returns a `Result`. `position`
-    is the newest that it has seen. Carry that, say in a cookie, to `Cluster.session`.
+    is the newest that it has seen. Carry that, say in a cookie, to `Cluster.session`. A `SELECT`
+    lasts for this session, and affects no other.
     """
 
     def __init__(self, cluster: "Cluster", position: int):
         self.cluster = cluster
         self.position = int(position)
+        self._database = cluster.database
 
     def block(self) -> "Block":
         """Starts gathering commands that will be one record, or will read one prefix."""
@@ -46,19 +52,23 @@ class Session:
 
     def execute_command(self, *args, **options) -> Result:
         """Runs a command by its name."""
-        values, position = self.block().execute_command(*args, **options).execute()
+        check(args)
+        waits = self.cluster.may_wait(args[0])
+        block = self.block().execute_command(*repeatable(self, args) if waits else args, **options)
+        values, position = block._run(on_primary=False, waits=waits)
         return Result(values[0], position)
 
+    def register_script(self, script) -> Script:
+        return Script(self, script)
+
+    def get_encoder(self):
+        return self.cluster.encoder
+
     def __getattr__(self, name: str):
-        method = getattr(CoreCommands, name)
+        method = inspect.getattr_static(CoreCommands, name)
         if name.endswith("_iter"):
             raise AttributeError(f"{name} has no one position: loop over {name[:-5]} instead")
-
-        def command(*args, **kwargs) -> Result:
-            values, position = method(self.block(), *args, **kwargs).execute()
-            return Result(values[0], position)
-
-        return command
+        return method.__get__(self)
 
 
 class Block(CoreCommands):
@@ -70,17 +80,22 @@ class Block(CoreCommands):
         # Those of the last `execute`, until they are known to have run.
         self._pending: list[tuple[tuple, dict]] = []
         self._ticket: Ticket | None = None
+        # The database in which those began, and whether an attempt at them has gone unanswered.
+        self._database = session._database
+        self._in_doubt = False
 
     def execute_command(self, *args, **options) -> "Block":
-        # redis-py encodes the first argument, and splits it into words.
-        first = args[0].encode() if isinstance(args[0], str) else args[0]
-        words = bytes(first).upper().split() if isinstance(first, BUFFERS) else []
-        if not words or words[0] in RUN_AT_ONCE:
-            raise DataError(f"{args[0]!r} cannot be part of a block")
+        check(args)
         # The name is looked up, before the block runs and after, which a buffer cannot be.
-        name = bytes(args[0]) if isinstance(args[0], BUFFERS) else args[0]
-        self._commands.append(((name, *args[1:]), options))
+        first = bytes(args[0]) if isinstance(args[0], BUFFERS) else args[0]
+        self._commands.append(((first, *args[1:]), options))
         return self
+
+    def register_script(self, script) -> Script:
+        return Script(self, script)
+
+    def get_encoder(self):
+        return self._session.get_encoder()
 
     # `on_primary` is off by default, so that the backups take the reads. Turn it on for a read that
     # must not miss others' writes of the last 2 s. It costs a `ROLE`, and load on the primary;
@@ -97,12 +112,18 @@ class Block(CoreCommands):
         once, whether or not they have been added again. For different ones, start a new block.
         Within ten minutes of an uncertain write, that does not run them a second time.
         """
+        return self._run(on_primary, waits=False)
+
+    def _run(self, on_primary: bool, waits: bool) -> Result:
+        """`waits` says that it has one command, which may wait for data. In a block none would."""
         commands = self._commands or self._pending
-        in_doubt = self._ticket is not None and self._ticket.in_doubt
+        in_doubt = self._ticket is not None and self._in_doubt
         if (commands if in_doubt else commands[: len(self._pending)]) != self._pending:
             raise RuntimeError("this block's last commands may not have run: start a new block")
-        self._pending, self._commands = commands, []
         session, cluster = self._session, self._session.cluster
+        if not self._pending:
+            self._database = session._database
+        self._pending, self._commands = commands, []
         writes = not all(cluster.only_reads(args[0]) for args, _ in commands)
         at = ("AT", session.position, int(cluster.catch_up * 1000))
         # A node that is no longer the primary refuses a write by itself, but would serve a read.
@@ -114,30 +135,46 @@ class Block(CoreCommands):
             self._ticket = cluster.tickets.take()
         ticket = self._ticket
         once = ("ONCE", ticket.client, ticket.number) if ticket else ()
-        requests = [("MULTI",), *sent, *proof, (*at, *once, "EXEC")]
+        if waits:
+            requests = [(*at, *once, *words(sent[0]))]
+        else:
+            requests = [("MULTI",), *sent, *proof, (*at, *once, "EXEC")]
+        if self._database != cluster.database:
+            requests.insert(0, ("SELECT", self._database))
+        patience = Patience(cluster.timeout)
+        waiting = {"while_held": patience.renew} if waits else {}
 
         def attempt(node: Node) -> tuple[Node, int, list]:
+            if ticket and self._in_doubt and not patience.may_repeat():
+                raise UncertainWrite("it is too late to send the write again safely")
+            # Any exception may interrupt a write that has been sent. Only a refusal ends the doubt.
+            was_in_doubt, self._in_doubt = self._in_doubt, writes
             try:
-                position, replies = node.ask(requests, writes)
-            except ResponseError as error:
-                if len(commands) == 1:
+                position, replies = node.ask(requests, writes, **waiting)
+            except NOT_RUN as error:
+                self._in_doubt = was_in_doubt
+                if len(commands) == 1 or not isinstance(error, ResponseError):
                     raise
                 raise ExecAbortError(f"none of the block has run: {error}") from error
             if proof and text(replies.pop()[0]) != "master":
+                self._in_doubt = was_in_doubt
                 raise Declined(f"{node.address}: it is not the primary")
-            return node, position, replies
+            return node, position, [replies] if waits else replies
 
         try:
-            node, position, replies = cluster.run(attempt, on_primary or writes, ticket)
+            node, position, replies = cluster.run(attempt, on_primary or writes, ticket, patience)
         except RedisError as error:
             # A refusal speaks only of the last attempt.
-            if ticket and ticket.in_doubt:
+            if self._in_doubt and not isinstance(error, UncertainWrite):
                 raise UncertainWrite(f"an attempt went unanswered, and then: {error}") from error
             raise
-        self._pending, self._ticket = [], None
+        self._pending, self._ticket, self._in_doubt = [], None, False
         if ticket:
             cluster.tickets.finish(ticket)
         session.position = max(session.position, position)
+        for args, reply in zip(sent, replies):
+            if name(args) == b"SELECT" and not isinstance(reply, Exception):
+                session._database = int(words(args)[1])
         for reply in replies:
             if isinstance(reply, Exception):
                 raise reply

@@ -11,6 +11,7 @@ from unittest.mock import patch
 import redis
 
 import abreast
+from abreast.errors import Declined
 from abreast.node import Node
 
 NODES = os.environ["ABREAST_NODES"].split(",")
@@ -52,6 +53,20 @@ class ChangesTest(unittest.TestCase):
             self.assertEqual(next(changes), (written, ["a"]))
         with self.trim(NODES), self.assertRaises(abreast.Trimmed):
             next(changes)
+
+    def test_it_waits_for_a_restarting_node_that_has_the_log(self) -> None:
+        changes = abreast.Changes(self.cluster, self.session.position)
+        written = self.session.set("a", 1).position
+        with self.trim(NODES[1:]):
+            trimming, refusals = Node.ask, [Declined("LOADING")] * 5
+
+            def ask(node: Node, requests: list[tuple[Any, ...]], *more: Any) -> Any:
+                if requests[0][0] == "CHANGES" and node.address == NODES[0] and refusals:
+                    raise refusals.pop()
+                return trimming(node, requests, *more)
+
+            with patch.object(Node, "ask", ask):
+                self.assertEqual(next(changes), (written, ["a"]))
 
     def test_the_example_scans_and_then_follows(self) -> None:
         self.session.hset("picture:1", "caption", "old")

@@ -1,0 +1,42 @@
+"""What the package must know of a command before it sends it."""
+
+from collections.abc import Sequence
+from typing import Any
+
+from redis.exceptions import DataError
+
+BUFFERS = (bytes, bytearray, memoryview)
+# A node does not queue these, so the reply would not say whether the block has run.
+RUN_AT_ONCE = (b"AT", b"DISCARD", b"EXEC", b"MULTI", b"ONCE", b"QUIT", b"RESET", b"WATCH")
+# These would change a connection, which the next session takes over.
+OF_A_CONNECTION = (
+    b"READONLY",
+    b"READWRITE",
+    *(b"CLIENT " + it for it in b"CACHING NO-EVICT NO-TOUCH REPLY SETINFO SETNAME TRACKING".split()),
+)
+# These are flagged as writes, but a backup serves them if they have nothing to store.
+MAY_ONLY_READ = (b"GEORADIUS", b"GEORADIUSBYMEMBER", b"SORT")
+
+
+def words(args: Sequence[Any]) -> tuple[Any, ...]:
+    """The arguments as a node sees them: redis-py encodes the first, and splits it."""
+    first = args[0].encode() if isinstance(args[0], str) else args[0]
+    split = bytes(first).split() if isinstance(first, BUFFERS) else []
+    return (*(split or [b""]), *args[1:])
+
+
+def keyword(word: object) -> bytes:
+    return (bytes(word) if isinstance(word, BUFFERS) else str(word).encode(errors="replace")).upper()
+
+
+def name(args: Sequence[Any]) -> bytes:
+    return keyword(words(args[:1])[0])
+
+
+def check(args: Sequence[Any]) -> None:
+    """Refuses a command that a session cannot run."""
+    if name(args) in (b"", *RUN_AT_ONCE):
+        raise DataError(f"{args[0]!r} cannot be part of a block")
+    full_name = b" ".join(map(keyword, words(args[:2])[: 2 if name(args) == b"CLIENT" else 1]))
+    if full_name in OF_A_CONNECTION:
+        raise DataError(f"{full_name.decode()} changes a connection, and sessions share their connections")
