@@ -78,3 +78,24 @@ fn a_node_tells_its_subscribers_once_of_each_key_that_a_read_has_missed() {
         }
     }
 }
+
+#[test]
+fn a_key_that_a_command_finds_expired_without_naming_it_has_its_event() {
+    const KEYS: usize = 20;
+    let cluster = Cluster::start(2);
+    let (mut writer, mut listener) = (cluster.connect_primary(), cluster.connect_primary());
+    writer.ask("CONFIG SET notify-keyspace-events Ex");
+    listener.ask("PSUBSCRIBE __key*");
+    writer.pipeline(&Vec::from_iter((0..KEYS).map(|id| format!("SADD ids {id}"))));
+    for request in
+        ["KEYS *", "SCAN 0 COUNT 1000", "RANDOMKEY", "SORT ids BY k*", "SORT_RO ids GET k*"]
+    {
+        writer.pipeline(&Vec::from_iter((0..KEYS).map(|id| format!("SET k{id} 1 PX {}", 1 + id))));
+        while writer.ask("DBSIZE") != "1" {
+            writer.pipeline(&["MULTI", "DEL absent", request, "EXEC"]);
+        }
+        writer.ask("PUBLISH __key end");
+        let heard = std::iter::repeat_with(|| next(&mut listener));
+        assert_eq!(heard.take_while(|it| it != "__key end").count(), KEYS, "{request}");
+    }
+}

@@ -12,6 +12,7 @@ use super::body::Body;
 use super::key::{Key, is_alias, name_suffix, split_name};
 use crate::failure::{Outcome, WRONG_TYPE};
 use crate::key_usage;
+use crate::notifications::{self, Classes};
 
 const KIND_MASK: u8 = 0x07;
 const SPILLED: u8 = 0x08;
@@ -125,7 +126,7 @@ impl<'k> Head<'k> {
     pub(crate) fn load(view: &mut dyn View, key: Key<'k>) -> Result<Self, Interrupted> {
         let mut entry = Entry::absent(key);
         entry.read(view, |_, _| Ok(()))?;
-        entry.expire_if_due(view);
+        entry.expire_if_due(view)?;
         Ok(Self(entry))
     }
 
@@ -137,7 +138,7 @@ impl<'k> Head<'k> {
             len = header.len();
             Ok(())
         })?;
-        entry.expire_if_due(view);
+        entry.expire_if_due(view)?;
         entry.require_kind(kind)?;
         Ok(if entry.exists() { len } else { 0 })
     }
@@ -191,7 +192,7 @@ impl<'k> Entry<'k> {
     #[inline(always)]
     pub(super) fn fill(&mut self, view: &mut dyn View) -> Result<(), Interrupted> {
         self.read(view, |header, body| body.fill(header.body))?;
-        self.expire_if_due(view);
+        self.expire_if_due(view)?;
         if !self.exists() {
             self.body.fill(&[])?;
         }
@@ -220,7 +221,7 @@ impl<'k> Entry<'k> {
             was_lent = true;
             Ok(())
         })?;
-        self.expire_if_due(view);
+        self.expire_if_due(view)?;
         Ok(was_lent)
     }
 
@@ -256,15 +257,17 @@ impl<'k> Entry<'k> {
     }
 
     #[inline(always)]
-    fn expire_if_due(&mut self, view: &mut dyn View) {
+    fn expire_if_due(&mut self, view: &mut dyn View) -> Result<(), Interrupted> {
         if self.deadline.is_some_and(|deadline| view.has_passed(deadline)) {
             if view.is_writable() {
+                notifications::notify(view, Classes::EXPIRED, notifications::EXPIRED, &self.key)?;
                 self.delete(view);
                 key_usage::note_expired();
             }
             self.forget();
         }
         key_usage::note_lookup(self.key.hashed().hash(), self.exists());
+        Ok(())
     }
 
     #[inline]

@@ -25,6 +25,9 @@ use crate::key_spec::KeySpec;
 use crate::layout::{Key, is_alias, key_name};
 use crate::request::Args;
 
+/// The event of a key that is deleted for its deadline. It is logged by whatever deletes the key.
+pub(crate) const EXPIRED: &str = "expired";
+
 /// What has happened to one key. In the log it is a byte for its channels, one for the database, one
 /// for the length of the event's name, that name, and the key.
 #[derive(Clone, Copy, Debug)]
@@ -106,20 +109,21 @@ pub(crate) fn run_and_notify(
         if has_written && !view.holds_deadlines() {
             note_writer(view, None)?;
         }
-        rules::notify(
-            Notifier::new(view, args.context().database)?,
-            fates,
-            command,
-            args,
-            outcome.is_ok(),
-        )?;
+        if outcome.is_ok() {
+            rules::notify(Notifier::new(view, args.context().database)?, fates, command, args)?;
+        }
         events.iter().for_each(|payload| view.log_event(NOTIFIED, &[payload]));
     }
     outcome
 }
 
-/// Logs an event that only the handler knows of. It follows those of the command's rule.
-pub(crate) fn notify(view: &mut dyn View, class: Classes, event: &str, key: &Key<'_>) -> Outcome {
+/// Logs an event that only the handler knows of. Unless it is [`EXPIRED`], it follows those of the command's rule.
+pub(crate) fn notify(
+    view: &mut dyn View,
+    class: Classes,
+    event: &str,
+    key: &Key<'_>,
+) -> Result<(), Interrupted> {
     let (space, _) = Space::of(view.hash_secret(), key.hashed().bytes());
     if let Some(database) = view.catalog()?.database_of(space) {
         Notifier::new(view, database)?.notify(class, event, key.name());
@@ -135,7 +139,7 @@ pub fn notify_expired(view: &mut dyn View, key: HashedKey<'_>) -> Result<(), Int
     if (notifier.wants(Classes::EXPIRED) || is_alias(local))
         && let Some(name) = key_name(notifier.view, space, key.bytes().to_vec())?
     {
-        notifier.notify(Classes::EXPIRED, "expired", &name);
+        notifier.notify(Classes::EXPIRED, EXPIRED, &name);
         if is_alias(local) {
             view.annotate(Annotation::LongName(key, &name));
         }

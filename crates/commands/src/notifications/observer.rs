@@ -8,16 +8,15 @@ use abreast_view::{
     HashSecret, HashedKey, Interrupted, Space, SpaceTotals, Totals, View, Visitor,
 };
 
+use super::EXPIRED;
 use crate::events::NOTIFIED;
 
 /// What a key takes in the table, which may be half empty.
 const ENTRY_BYTES: usize = 48;
 
-/// What one command has done to one key.
+/// What one command has done to one key, since it found the key expired if it did.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Fate {
-    /// It was found expired, and deleted. The other fields tell what happened after that.
-    pub(super) expired: bool,
     pub(super) found: bool,
     pub(super) written: bool,
     pub(super) created: bool,
@@ -131,8 +130,10 @@ impl View for Observer<'_> {
     }
 
     fn log_event(&mut self, kind: u8, parts: &[&[u8]]) {
-        match kind {
-            NOTIFIED => self.events.push(parts.concat()),
+        match (kind, parts) {
+            (NOTIFIED, [_, event, _]) if *event != EXPIRED.as_bytes() => {
+                self.events.push(parts.concat())
+            }
             _ => self.view.log_event(kind, parts),
         }
     }
@@ -148,7 +149,7 @@ impl View for Observer<'_> {
     fn record_expiry(&mut self, key: HashedKey<'_>, old: Option<Expiry>, new: Option<Expiry>) {
         // This is the last step in deleting a key that has expired.
         if old.is_some_and(|old| old.deadline_ms <= self.view.expiry_time_ms()) {
-            *self.fates.note(key) = Fate { expired: true, ..Fate::default() };
+            *self.fates.note(key) = Fate::default();
         }
         self.view.record_expiry(key, old, new);
     }

@@ -110,18 +110,13 @@ fn pops_from(args: &Args, end: &[u8]) -> bool {
     args[args.len() - if has_count { 3 } else { 1 }].eq_ignore_ascii_case(end)
 }
 
-/// Logs the notifications of a command that has run. If it has failed, keys may still have expired.
+/// Logs the notifications of a command that has succeeded.
 pub(super) fn notify(
     mut notifier: Notifier<'_>,
     mut fates: Fates,
     command: &Command,
     args: &Args,
-    has_succeeded: bool,
 ) -> Outcome {
-    command.keys(args, |key| _ = notifier.expire(&mut fates, key));
-    if !has_succeeded {
-        return Ok(());
-    }
     let Some(rule) = rule(command.name, args) else {
         return transfer(notifier, fates, command.name, args);
     };
@@ -159,8 +154,9 @@ fn transfer(mut notifier: Notifier<'_>, mut fates: Fates, name: &str, args: &Arg
         args[if name == "move" { 1 } else { 2 }],
         &args.context().select(notifier.view, database)?,
     );
-    let mut source_fate = notifier.expire(&mut fates, &source);
-    let mut target_fate = notifier.select(database).expire(&mut fates, &target);
+    let mut source_fate = fates.of(source.hashed()).copied().unwrap_or_default();
+    let mut target_fate = fates.of(target.hashed()).copied().unwrap_or_default();
+    notifier.select(database);
     if class == Classes::GENERIC {
         // The target counts as new even if it has replaced a key, and the source does not count as deleted.
         if target_fate.written {
@@ -186,15 +182,6 @@ impl Notifier<'_> {
 
     fn send(&mut self, (class, event): Event, key: &Key<'_>) {
         self.notify(class, event, key.name());
-    }
-
-    /// Tells of a key that has expired, only once, and returns its fate.
-    fn expire(&mut self, fates: &mut Fates, key: &Key<'_>) -> Fate {
-        let Some(fate) = fates.of(key.hashed()) else { return Fate::default() };
-        if std::mem::take(&mut fate.expired) {
-            self.send((Classes::EXPIRED, "expired"), key);
-        }
-        *fate
     }
 
     fn follow(&mut self, rule: Rule, fate: Fate, key: &Key<'_>) {
