@@ -271,16 +271,9 @@ impl Command {
 
     /// Does what client tracking needs, if anything, before the handler runs.
     fn track(&self, view: &mut dyn View, args: &Args<'_>) {
-        let Context { tracked: Some(tracked), audience: Some(audience), .. } = *args.context()
-        else {
-            return;
-        };
+        let Some(tracked) = args.context().tracked else { return };
         let writes = self.access == Access::Write;
-        if tracked.notes_reads {
-            self.keys(args, |key| {
-                audience.note_use(tracked.client, key.name(), key.hashed(), writes)
-            });
-        }
+        self.keys(args, |key| args.context().note_use(key, writes));
         if tracked.signs_writes && writes {
             abreast_view::sign(view, tracked.client);
         }

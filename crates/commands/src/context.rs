@@ -6,6 +6,7 @@ use abreast_view::{Author, Database, HashSecret, Interrupted, Space, View};
 use crate::blocking::Attempt;
 use crate::events::Audience;
 use crate::flags::Permission;
+use crate::layout::Key;
 
 pub(crate) const NO_SUCH_DATABASE: &str = "ERR DB index is out of range";
 
@@ -64,6 +65,16 @@ impl Context {
         is_disk_full: false,
         audience: None,
     };
+
+    /// Tells client tracking of a key that a command is about to read, or `writes`, if its client wants that.
+    #[inline]
+    pub fn note_use(&self, key: &Key<'_>, writes: bool) {
+        if let (Some(tracked), Some(audience)) = (self.tracked, self.audience)
+            && tracked.notes_reads
+        {
+            audience.note_use(tracked.client, key.name(), key.hashed(), writes);
+        }
+    }
 
     /// The same in another database, with the space that `view` has for it.
     pub fn select(&self, view: &mut dyn View, database: Database) -> Result<Self, Interrupted> {

@@ -49,6 +49,7 @@ pub use stats::process::{installed_memory, resident_memory};
 
 use crate::client::registry::{Entry, Registry};
 use crate::commands::sentinel::{Port, PrimaryWatch};
+use crate::key_changes::feed::Feed;
 
 /// A request that declares more is a protocol error. There is room for well over the largest record,
 /// so that a request that is only somewhat too large gets a plain error and keeps its connection.
@@ -95,7 +96,7 @@ struct Server {
     broker: &'static pubsub::Broker,
     blocked: &'static blocking::Blocked,
     tracking: tracking::Tracking,
-    key_feed: tokio::sync::watch::Sender<key_changes::feed::Demand>,
+    key_feeds: [tokio::sync::watch::Sender<key_changes::feed::Demand>; 2],
     holdings: commands::wait::Holdings,
     started: Instant,
     /// Tells this process from every other, in 40 hexadecimal digits.
@@ -182,7 +183,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         broker: &audience.broker,
         blocked: &audience.blocked,
         tracking: tracking::Tracking::default(),
-        key_feed: Default::default(),
+        key_feeds: Default::default(),
         holdings: commands::wait::Holdings::default(),
         started: Instant::now(),
         run_id: format!("{:032x}{:08x}", rand::random::<u128>(), rand::random::<u32>()),
@@ -218,7 +219,8 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
     })?;
     spawn("publish", &server, pubsub::feed::run)?;
     spawn("expire", &server, exec::expiry::run)?;
-    spawn("key-feed", &server, key_changes::feed::run)?;
+    spawn("key-feed", &server, |server| key_changes::feed::run(server, Feed::Awaited))?;
+    spawn("broadcast", &server, |server| key_changes::feed::run(server, Feed::Broadcast))?;
     spawn("databases", &server, databases::run)?;
     spawn("once-sweep", &server, once::sweep::run)?;
     spawn("tidy", &server, |server| tidy(server))?;

@@ -3,7 +3,11 @@
 //!
 //! The keys are kept in a counting filter, so a writer takes no lock unless it hits one. It may report
 //! a key that nobody awaits. While no key is awaited, a commit pays one atomic load.
+//!
+//! A thread that answers a client keeps its [own reports](OwnReports), so that it can act on them before
+//! it replies. Those of any other thread go to whoever asks next.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -41,6 +45,31 @@ pub struct Written {
     pub everything: Option<Position>,
 }
 
+thread_local! {
+    static KEEPS_REPORTS: Cell<bool> = const { Cell::new(false) };
+    static KEPT: Cell<Option<Box<Written>>> = const { Cell::new(None) };
+}
+
+/// While this exists, only this thread can [take](AwaitedKeys::take_written) what it reports. It must do so.
+pub struct OwnReports {
+    was_keeping: bool,
+}
+
+impl OwnReports {
+    /// Begins that. Calls may nest.
+    #[inline]
+    pub fn keep() -> Self {
+        Self { was_keeping: KEEPS_REPORTS.replace(true) }
+    }
+}
+
+impl Drop for OwnReports {
+    #[inline]
+    fn drop(&mut self) {
+        KEEPS_REPORTS.set(self.was_keeping);
+    }
+}
+
 /// The keys whose writes are to be reported. Transactions report theirs, and replay does not.
 #[derive(Default)]
 pub struct AwaitedKeys {
@@ -63,10 +92,10 @@ impl AwaitedKeys {
         self.count.fetch_add(1, SeqCst);
     }
 
-    /// Undoes one [`Self::add`].
+    /// Undoes one [`Self::add`]. A writer that therefore reports nothing sees all that came before this.
     pub fn remove(&self, key: KeyId) {
-        self.slot(key).fetch_sub(1, Relaxed);
-        self.count.fetch_sub(1, Relaxed);
+        self.slot(key).fetch_sub(1, SeqCst);
+        self.count.fetch_sub(1, SeqCst);
     }
 
     /// Whether no key is awaited.
@@ -86,30 +115,36 @@ impl AwaitedKeys {
             .take_while(|_| !self.is_empty())
             .filter(|key| self.slot(*key).load(SeqCst) > 0)
             .peekable();
-        if changes_everything || keys.peek().is_some() {
-            let author = author_of(record);
-            let mut written = self.written.lock();
+        if !changes_everything && keys.peek().is_none() {
+            return;
+        }
+        let author = author_of(record);
+        let add_to = |written: &mut Written| {
             written.authors.extend(author.map(|author| (position, author)));
             written.keys.extend(keys.map(|key| (key, position)));
             written.everything = written.everything.max(changes_everything.then_some(position));
+        };
+        if KEEPS_REPORTS.get() {
+            let mut written = KEPT.take().unwrap_or_default();
+            add_to(&mut written);
+            KEPT.set(Some(written));
+        } else {
+            let mut written = self.written.lock();
+            add_to(&mut written);
             self.has_written.store(true, Relaxed);
         }
     }
 
-    /// Takes what has been reported, if anything has.
+    /// Takes what this thread has [kept](OwnReports) or, if that is nothing, what no thread has.
     #[inline]
     pub fn take_written(&self) -> Option<Written> {
-        self.has_written().then(|| {
-            let mut written = self.written.lock();
-            self.has_written.store(false, Relaxed);
-            std::mem::take(&mut *written)
+        KEPT.take().map(|written| *written).or_else(|| {
+            self.has_written.load(Relaxed).then(|| {
+                let mut written = self.written.lock();
+                self.has_written.store(false, Relaxed);
+                std::mem::take(&mut *written)
+            })
         })
-    }
-
-    /// Whether a report is waiting to be taken.
-    #[inline]
-    pub fn has_written(&self) -> bool {
-        self.has_written.load(Relaxed)
     }
 }
 

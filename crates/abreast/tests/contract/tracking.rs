@@ -40,6 +40,15 @@ fn on_the_primary_an_invalidation_comes_before_any_reply_that_follows_the_write(
             "INCR a; INCR b",
             "[[b]]",
         ),
+        ("OPTOUT", "CLIENT CACHING NO; MGET; GET a", "INCR a", "[[a]]"),
+        ("OPTOUT", "CLIENT CACHING NO; UNKNOWN; GET a", "INCR a", "[[a]]"),
+        ("OPTOUT", "CLIENT CACHING NO; CLIENT ID; GET a", "INCR a", "[]"),
+        (
+            "",
+            "SADD ids 1; SORT_RO ids BY rank* GET name*",
+            "INCR rank1; INCR name1",
+            "[[rank1] [name1]]",
+        ),
         ("NOLOOP", "MGET a b; INCR a; INCR b", "INCR b", "[[b]]"),
         ("", "GET a; RESET; HELLO 3", "INCR a", "[]"),
     ] {
@@ -63,6 +72,29 @@ fn on_the_primary_an_invalidation_comes_before_any_reply_that_follows_the_write(
     own.pipeline(&["MULTI", "GET own", "RPUSH q job", "EXEC"]);
     writer.ask("SET own v");
     assert_eq!(pushes(&mut own), "[[own]]");
+}
+
+#[test]
+fn a_long_reply_does_not_part_a_write_from_its_invalidation() {
+    let cluster = Cluster::start(2);
+    let (mut own, long) = (tracker(&cluster, cluster.primary(), ""), "v".repeat(100_000));
+    write(&mut own, &["SET", "own", &long]);
+    own.ask("STRLEN own");
+    assert!(own.queue("SET own short GET").ask("PING") == long);
+    assert_eq!([own.receive(), own.receive()], ["[invalidate [own]]", "PONG"]);
+}
+
+#[test]
+fn a_read_that_has_waited_is_tracked_from_its_reply_on() {
+    // The writer's requests then use the thread that has gathered the reader's keys.
+    let cluster = Cluster::start_with(2, &["--threads", "1"]);
+    let [mut writer, mut reader] = [""; 2].map(|it| tracker(&cluster, cluster.primary(), it));
+    reader.queue("XREAD BLOCK 0 STREAMS s 0").flush().unwrap();
+    wait_until("it waits", || writer.ask("INFO clients").field("blocked_clients") == "1");
+    writer.ask("XADD s 1 f v");
+    assert_eq!(reader.receive(), "[s [[1-0 [f v]]]]");
+    writer.ask("XADD s 2 f v");
+    assert_eq!(pushes(&mut reader), "[[s]]");
 }
 
 #[test]
@@ -135,6 +167,31 @@ impl Cache {
 }
 
 #[test]
+fn a_cache_never_misses_its_own_write_among_those_of_others() {
+    const CLIENTS: usize = 8;
+    let cluster = Cluster::start_with(2, &["--threads", "4"]);
+    std::thread::scope(|threads| {
+        for me in 0..CLIENTS {
+            let connection = tracker(&cluster, cluster.primary(), "");
+            let mut cache = Cache { connection, values: HashMap::new() };
+            threads.spawn(move || {
+                for round in 0..300 {
+                    for key in [&format!("user{me}"), "shared"] {
+                        let (written, _) = (cache.ask(&format!("INCR {key}")), cache.ask("PING"));
+                        if let (Value::Int(written), read @ Value::Text(_)) =
+                            (written, cache.get(key))
+                        {
+                            assert!(read.int() >= written, "{key}: wrote {written}, read {read}");
+                        }
+                    }
+                    cache.get(&format!("user{}", round % CLIENTS));
+                }
+            });
+        }
+    });
+}
+
+#[test]
 fn reads_that_race_with_writes_miss_no_invalidation_through_changes_of_role_and_a_rebuild() {
     let cluster = Cluster::start(3);
     let cache = |node, options| Cache {
@@ -172,6 +229,44 @@ fn a_backup_that_loses_its_primary_empties_its_clients_caches() {
     cluster.pause(0);
     std::fs::rename(cluster.dir().join("coordinator"), cluster.dir().join("away")).unwrap();
     readers.iter_mut().for_each(|reader| assert_eq!(reader.receive(), "[invalidate nil]"));
+}
+
+#[test]
+fn a_primary_that_loses_its_lease_empties_every_cache_whatever_waits_for_a_commit() {
+    let mut cluster = Cluster::start(2);
+    let [mut writer, mut reader, listener] = ["", "", "BCAST"].map(|it| tracker(&cluster, 0, it));
+    assert_eq!([writer.ask("GET k"), reader.ask("GET k")], ["nil"; 2]);
+    cluster.pause(1);
+    writer.queue("SET k unsaved").flush().unwrap();
+    for mut client in [reader, listener, writer] {
+        // On a busy machine the lease may end first. The write is then refused.
+        let mut heard = std::iter::repeat_with(|| client.receive());
+        assert_eq!(heard.find(|it| it.code() != "NOREPLICAS").unwrap(), "[invalidate nil]");
+    }
+}
+
+#[test]
+fn a_listener_that_reads_on_other_connections_hears_that_its_node_is_stale() {
+    let mut cluster = Cluster::start(2);
+    let mut listener = tracker(&cluster, 1, "BCAST");
+    cluster.pause(0);
+    std::fs::rename(cluster.dir().join("coordinator"), cluster.dir().join("away")).unwrap();
+    assert_eq!(listener.receive(), "[invalidate nil]");
+}
+
+#[test]
+fn prefixes_count_towards_the_clients_budget() {
+    let cluster = Cluster::start(2);
+    let mut observer = cluster.connect(1);
+    let mut used =
+        || observer.ask("INFO memory").field("mem_clients_normal").parse::<usize>().unwrap();
+    let mut listener = tracker(&cluster, 1, "BCAST PREFIX first");
+    for nth in 0..1000 {
+        assert_eq!(listener.ask(&format!("CLIENT TRACKING ON BCAST PREFIX {nth:01000}")), "OK");
+    }
+    assert!(used() > 1_000_000);
+    listener.ask("CLIENT TRACKING OFF");
+    wait_until("they are given back", || used() == 0);
 }
 
 #[test]

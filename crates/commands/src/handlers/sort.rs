@@ -77,6 +77,7 @@ impl<'a> Pattern<'a> {
         };
         let (key, mut taken) = (Key::new(&name, args.context()), None);
         view.declare(key.hashed())?;
+        args.context().note_use(&key, false);
         match field {
             None => {
                 let entry = Entry::load(view, key)?;

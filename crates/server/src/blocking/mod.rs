@@ -34,6 +34,8 @@ use crate::{Server, errors};
 /// How long a node may be cut off before its blocked clients are told, so that they can look for another.
 const CUT_OFF_WAIT: Duration = Duration::from_secs(5);
 
+/// How many blocked commands one write's thread may run. The clients of any more are woken, and run their own.
+const MOST_ATTEMPTS: usize = 64;
 /// A longer command counts as several attempts.
 const WORDS_AN_ATTEMPT: usize = 16;
 
@@ -194,20 +196,23 @@ impl Blocked {
         self.queues.lock()
     }
 
-    /// Runs the commands that wait for what was `written`, as far as `attempts` last. Returns the position of
-    /// the last that was served.
+    /// Runs the commands that wait for what was `written`, and for the `more` that each of them writes.
+    /// Returns the position of the last that was served.
     pub(crate) fn serve(
         &self,
         server: &Server,
         written: &Written,
-        attempts: &mut usize,
+        more: impl Fn() -> Option<Written>,
     ) -> Option<Position> {
-        let (mut queues, mut last) = (self.lock(), None);
+        let (mut queues, mut attempts, mut last) = (self.lock(), 0, None);
         queues.note(written);
-        while let Some((request, turn)) = queues.claim_next(*attempts > 0) {
-            *attempts = attempts.saturating_sub(request.words.len().div_ceil(WORDS_AN_ATTEMPT));
+        while let Some((request, turn)) = queues.claim_next(attempts < MOST_ATTEMPTS) {
+            attempts += request.words.len().div_ceil(WORDS_AN_ATTEMPT);
             let id = request.entry.id;
-            match MutexGuard::unlocked(&mut queues, || request.attempt(server, turn.place)) {
+            let attempt = || (request.attempt(server, turn.place), more());
+            let (attempted, written) = MutexGuard::unlocked(&mut queues, attempt);
+            written.inspect(|written| queues.note(written));
+            match attempted {
                 Attempted::Served(served) => {
                     last = Some(served.done.position);
                     queues.end_turn_served(id, served);

@@ -4,7 +4,7 @@
 //! to its output between two replies, as its memory budget allows. Until then all the receivers of a
 //! push share one copy, and [`Backlog`] counts those copies for the whole node.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::Waker;
@@ -60,10 +60,20 @@ impl Push {
         backlog: &Backlog,
     ) -> Arc<Self> {
         let texts: usize = words.iter().map(|word| size_of::<Bytes>() + word.len()).sum();
+        let place = match kind {
+            PushKind::Invalidation { .. } => size_of::<(Position, u64, Arc<Self>)>(),
+            _ => size_of::<Arc<Self>>(),
+        };
         // A queue may have twice the room that it uses.
-        let bytes = size_of::<Self>() + texts + 2 * receivers * size_of::<Arc<Self>>();
+        let bytes = size_of::<Self>() + texts + 2 * receivers * place;
         backlog.0.fetch_add(bytes, Relaxed);
         Arc::new(Self { kind, words, made: Instant::now(), counted: (backlog.clone(), bytes) })
+    }
+
+    /// Whether it says that the node cannot vouch for anything that its client has cached.
+    pub(crate) fn is_alarm(&self) -> bool {
+        matches!(self.kind, PushKind::Invalidation { position: Position::ZERO, .. })
+            && self.words.is_empty()
     }
 
     /// At least its size in a connection's output.
@@ -107,10 +117,40 @@ impl Drop for Push {
     }
 }
 
-/// One connection's pushes, oldest first.
+/// Where a push lies in its mailbox.
+#[derive(Clone, Copy)]
+pub(crate) enum Place {
+    Invalidation(Position, u64),
+    FirstOfOthers,
+}
+
+#[derive(Debug, Default)]
+struct Pushes {
+    /// By position, and then by arrival. Threads put them in out of the log's order, and one that waits
+    /// for its position must hold up nothing else.
+    invalidations: BTreeMap<(Position, u64), Arc<Push>>,
+    arrivals: u64,
+    /// Oldest first.
+    others: VecDeque<Arc<Push>>,
+}
+
+impl Pushes {
+    /// Says whether `push` is the first of its kind. If not, the connection will come to it by itself.
+    fn add(&mut self, push: Arc<Push>) -> bool {
+        let PushKind::Invalidation { position, .. } = push.kind else {
+            self.others.push_back(push);
+            return self.others.len() == 1;
+        };
+        self.arrivals += 1;
+        self.invalidations.insert((position, self.arrivals), push);
+        self.invalidations.keys().next() == Some(&(position, self.arrivals))
+    }
+}
+
+/// One connection's pushes.
 #[derive(Debug, Default)]
 pub(crate) struct Mailbox {
-    queue: Mutex<VecDeque<Arc<Push>>>,
+    queue: Mutex<Pushes>,
     /// Whether `queue` has any. Every request looks, so it is kept outside the lock.
     has_mail: AtomicBool,
     /// Changed only under the lock.
@@ -125,8 +165,8 @@ impl Mailbox {
         if self.is_closed() {
             return;
         }
-        queue.push_back(push);
-        if !self.has_mail.swap(true, Relaxed) {
+        self.has_mail.store(true, Relaxed);
+        if queue.add(push) {
             self.wake();
         }
     }
@@ -146,24 +186,42 @@ impl Mailbox {
         self.has_mail.load(Relaxed)
     }
 
-    pub(crate) fn peek(&self) -> Option<Arc<Push>> {
-        self.queue.lock().front().cloned()
+    /// The next push to send: the first invalidation if its position `is_due`, or else the oldest other.
+    pub(crate) fn peek(&self, is_due: impl FnOnce(Position) -> bool) -> Option<(Place, Arc<Push>)> {
+        let queue = self.queue.lock();
+        match queue.invalidations.first_key_value().filter(|((position, _), _)| is_due(*position)) {
+            Some((&(position, arrival), push)) => {
+                Some((Place::Invalidation(position, arrival), Arc::clone(push)))
+            }
+            None => Some((Place::FirstOfOthers, Arc::clone(queue.others.front()?))),
+        }
     }
 
-    /// Drops the oldest push.
-    pub(crate) fn pop(&self) {
+    /// Drops the push that [`Self::peek`] has found at `place`.
+    pub(crate) fn remove(&self, place: Place) {
         let mut queue = self.queue.lock();
-        queue.pop_front();
-        if queue.is_empty() {
-            queue.shrink_to(8);
-            self.has_mail.store(false, Relaxed);
+        match place {
+            Place::Invalidation(position, arrival) => {
+                queue.invalidations.remove(&(position, arrival))
+            }
+            Place::FirstOfOthers => queue.others.pop_front(),
+        };
+        if queue.others.is_empty() {
+            queue.others.shrink_to(8);
+            self.has_mail.store(!queue.invalidations.is_empty(), Relaxed);
         }
+    }
+
+    /// The last position that an invalidation has, up to `limit`.
+    pub(crate) fn last_invalidation(&self, limit: Position) -> Option<Position> {
+        let queue = self.queue.lock();
+        queue.invalidations.range(..=(limit, u64::MAX)).next_back().map(|(place, _)| place.0)
     }
 
     /// Drops every push, and all that come later. The connection then ends at once.
     pub(crate) fn close(&self) {
         let mut queue = self.queue.lock();
-        *queue = VecDeque::new();
+        *queue = Pushes::default();
         self.is_closed.store(true, Relaxed);
         self.has_mail.store(false, Relaxed);
         self.wake();
@@ -173,8 +231,10 @@ impl Mailbox {
         self.is_closed.load(Relaxed)
     }
 
-    /// When the oldest push was made.
+    /// When the older of the two kinds' first pushes was made.
     pub(crate) fn waiting_since(&self) -> Option<Instant> {
-        self.queue.lock().front().map(|push| push.made)
+        let queue = self.queue.lock();
+        let firsts = queue.invalidations.values().take(1).chain(queue.others.front());
+        firsts.map(|push| push.made).min()
     }
 }

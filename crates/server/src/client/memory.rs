@@ -1,6 +1,9 @@
 //! How connections use the node's memory [`Budget`]: its size, and the size of their buffers.
 //! [`abreast_budget`] has the rule by which they share it.
 
+use std::collections::HashMap;
+use std::hash::Hash;
+
 use abreast_budget::{Account, Budget, FREE_BYTES};
 use abreast_log::MAX_RECORD_BYTES;
 
@@ -47,6 +50,21 @@ pub(crate) fn trim<T>(buffer: &mut Vec<T>, keep_bytes: usize) {
     if buffer.len() < buffer.capacity() / 4 {
         buffer.shrink_to(keep_bytes / size_of::<T>());
     }
+}
+
+/// Shrinks a table that is mostly unused. Clients are charged only for the entries that it has.
+pub(crate) fn trim_table<K: Eq + Hash, V>(table: &mut HashMap<K, V>) {
+    if table.len() < table.capacity() / 4 {
+        table.shrink_to(2 * table.len());
+    }
+}
+
+/// Whether a push of `bytes` may be copied to `output` before its client has read more. It costs less in
+/// the mailbox, where its receivers share it, so such copies leave half of the shared pool free.
+pub(crate) fn may_queue_push(account: &Account, output: &Output, bytes: usize) -> bool {
+    let (budget, backlog) = (account.budget(), output.backlog());
+    let is_roomy = || 2 * budget.fair_share() > budget.limit() - budget.request_limit();
+    backlog == 0 || output.footprint() + bytes <= FREE_BYTES || backlog <= KEEP_BYTES && is_roomy()
 }
 
 /// Whether a connection with `backlog` bytes of unsent replies and uncommitted writes may take

@@ -123,6 +123,24 @@ impl Output {
         }
     }
 
+    /// The position that the last reply waits for, if it is held and starts at `offset` or later.
+    pub(crate) fn held_since(&self, offset: usize) -> Option<Position> {
+        self.holds.back().filter(|hold| hold.reply.start >= offset).map(|hold| hold.position)
+    }
+
+    /// Sends a copy of the push at `offset`, the last one, ahead of any replies that are held.
+    pub(crate) fn repeat_before_holds(&mut self, offset: usize) {
+        let Some(first) = self.holds.front().map(|hold| hold.reply.start) else { return };
+        let (push, at) = (self.since(offset).to_vec(), first - self.base);
+        let shift = |offset: usize| offset.max(first) + push.len();
+        for hold in &mut self.holds {
+            (hold.gate, hold.reply) =
+                (shift(hold.gate), shift(hold.reply.start)..shift(hold.reply.end));
+        }
+        self.unhurried = self.unhurried.map(shift);
+        self.bytes.splice(at..at, push);
+    }
+
     /// Keeps back the reply at `offset`, the last one, until `position` is committed.
     pub(crate) fn hold(&mut self, offset: usize, position: Position, otherwise: &'static str) {
         let gate = self.unhurried.take().map_or(offset, |from| from.max(self.sent).max(self.base));
@@ -367,6 +385,22 @@ mod tests {
         assert_eq!(output.ready(), b"");
         output.give_up();
         assert_eq!(output.ready(), b"-UNCERTAIN\r\n");
+    }
+
+    #[test]
+    fn a_push_that_is_repeated_before_held_replies_leaves_them_whole() {
+        let mut output = Output::default();
+        output.no_hurry();
+        output.reply(Protocol::Resp2).ok();
+        held(&mut output, 1, 10);
+        held(&mut output, 2, 11);
+        let offset = output.end();
+        output.reply(Protocol::Resp2).simple("push");
+        output.repeat_before_holds(offset);
+        assert_eq!(output.ready(), b"+OK\r\n+push\r\n");
+        output.release(Position(10));
+        output.give_up();
+        assert_eq!(output.ready(), b"+OK\r\n+push\r\n:1\r\n-UNCERTAIN\r\n+push\r\n");
     }
 
     #[test]

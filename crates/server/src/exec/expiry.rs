@@ -30,18 +30,11 @@ pub(super) const HOOKS: SweepHooks =
     SweepHooks { expiry_of: stored_expiry, announce: notify_expired };
 
 pub(crate) fn run(server: &Arc<Server>) {
-    let mut saw_report = false;
     loop {
         let service = server.node.service().filter(|service| wait_for_admission(service));
         std::thread::sleep(service.map_or(PAUSE, |service| {
             let pause = lap(&service);
-            // A request's own thread gets a pause's time to pass its writes on, since only that thread
-            // can hold the reply until the blocked commands have been served.
-            if std::mem::take(&mut saw_report) || pause.is_some() {
-                key_changes::pass_on(server, &service);
-            } else {
-                saw_report = service.store.awaited().has_written();
-            }
+            key_changes::pass_on(server, &service);
             pause.unwrap_or(PAUSE)
         }));
     }

@@ -365,6 +365,7 @@ impl Link {
         }
         let leave_by = self.is_deposed.then(|| self.time_to_leave(visit.now)).transpose()?;
         let position = earlier(position, state.session.output.waiting_for());
+        let position = earlier(position, state.session.push_awaits.take());
         if self.has_more_to_do(state, visit, position) {
             return Ok(Next::Round);
         }

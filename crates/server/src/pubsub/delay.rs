@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 
 use abreast_commands::Subscription;
 
-use super::{Broker, Patterns};
+use super::{Broker, Patterns, feed};
 use crate::Server;
 use crate::client::registry::Entry;
+use crate::tracking::broadcast;
 
 /// A paused feed disconnects the subscribers that are this far behind, the furthest first. So a slow
 /// subscriber holds the others up for no longer than this, and only once.
@@ -92,9 +93,7 @@ impl Delay {
     /// The feed has waited this long for room in the mailboxes.
     pub(super) fn add_wait(&mut self, server: &Server, wait: Duration) {
         if self.waiting.add(wait) {
-            let lag = |entry: &Entry| entry.mailbox.waiting_since().map(|since| since.elapsed());
-            let cost = |entry: &Entry| lag(entry).map_or(0, |lag| lag.as_micros() as u64);
-            disconnect_the_costliest(server, cost, "it reads too slowly");
+            disconnect_the_slowest(server);
         }
     }
 
@@ -103,19 +102,42 @@ impl Delay {
         if self.matching.add(std::mem::take(&mut self.matches.time)) {
             let steps = server.broker.steps_by_connection(&std::mem::take(&mut self.matches));
             let cost = |entry: &Entry| steps.get(&entry.id).copied().unwrap_or(0);
-            disconnect_the_costliest(server, cost, "its patterns are too slow to match");
+            let subscribers = server.broker.log_subscribers();
+            disconnect_the_costliest(
+                server,
+                subscribers,
+                cost,
+                "its patterns are too slow to match",
+            );
             server.broker.topics.write().change(Subscription::Patterns);
         }
     }
 }
 
-/// Disconnects the subscribers that have over half of the highest cost, unless all do. That may be the cost of
-/// a client that only gets invalidations, since those share the mailboxes' room.
-fn disconnect_the_costliest(server: &Server, cost: impl Fn(&Entry) -> u64, why: &str) {
-    let subscribers = server.broker.log_subscribers().into_values();
+/// Disconnects the subscribers and the clients of `BCAST` that are furthest behind, since they share the
+/// mailboxes' room. If those have emptied, whoever filled them has gone already.
+pub(crate) fn disconnect_the_slowest(server: &Server) {
+    if !feed::is_crowded(server) {
+        return;
+    }
+    let mut listeners = server.broker.log_subscribers();
+    listeners.extend(broadcast::targets(server).into_iter().map(|entry| (entry.id, entry)));
+    let lag = |entry: &Entry| entry.mailbox.waiting_since().map(|since| since.elapsed());
+    let cost = |entry: &Entry| lag(entry).map_or(0, |lag| lag.as_micros() as u64);
+    disconnect_the_costliest(server, listeners, cost, "it reads too slowly");
+}
+
+/// Disconnects the `listeners` that have over half of the highest cost, unless all do. That may be the cost of
+/// another client, whose invalidations share the mailboxes' room.
+fn disconnect_the_costliest(
+    server: &Server,
+    listeners: HashMap<u64, Arc<Entry>>,
+    cost: impl Fn(&Entry) -> u64,
+    why: &str,
+) {
     let highest = server.clients.entries().iter().map(|entry| cost(entry)).max().unwrap_or(0);
     let (costly, others): (Vec<_>, Vec<_>) =
-        subscribers.partition(|entry| highest > 0 && cost(entry) > highest / 2);
+        listeners.into_values().partition(|entry| highest > 0 && cost(entry) > highest / 2);
     for entry in costly.iter().filter(|_| !others.is_empty()) {
         tracing::warn!(address = %entry.address, "disconnecting a subscriber that delays others: {why}");
         server.clients.kill(entry.id);

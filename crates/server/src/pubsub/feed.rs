@@ -16,7 +16,7 @@ use crate::client::registry::Entry;
 
 /// The feed pauses while the node's mailboxes hold more than this. The log keeps the rest meanwhile.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
-const BACKLOG_POLL: Duration = Duration::from_millis(2);
+pub(crate) const BACKLOG_POLL: Duration = Duration::from_millis(2);
 
 pub(crate) fn run(server: &Arc<Server>) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
@@ -83,7 +83,7 @@ fn deliver(server: &Server, message: Message<'_>, position: Position, delay: &mu
     delay.add_matches(server);
 }
 
-/// As [`make_room`], and it adds the wait to the `delay`.
+/// Waits until the mailboxes have room for more, and adds the wait to the `delay`.
 async fn wait_for_room(server: &Server, delay: &mut Delay) {
     while disconnect_if_full(server) {
         let began = Instant::now();
@@ -92,16 +92,14 @@ async fn wait_for_room(server: &Server, delay: &mut Delay) {
     }
 }
 
-/// Waits until the mailboxes have room for more.
-pub(crate) async fn make_room(server: &Server) {
-    while disconnect_if_full(server) {
-        tokio::time::sleep(BACKLOG_POLL).await;
-    }
-}
-
 /// Whether the mailboxes have no room for more.
 pub(crate) fn is_full(server: &Server) -> bool {
     server.broker.backlog.bytes() > MAX_BACKLOG_BYTES
+}
+
+/// Whether they are at least half full.
+pub(super) fn is_crowded(server: &Server) -> bool {
+    server.broker.backlog.bytes() > MAX_BACKLOG_BYTES / 2
 }
 
 /// Says whether the mailboxes were full. If so, it disconnects the clients that are too far behind.

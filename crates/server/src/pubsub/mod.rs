@@ -6,7 +6,7 @@
 //! subscribers get messages in the log's order, and none gets a message that a failover could undo.
 //! Sentinel's news does not come from the log: each node gives its own to the broker.
 
-mod delay;
+pub(crate) mod delay;
 pub(crate) mod feed;
 pub(crate) mod subscriptions;
 
@@ -24,6 +24,7 @@ use tokio::sync::{Notify, watch};
 pub(crate) use self::delay::MAX_SUBSCRIBER_LAG;
 use self::delay::MatchCosts;
 use crate::client::mailbox::{Backlog, Push};
+use crate::client::memory::trim_table;
 use crate::client::registry::Entry;
 
 /// Beyond this many that the feed has yet to deliver, `keymiss` events are dropped.
@@ -119,8 +120,10 @@ impl Broker {
         let topics = topics.change(kind);
         let topic = topics.get_mut(name).expect("the connection has subscribed");
         let listener = topic.listeners.remove(&id).expect("the connection has subscribed");
+        trim_table(&mut topic.listeners);
         if topic.listeners.is_empty() {
             topics.remove(name);
+            trim_table(topics);
         }
         self.count_log_listener(-isize::from(listener.after.is_some()));
     }

@@ -126,10 +126,15 @@ impl Session {
         self.queue.trim(keep_bytes);
     }
 
-    /// The memory that is kept at the client's wish: for the next `EXEC`, subscriptions and a blocked command.
+    /// The memory that is kept at the client's wish: for the next `EXEC`, subscriptions, prefixes and a blocked command.
     pub(super) fn block_size(&self) -> usize {
         let parked = self.parked.as_ref().map_or(0, |parked| parked.bytes);
-        self.queue.size() + self.watched.size() + self.client.subscriptions.size() + parked
+        let prefixes = self.client.tracker.as_ref().map_or(0, |tracker| tracker.size());
+        self.queue.size()
+            + self.watched.size()
+            + self.client.subscriptions.size()
+            + prefixes
+            + parked
     }
 
     /// Asks to keep `bytes` more of that kind. A small block never waits, as a small request

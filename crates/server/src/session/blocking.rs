@@ -15,7 +15,7 @@ use crate::blocking::{BlockedRequest, BlockingJob, Ending, Next, TimedOut, Turn}
 use crate::client::request::Request;
 use crate::exec::jobs::Single;
 use crate::exec::runner::{Done, Load, Pause, RequestFlags, wait_or_refuse};
-use crate::key_changes::feed::Interest;
+use crate::key_changes::feed::{Feed, Interest};
 use crate::{Server, errors, key_changes, once};
 
 /// Each attempt locks them all, and joining their queues holds a lock that others wait for.
@@ -139,7 +139,8 @@ impl Session {
             entry: Arc::clone(&self.client.entry),
         });
         let server = Arc::clone(&self.client.server);
-        let _feed = request.service.sequencer.is_none().then(|| Interest::new(&server));
+        let _feed =
+            request.service.sequencer.is_none().then(|| Interest::new(&server, Feed::Awaited));
         join_queues(&server, &request, position, deferrals);
         self.parked = Some(
             Parked {
@@ -233,7 +234,7 @@ impl Session {
     fn answer_parked(&mut self, ending: Ending) {
         let (parked, offset) =
             (self.parked.take().expect("a command is parked"), self.output.end());
-        let service = &parked.request.service;
+        let BlockedRequest { service, command, context, .. } = &*parked.request;
         let done = match ending {
             Ending::Served(served) => {
                 self.reply().encoded(&served.reply);
@@ -251,6 +252,11 @@ impl Session {
         }
         if service.sequencer.is_some() {
             self.output.hold(offset, done.position, done.error_if_lost());
+        }
+        // Its attempts ran on other threads, or before this one served other clients.
+        if context.tracked.is_some() && command.access == Access::Read {
+            let space = parked.request.newest_space();
+            parked.request.awaited_keys(space, |_, key| context.note_use(key, false));
         }
         self.note_answer(Some(done));
     }
@@ -277,7 +283,6 @@ fn join_queues(server: &Server, request: &Arc<BlockedRequest>, position: Positio
         let keys = changed.into_iter().map(|key| (key, newest)).collect();
         let written =
             Written { keys, everything: has_moved.then_some(newest), ..Written::default() };
-        server.blocked.serve(server, &written, &mut { key_changes::ATTEMPTS_A_CALL });
-        key_changes::pass_on(server, service);
+        key_changes::act_on(server, service, written);
     }
 }

@@ -3,8 +3,8 @@
 
 use abreast_budget::OverBudget;
 use abreast_commands::{
-    ClientCommand, Command, Context, Flags, KeyMiss, ServerCommand, unknown_command,
-    unknown_subcommand, wrong_arity,
+    ClientCommand, Command, Context, Flags, KeyMiss, ServerCommand, TrackingCommand,
+    unknown_command, unknown_subcommand, wrong_arity,
 };
 use abreast_store::IoMode;
 
@@ -19,6 +19,7 @@ use crate::exec::runner::{
     Done, Load, Pause, QUICK_CPU, RequestFlags, Runner, limit_work, wait_or_refuse,
 };
 use crate::scripting::ScriptRequest;
+use crate::tracking::commands::bytes_of_prefixes_in;
 use crate::{errors, key_changes};
 
 impl Session {
@@ -120,6 +121,12 @@ impl Session {
             ServerCommand::Ping if self.client.is_subscribed() => {
                 self.take_earlier_messages(flags.patience)?;
                 self.answer_locally(command, request, args, flags)
+            }
+            ServerCommand::Tracking(TrackingCommand::Switch) => {
+                match self.grow_block(bytes_of_prefixes_in(args)) {
+                    Ok(()) => self.answer_locally(command, request, args, flags),
+                    Err(why) => self.error(wait_or_refuse(&self.account, why)?),
+                }
             }
             ServerCommand::Monitor => {
                 self.client.monitor.get_or_insert_with(|| Monitor::start(&self.client.entry));
@@ -269,7 +276,7 @@ impl Session {
         }
         self.client.position = position.or(self.client.position);
         self.used_primary |= self.met_primary && (self.is_on_primary() || position.is_none());
-        if self.client.tracker.is_some() && position.is_some() {
+        if position.is_some() {
             self.client.server.tracking.note_answer();
         }
         if let Some(misses) = KeyMiss::take_all().filter(|_| position.is_some()) {

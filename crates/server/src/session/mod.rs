@@ -4,7 +4,7 @@
 //! This file has the session's state and its loop over the input. `dispatch` sends each request to
 //! the code that answers it, `multi` has blocks, `blocking` has commands that wait for keys,
 //! `prefixes` has `AT` and `ONCE`, `position` has `WAIT`, `read_ahead` fetches
-//! for the coming requests, `subscribing` has subscriptions and pushes, `observe` counts and times
+//! for the coming requests, `subscribing` has subscriptions, `pushes` sends what they bring, `observe` counts and times
 //! requests, `reply_mode` has `CLIENT REPLY`, and `accounting` keeps the connection within the memory budget.
 
 mod accounting;
@@ -15,6 +15,7 @@ mod multi;
 mod observe;
 mod position;
 mod prefixes;
+mod pushes;
 mod read_ahead;
 mod redirect;
 mod reply_mode;
@@ -27,8 +28,9 @@ use std::time::{Duration, Instant};
 use abreast_budget::Account;
 use abreast_cluster::{Moment, Service};
 use abreast_commands::{Command, ServerCommand, Subscription};
+use abreast_log::Position;
 use abreast_resp::Reply;
-use abreast_store::IoMode;
+use abreast_store::{IoMode, OwnReports};
 
 use self::multi::Multi;
 use self::reply_mode::ReplyMode;
@@ -77,8 +79,8 @@ pub(crate) struct Session {
     watched: Watched,
     prefixes: Prefixes,
     parked: Option<Box<blocking::Parked>>,
-    /// While a push waits for its position, since the feed is what wakes the connection then.
-    feed: Option<crate::key_changes::feed::Interest>,
+    /// The position that an invalidation was found to wait for, in this visit.
+    pub(crate) push_awaits: Option<Position>,
     backup: HeldBackup,
     sync: sync::SyncState,
     /// When the current request, an `AT` or a `WAIT`, gives up.
@@ -129,7 +131,7 @@ impl Session {
             watched,
             prefixes: Prefixes::default(),
             parked: None,
-            feed: None,
+            push_awaits: None,
             backup: HeldBackup::default(),
             sync: sync::SyncState::Unused,
             deadline: None,
@@ -180,6 +182,7 @@ impl Session {
         let flags =
             RequestFlags { patience, arrival, slow, may_park, late, misplaced, outlasts_service };
         let turn = if patience == IoMode::NonBlocking { QUICK_TURN } else { PATIENT_TURN };
+        let _reports = OwnReports::keep();
         let pause = self.take_turn(input, flags, now + turn);
         self.end_group();
         self.held_back.pause(&pause, Instant::now);
@@ -232,7 +235,7 @@ impl Session {
                 self.end_group();
             }
             let before_last = block.as_ref().map_or(0, |block| 1 + block.commands.steps.len());
-            let offset = self.output.end();
+            let (offset, command) = (self.output.end(), request.command);
             let handled = match block {
                 Some(block) => self.run_whole_block(block, flags),
                 None => request.with_args(|args| self.handle(&request, args, flags)),
@@ -254,7 +257,9 @@ impl Session {
                 self.account.end_wait();
             }
             match handled {
-                Ok(()) if self.client.tracker.is_some() => self.end_tracked_request(flags.patience),
+                Ok(()) if self.client.tracker.is_some() => {
+                    self.end_tracked_request(command, offset, flags.patience)
+                }
                 Ok(()) => {}
                 Err(Pause::Disk(misses)) => return self.park(input, misses),
                 Err(pause) => return pause,

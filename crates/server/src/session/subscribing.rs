@@ -1,19 +1,14 @@
-//! Subscriptions, and the pushes that they bring, within the connection's memory budget.
+//! The beginning and the end of subscriptions.
 
 use std::time::{Duration, Instant};
 
-use abreast_budget::FREE_BYTES;
 use abreast_commands::{Command, Subscription};
-use abreast_log::Position;
 use abreast_store::IoMode;
 
-use super::{Handled, Multi, QUICK_ARGS, Session};
-use crate::client::mailbox::PushKind;
-use crate::client::memory;
+use super::pushes::needs_thread;
+use super::{Handled, QUICK_ARGS, Session};
 use crate::commands::sentinel::Port;
 use crate::exec::runner::{Pause, wait_or_refuse};
-use crate::key_changes::feed::Interest;
-use crate::key_changes::newest_position;
 use crate::pubsub::subscriptions::{Subscriptions, subscription_bytes};
 use crate::pubsub::{MAX_SUBSCRIBER_LAG, feed};
 
@@ -99,68 +94,4 @@ impl Session {
         oldest.is_some_and(|made| made <= until && now - made < MAX_SUBSCRIBER_LAG)
             && !feed::is_full(&self.client.server)
     }
-
-    /// Moves pushes from the mailbox to the output. They wait as requests do: for the client to take
-    /// what it has been sent, and for memory.
-    #[inline]
-    pub(super) fn take_mail(&mut self, io_mode: IoMode) -> Handled {
-        if self.client.entry.mailbox.has_mail() { self.take_pushes(io_mode) } else { Ok(()) }
-    }
-
-    fn take_pushes(&mut self, io_mode: IoMode) -> Handled {
-        while let Some(push) = self.client.entry.mailbox.peek() {
-            if let PushKind::Invalidation { position, .. } = push.kind
-                && self.must_wait_for(position)
-            {
-                return Ok(());
-            }
-            let has_ended = push.kind == PushKind::MonitorLines && self.client.monitor.is_none();
-            if self.client.subscriptions.wants(&push) && !has_ended {
-                // Waiting in the mailbox costs less, since all subscribers share that copy.
-                if self.output.backlog() > memory::KEEP_BYTES {
-                    return Err(Pause::Output);
-                }
-                let bytes = push.encoded_bytes();
-                needs_thread(bytes > memory::QUICK_LIMIT, io_mode)?;
-                if bytes > FREE_BYTES {
-                    self.reserve(bytes + memory::KEEP_BYTES).map_err(|_| Pause::Memory)?;
-                    self.account.end_wait();
-                }
-                let is_subscribed = self.client.is_subscribed();
-                push.encode(&mut self.reply(), is_subscribed);
-            }
-            self.client.entry.mailbox.pop();
-        }
-        self.feed = None;
-        Ok(())
-    }
-
-    /// Whether a push that was added to the output now could be sent before `position` is readable.
-    /// If so, the connection is woken when that may have changed.
-    fn must_wait_for(&mut self, position: Position) -> bool {
-        let (Some(service), server) = (&self.service, &self.client.server) else { return false };
-        // A position beyond the newest is one that an earlier primary has lost.
-        let is_ahead =
-            || position > service.store.readable().position && position <= newest_position(service);
-        if self.output.last_held() >= Some(position) || service.has_ended() || !is_ahead() {
-            return false;
-        }
-        self.feed.get_or_insert_with(|| Interest::new(server));
-        server.tracking.wake_at_next_batch(&self.client.entry);
-        is_ahead()
-    }
-
-    /// Tracks the keys of the request that has just been answered, and sends the invalidations that it has caused.
-    #[cold]
-    pub(super) fn end_tracked_request(&mut self, io_mode: IoMode) {
-        let command = self.last_command.filter(|_| self.multi == Multi::No);
-        self.client.end_tracked_request(self.service.as_deref(), command);
-        if self.take_mail(io_mode).is_err() {
-            self.client.entry.mailbox.wake();
-        }
-    }
-}
-
-fn needs_thread(is_large: bool, io_mode: IoMode) -> Handled {
-    if is_large && io_mode == IoMode::NonBlocking { Err(Pause::Thread) } else { Ok(()) }
 }

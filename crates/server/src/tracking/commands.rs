@@ -4,22 +4,36 @@ use std::collections::BTreeSet;
 use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 
+use abreast_budget::FREE_BYTES;
 use abreast_cluster::Service;
-use abreast_commands::{Command, MAX_CHANNEL_BYTES, Permission, Tracked, TrackingCommand, keyword};
+use abreast_commands::{MAX_CHANNEL_BYTES, Permission, Tracked, TrackingCommand, keyword};
 use abreast_log::Position;
 use abreast_resp::{Reply, parse_integer};
 use abreast_view::Author;
 use bytes::Bytes;
 
+use super::broadcast::prefix_bytes;
 use super::reads::Reads;
 use super::{Recipient, table};
 use crate::client::{Client, Settings};
-use crate::key_changes::feed::Interest;
+use crate::key_changes::feed::{Feed, Interest};
 use crate::{Server, errors};
 
 const MAX_PREFIXES: usize = 1024;
 const TOO_MANY_PREFIXES: &str =
     "ERR a connection can have at most 1024 prefixes, of 1024 bytes each";
+/// A node's prefixes may take one part in this many of its budget. They stay for long, and would otherwise
+/// end up in the reserve, which requests take turns at.
+const BUDGET_SHARE: usize = 8;
+const NO_ROOM_FOR_PREFIXES: &str =
+    "ERR this node's tracked prefixes would take over an eighth of its client memory";
+
+/// The most that a `CLIENT TRACKING` of these words can add to a [tracker's size](Tracker::size).
+pub(crate) fn bytes_of_prefixes_in(words: &[&[u8]]) -> usize {
+    let is_prefix =
+        |it: &&[&[u8]]| it[0].eq_ignore_ascii_case(b"prefix") && it[1].len() <= MAX_CHANNEL_BYTES;
+    words.windows(2).filter(is_prefix).take(MAX_PREFIXES).map(|it| prefix_bytes(it[1])).sum()
+}
 
 #[derive(Clone, Copy, Default)]
 struct Options {
@@ -35,23 +49,33 @@ pub(crate) struct Tracker {
     server: Arc<Server>,
     /// Random, since the log takes it to other nodes, whose clients have the same ids.
     token: Author,
-    since: Position,
     options: Options,
     prefixes: BTreeSet<Bytes>,
+    /// The memory that those take.
+    bytes: usize,
     /// `CLIENT CACHING` has made an exception of the next command.
     has_exception: bool,
-    _feed: Interest,
+    _feeds: (Interest, Option<Interest>),
 }
 
 impl Drop for Tracker {
     fn drop(&mut self) {
         self.server.tracking.table.lock().remove_client(self.token);
-        let mut broadcast = self.server.tracking.broadcast.lock();
-        self.prefixes.iter().for_each(|prefix| broadcast.remove(prefix, self.token));
+        self.server.tracking.broadcast.lock().remove(self.token, &self.prefixes);
     }
 }
 
 impl Tracker {
+    /// The memory that it keeps at its client's wish.
+    #[inline]
+    pub(crate) fn size(&self) -> usize {
+        self.bytes
+    }
+
+    pub(crate) fn broadcasts(&self) -> bool {
+        self.options.broadcasts
+    }
+
     /// What its next request is to do.
     pub(crate) fn next_request(&self) -> Tracked {
         let notes_reads = !self.options.broadcasts && self.options.opts_in == self.has_exception;
@@ -75,12 +99,9 @@ impl Client {
         outcome.map(|()| reply.ok()).unwrap_or_else(|error| reply.error(error));
     }
 
-    /// Remembers the keys of the request that has just been answered. `command` is None within a block.
-    pub(crate) fn end_tracked_request(
-        &mut self,
-        service: Option<&Service>,
-        command: Option<&Command>,
-    ) {
+    /// Remembers the keys of the request that has just been answered. Unless it `is_exempt`, it has used up
+    /// any `CLIENT CACHING`, even if it was refused.
+    pub(crate) fn end_tracked_request(&mut self, service: Option<&Service>, is_exempt: bool) {
         let Some(tracker) = &mut self.tracker else { return };
         if let (Some(mut reads), Some(service)) = (Reads::take(tracker.token), service) {
             reads.then_wrote &= !tracker.options.no_loop;
@@ -92,7 +113,7 @@ impl Client {
                 self.position.unwrap_or_default(),
             );
         }
-        tracker.has_exception &= command.is_none_or(|it| it.name.starts_with("client|"));
+        tracker.has_exception &= is_exempt;
     }
 
     fn switch_tracking(&mut self, words: &[&[u8]]) -> Result<(), String> {
@@ -152,38 +173,43 @@ impl Client {
             &prefixes,
             self.tracker.as_ref().map_or(&BTreeSet::new(), |it| &it.prefixes),
         )?;
+        self.check_room(&prefixes)?;
         if options.broadcasts && prefixes.is_empty() {
             prefixes.push(b"");
         }
         let tracker = self.tracker.get_or_insert_with(|| {
-            let (server, _feed) = (Arc::clone(&self.server), Interest::new(&self.server));
-            let since =
-                server.node.service().map_or(Position::ZERO, |it| it.store.readable().position);
-            let (token, prefixes) = (rand::random(), BTreeSet::new());
-            Box::new(Tracker {
-                server,
-                token,
-                since,
-                options,
-                prefixes,
-                has_exception: false,
-                _feed,
-            })
+            let server = Arc::clone(&self.server);
+            let interest = |feed| Interest::new(&server, feed);
+            let _feeds =
+                (interest(Feed::Awaited), options.broadcasts.then(|| interest(Feed::Broadcast)));
+            let (token, prefixes, bytes, has_exception) =
+                (rand::random(), BTreeSet::new(), 0, false);
+            Box::new(Tracker { server, token, options, prefixes, bytes, has_exception, _feeds })
         });
         (tracker.options, tracker.has_exception) = (options, false);
-        let recipient = Recipient {
-            entry: Arc::clone(&self.entry),
-            redirect: options.redirect,
-            since: tracker.since,
-        };
+        let recipient = Recipient { entry: Arc::clone(&self.entry), redirect: options.redirect };
         self.server.tracking.table.lock().add_client(tracker.token, recipient.clone());
-        tracker.prefixes.extend(prefixes.into_iter().map(Bytes::copy_from_slice));
-        let mut broadcast = self.server.tracking.broadcast.lock();
-        tracker
-            .prefixes
-            .iter()
-            .for_each(|it| broadcast.add(it.clone(), tracker.token, recipient.clone()));
+        if options.broadcasts {
+            tracker.prefixes.extend(prefixes.into_iter().map(Bytes::copy_from_slice));
+            tracker.bytes = tracker.prefixes.iter().map(|it| prefix_bytes(it)).sum();
+            let service = self.server.node.service();
+            let since = service.map_or(Position::ZERO, |it| it.store.readable().position);
+            let mut broadcast = self.server.tracking.broadcast.lock();
+            broadcast.add(tracker.token, recipient, since, &tracker.prefixes);
+            // It may go on to cache what it reads elsewhere.
+            self.server.tracking.note_answer();
+        }
         Ok(())
+    }
+
+    /// A connection with few prefixes always has room, whatever the others have taken.
+    fn check_room(&self, prefixes: &[&[u8]]) -> Result<(), &'static str> {
+        let more: usize = prefixes.iter().map(|it| prefix_bytes(it)).sum();
+        let own = self.tracker.as_ref().map_or(0, |tracker| tracker.size());
+        let all = self.server.tracking.broadcast.lock().bytes();
+        let fits =
+            own + more <= FREE_BYTES || all + more <= self.server.budget.limit() / BUDGET_SHARE;
+        if fits || more == 0 { Ok(()) } else { Err(NO_ROOM_FOR_PREFIXES) }
     }
 
     fn make_exception(&mut self, word: &[u8]) -> Result<(), &'static str> {

@@ -17,7 +17,6 @@ pub(crate) mod commands;
 pub(crate) mod reads;
 mod table;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -37,20 +36,39 @@ struct Recipient {
     entry: Arc<Entry>,
     /// The id of the connection that gets them instead.
     redirect: Option<u64>,
-    /// What was readable when the client switched tracking on. The feed may still have been behind that.
-    since: Position,
 }
 
 impl Recipient {
+    /// The connection that gets its invalidations or, if that has closed, its id.
+    fn target(&self, server: &Server) -> Result<Arc<Entry>, u64> {
+        let Some(id) = self.redirect else { return Ok(Arc::clone(&self.entry)) };
+        server.clients.get(id).filter(|it| !it.details.lock().has_quit).ok_or(id)
+    }
+
     /// Invalidates `keys`, once `position` is readable. No keys means all.
     fn invalidate(&self, server: &Server, keys: Vec<Bytes>, position: Position) {
-        let push = |kind, keys| Push::of_kind(kind, keys, 1, &server.broker.backlog);
+        self.send(server, self.invalidation(server, keys, position, 1));
+    }
+
+    /// That push, for so many `receivers` that redirect if this one does.
+    fn invalidation(
+        &self,
+        server: &Server,
+        keys: Vec<Bytes>,
+        position: Position,
+        receivers: usize,
+    ) -> Arc<Push> {
         let kind = PushKind::Invalidation { position, is_redirected: self.redirect.is_some() };
-        let find = |id| server.clients.get(id).filter(|it| !it.details.lock().has_quit).ok_or(id);
-        match self.redirect.map(find) {
-            None => self.entry.mailbox.put(push(kind, keys)),
-            Some(Ok(entry)) => entry.mailbox.put(push(kind, keys)),
-            Some(Err(id)) => self.entry.mailbox.put(push(PushKind::BrokenRedirect(id), Vec::new())),
+        Push::of_kind(kind, keys, receivers, &server.broker.backlog)
+    }
+
+    fn send(&self, server: &Server, invalidation: Arc<Push>) {
+        match self.target(server) {
+            Ok(entry) => entry.mailbox.put(invalidation),
+            Err(id) => {
+                let (kind, backlog) = (PushKind::BrokenRedirect(id), &server.broker.backlog);
+                self.entry.mailbox.put(Push::of_kind(kind, Vec::new(), 1, backlog));
+            }
         }
     }
 }
@@ -60,9 +78,8 @@ impl Recipient {
 pub(crate) struct Tracking {
     pub(crate) table: Mutex<Table>,
     broadcast: Mutex<broadcast::Prefixes>,
-    /// The connections, by id, whose next push waits for its position.
-    waiting: Mutex<HashMap<u64, Arc<Entry>>>,
-    /// Whether a tracked client may have read anything since the node was last found stale.
+    /// Whether anything may have been cached since the node was last found stale. A client with `BCAST`
+    /// may read on other connections, and on other nodes.
     may_be_cached: AtomicBool,
 }
 
@@ -70,28 +87,23 @@ impl Tracking {
     /// Invalidates everything if the node can no longer show that it is fresh. It would not hear of writes,
     /// and its clients' caches must not outlast its own right to answer. Call it several times a second.
     pub(crate) fn invalidate_if_stale(&self, server: &Server, service: Option<&Service>) {
-        if service.is_none_or(|it| it.may_read() == Err(Unavailable::Stale))
-            && self.may_be_cached.swap(false, Relaxed)
-        {
-            self.table.lock().invalidate_all(server, Position::ZERO);
+        match service.map(Service::may_read) {
+            Some(Ok(())) => self.note_answer(),
+            // The next service is judged at the next call.
+            Some(Err(Unavailable::Ended)) => {}
+            None | Some(Err(_)) => {
+                if self.may_be_cached.swap(false, Relaxed) {
+                    self.table.lock().invalidate_all(server, Position::ZERO);
+                }
+            }
         }
     }
 
-    /// A tracked client's data command has been answered.
+    /// A data command has been answered, perhaps in a moment of freshness between two looks.
+    #[inline]
     pub(crate) fn note_answer(&self) {
         if !self.may_be_cached.load(Relaxed) {
             self.may_be_cached.store(true, Relaxed);
         }
-    }
-
-    /// Has a connection woken when more of the log is readable.
-    pub(crate) fn wake_at_next_batch(&self, entry: &Arc<Entry>) {
-        self.waiting.lock().insert(entry.id, Arc::clone(entry));
-    }
-
-    /// More of the log is readable.
-    pub(crate) fn wake_waiting(&self) {
-        let waiting = std::mem::take(&mut *self.waiting.lock());
-        waiting.values().for_each(|entry| entry.mailbox.wake());
     }
 }

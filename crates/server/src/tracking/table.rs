@@ -58,21 +58,21 @@ impl Table {
     pub(crate) fn tidy(&mut self) {
         for _ in 0..if self.clients.is_empty() { 4096 } else { 0 } {
             let Some((&first, _)) = self.entries.first_key_value() else { return };
-            self.remove(first);
+            self.remove(first, |_, _| {});
         }
     }
 
-    fn remove(&mut self, entry: (KeyId, Author)) -> Option<Cached> {
-        let cached = self.entries.remove(&entry)?;
+    /// Shows `tell` an entry's name and client, while the key is still awaited. So a client's own write
+    /// either is reported, or finds that invalidation in the mailbox.
+    fn remove(&mut self, entry: (KeyId, Author), tell: impl FnOnce(Bytes, &Recipient)) {
+        let Some(cached) = self.entries.remove(&entry) else { return };
         self.bytes -= ENTRY_BYTES + cached.name.len();
+        self.clients.get(&entry.1).inspect(|recipient| tell(cached.name, recipient));
         self.store.upgrade().inspect(|store| store.awaited().remove(entry.0));
-        Some(cached)
     }
 
     fn invalidate(&mut self, server: &Server, entry: (KeyId, Author), position: Position) {
-        if let (Some(cached), Some(recipient)) = (self.remove(entry), self.clients.get(&entry.1)) {
-            recipient.invalidate(server, vec![cached.name], position);
-        }
+        self.remove(entry, |name, recipient| recipient.invalidate(server, vec![name], position));
     }
 
     /// Tells every client to drop its whole cache. The entries stay, since there may be millions.
@@ -113,7 +113,7 @@ impl Table {
             let ahead = self.hand.and_then(|hand| self.entries.range(hand..).next());
             let (&victim, _) = ahead.or(self.entries.first_key_value()).expect("it takes memory");
             self.hand = Some(victim);
-            self.invalidate(server, victim, Position::ZERO);
+            self.invalidate(server, victim, service.store.readable().position);
         }
     }
 }
