@@ -41,6 +41,8 @@ pub(crate) struct Shared {
     pub(crate) queue: Queue,
     /// Slices that the log has asked for, and that are neither digested nor skipped yet.
     pub(crate) scrubs_due: AtomicUsize,
+    /// See [`Store::rot_found_at`](crate::Store::rot_found_at).
+    pub(crate) rot_found_at: AtomicU64,
     /// Somebody waits until the engine holds this position.
     pub(crate) last_to_verify: AtomicU64,
     pub(crate) underway: integrity::underway::Underway,

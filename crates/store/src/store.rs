@@ -78,6 +78,7 @@ impl Store {
             ingesting: Mutex::default(),
             queue: Queue::default(),
             scrubs_due: 0.into(),
+            rot_found_at: 0.into(),
             last_to_verify: 0.into(),
             underway: Default::default(),
             disk_bytes: engine.stats().disk_bytes.into(),
@@ -322,6 +323,12 @@ impl Store {
     /// the last call if any work has been done towards it.
     pub fn digests_underway(&self) -> BTreeMap<Position, u64> {
         self.shared.underway.report()
+    }
+
+    /// The last [`Point::Verify`] at which the disk had damage that the page cache hid. The digest there
+    /// is of the right bytes, from which the files are rewritten, and not of what a restart would have found.
+    pub fn rot_found_at(&self) -> Position {
+        Position(self.shared.rot_found_at.load(Ordering::SeqCst))
     }
 
     /// Whether a slice of the scrub is under way or waiting.

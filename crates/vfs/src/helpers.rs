@@ -17,7 +17,16 @@ impl dyn Vfs {
 
     /// The whole of a file.
     pub fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
-        let file = self.open(path, Open::Read)?;
+        self.read_whole(path, Open::Read)
+    }
+
+    /// The same, as [the disk has it](Open::Uncached).
+    pub fn read_uncached(&self, path: &Path) -> io::Result<Vec<u8>> {
+        self.read_whole(path, Open::Uncached)
+    }
+
+    fn read_whole(&self, path: &Path, how: Open) -> io::Result<Vec<u8>> {
+        let file = self.open(path, how)?;
         let mut bytes = vec![0; file.size()? as usize];
         file.read_exact_at(&mut bytes, 0).map(|()| bytes)
     }

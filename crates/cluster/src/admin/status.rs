@@ -180,6 +180,7 @@ impl Gossip {
             memory: Some(shared.options.memory),
             backpressure: store.backpressure(),
             digests_underway: store.digests_underway(),
+            rot_found_at: store.rot_found_at(),
             security: shared.security.lock().clone(),
         }
     }

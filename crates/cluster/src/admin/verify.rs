@@ -46,6 +46,26 @@ impl Verification {
     }
 }
 
+/// Compares what the members have on their disks. A digest of bytes that only memory has does not count.
+pub(crate) async fn verify(shared: &Arc<Shared>) -> Result<Verification, RequestError> {
+    const ROT: &str = "its files are damaged on the disk, and are being rewritten from memory: \
+        check that disk, and verify again";
+    let point = mark_verify_point(shared).await?;
+    let mut verification = gather_digests(shared, point).await;
+    let rot_found_at = |name: Name| {
+        shared.inspect(|driver| match name == shared.name {
+            true => driver.store.rot_found_at(),
+            false => driver.peers.gossip(name).rot_found_at,
+        })
+    };
+    for member in verification.members.iter_mut().filter(|member| member.digest.is_ok()) {
+        if member.name.parse().is_ok_and(|name| rot_found_at(name) >= point.position) {
+            member.digest = Err(ROT.to_owned());
+        }
+    }
+    Ok(verification)
+}
+
 /// A committed record that comes after every write acknowledged before the call.
 pub(crate) async fn mark_verify_point(shared: &Arc<Shared>) -> Result<LogId, RequestError> {
     Ok(ask_primary(shared, Request::Verify).await?.ok_or(CommandError::Unfinished)?)

@@ -249,8 +249,7 @@ impl Node {
 
     /// Has every member digest its whole state at one position.
     pub async fn verify(&self) -> Result<Verification, RequestError> {
-        let point = verify::mark_verify_point(&self.shared).await?;
-        Ok(verify::gather_digests(&self.shared, point).await)
+        verify::verify(&self.shared).await
     }
 
     /// Holds a checkpoint with every write acknowledged so far, whose digest the primary shares.

@@ -64,6 +64,8 @@ pub(crate) struct Gossip {
     pub(crate) store_bytes: Option<u64>,
     /// See [`abreast_store::Store::digests_underway`].
     pub(crate) digests_underway: BTreeMap<Position, u64>,
+    /// See [`abreast_store::Store::rot_found_at`].
+    pub(crate) rot_found_at: Position,
     #[serde(default)]
     pub(crate) security: abreast_security::SecurityHealth,
 }

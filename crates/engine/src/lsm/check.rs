@@ -3,10 +3,13 @@
 //! A scan cannot vouch for a run. It passes over the blocks of a cleared collection and over large
 //! values that have been replaced, and it uses the index in memory. But a copy of the run has all of
 //! those bytes, and the next start needs the index on disk.
+//!
+//! Nor can the page cache or an open handle vouch for it: the disk may have rotted under the one, and
+//! the name may be gone from under the other. So a check opens the file anew, and reads the disk.
 
 use std::ops::{ControlFlow, Range};
-use std::sync::atomic::Ordering::Relaxed;
 
+use abreast_vfs::File;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::codec::{self, CHECKSUM_BYTES};
@@ -36,13 +39,7 @@ pub(super) fn check(
     has_index: bool,
     pacer: &mut Pacer<'_>,
 ) -> Result<ControlFlow<()>> {
-    let mut reader = Reader { run, pacer, bytes: Vec::new(), from: 0, end: 0 };
-    let outcome = reader.check_blocks(blocks);
-    match outcome.and_then(|()| if has_index { reader.check_index() } else { Ok(()) }) {
-        Ok(()) => Ok(ControlFlow::Continue(())),
-        Err(Stop::Asked) => Ok(ControlFlow::Break(())),
-        Err(Stop::Failed(error)) => Err(error),
-    }
+    Reader::new(run, Some(run.file.open_on_disk()?), pacer).check(blocks, has_index)
 }
 
 /// The same, but damage only marks the run, since no object may depend on it.
@@ -52,11 +49,12 @@ pub(super) fn check_or_mark(
     has_index: bool,
     pacer: &mut Pacer<'_>,
 ) -> Result<ControlFlow<()>> {
-    match check(run, blocks, has_index, pacer) {
+    match check(run, blocks.clone(), has_index, pacer) {
         Err(Error::Corrupt(what)) => {
             tracing::warn!(run = run.about.file_name(), "a run is damaged: {what}");
-            run.file.is_damaged.store(true, Relaxed);
-            Ok(ControlFlow::Continue(()))
+            let as_read = Reader::new(run, None, pacer).check(blocks, has_index);
+            run.file.mark_damaged(as_read.is_ok());
+            Ok(as_read.unwrap_or(ControlFlow::Continue(())))
         }
         outcome => outcome,
     }
@@ -64,6 +62,8 @@ pub(super) fn check_or_mark(
 
 struct Reader<'a, 'p> {
     run: &'a Run,
+    /// Without this it reads as a lookup or a merge does.
+    on_disk: Option<Box<dyn File>>,
     pacer: &'a mut Pacer<'p>,
     /// What the file holds from `from` on. It reads ahead no further than `end`.
     bytes: Vec<u8>,
@@ -71,12 +71,29 @@ struct Reader<'a, 'p> {
     end: u64,
 }
 
-impl Reader<'_, '_> {
+impl<'a, 'p> Reader<'a, 'p> {
+    fn new(run: &'a Run, on_disk: Option<Box<dyn File>>, pacer: &'a mut Pacer<'p>) -> Self {
+        Self { run, on_disk, pacer, bytes: Vec::new(), from: 0, end: 0 }
+    }
+
+    fn check(mut self, blocks: Range<usize>, has_index: bool) -> Result<ControlFlow<()>> {
+        let outcome = self.check_blocks(blocks);
+        match outcome.and_then(|()| if has_index { self.check_index() } else { Ok(()) }) {
+            Ok(()) => Ok(ControlFlow::Continue(())),
+            Err(Stop::Asked) => Ok(ControlFlow::Break(())),
+            Err(Stop::Failed(error)) => Err(error),
+        }
+    }
+
     fn check_blocks(&mut self, blocks: Range<usize>) -> Result<(), Stop> {
         let run = self.run;
         self.end = run.index.offset(blocks.end);
         for block in blocks {
-            let [entries, value] = run.frames(block, OnMiss::Wait)?.expect("it has waited");
+            let read = |size: &mut [u8], at| {
+                size.copy_from_slice(self.read(at..at + size.len() as u64)?);
+                Ok::<_, Stop>(true)
+            };
+            let [entries, value] = run.frames_by(block, read)?.expect("it has waited");
             self.check_frame(entries)?;
             if run.index.has_value_out_of_line(block) {
                 self.check_frame(value)?;
@@ -119,7 +136,11 @@ impl Reader<'_, '_> {
             }
             self.bytes.resize(size as usize, 0);
             self.from = place.start;
-            self.run.file.read(&mut self.bytes, self.from, OnMiss::Wait)?;
+            let (file, bytes) = (&self.run.file, &mut self.bytes);
+            match &self.on_disk {
+                Some(on_disk) => file.read_from(&**on_disk, bytes, self.from, OnMiss::Wait)?,
+                None => file.read(bytes, self.from, OnMiss::Wait)?,
+            };
         }
         Ok(&self.bytes[(place.start - self.from) as usize..(place.end - self.from) as usize])
     }

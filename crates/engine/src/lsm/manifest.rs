@@ -79,7 +79,7 @@ impl Manifest {
         if !vfs.exists(&dir.join(FILE))? {
             return Err(Error::corrupt("its manifest is missing"));
         }
-        let bytes = vfs.read(&dir.join(FILE))?;
+        let bytes = vfs.read_uncached(&dir.join(FILE))?;
         let rest =
             OLD_MAGICS.into_iter().chain([MAGIC]).find_map(|magic| bytes.strip_prefix(magic));
         let (_, body) = (rest.and_then(<[u8]>::split_first_chunk))

@@ -25,11 +25,11 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use abreast_vfs::{BLOCK, File, Open, Vfs};
+use abreast_vfs::{BLOCK, File, FileId, Open, Vfs};
 use abreast_view::prefetch::prefetch;
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
@@ -63,6 +63,9 @@ pub(super) struct Pool {
     dir: PathBuf,
     /// An export has none.
     file: Option<Box<dyn File>>,
+    file_id: Option<FileId>,
+    /// How runs are opened. A copy is only ever opened to be judged, so it is read from the disk.
+    reading: Open,
     /// The same file, opened again for reads that do not wait.
     handles: Vec<Box<dyn File>>,
     extent_bytes: u64,
@@ -75,6 +78,8 @@ pub(super) struct Pool {
     writeback: Throttle,
     /// How many lookups the [reading threads](super::reads) are waiting for the disk for.
     pub(super) awaited_reads: CachePadded<AtomicUsize>,
+    /// See [`Stats::hidden_damage`](crate::Stats::hidden_damage).
+    pub(super) hidden_damage: AtomicU64,
     waiting_reads: Tally,
     /// Those that should not wait for the disk. On a file system that has failed, they may.
     quick_reads: Tally,
@@ -124,6 +129,8 @@ impl Pool {
             vfs: Arc::clone(vfs),
             dir: dir.to_owned(),
             file,
+            file_id: vfs.file_id(&dir.join(FILE)),
+            reading: if how == Open::Write { Open::Read } else { how },
             handles,
             extent_bytes,
             free: FreeSpace { end, stale: (0..end).collect(), ..FreeSpace::default() }.into(),
@@ -131,6 +138,7 @@ impl Pool {
             has_sync_failed: false.into(),
             writeback: Throttle::default(),
             awaited_reads: CachePadded::default(),
+            hidden_damage: AtomicU64::default(),
             waiting_reads: Tally::default(),
             quick_reads: Tally::default(),
             writes: Timer::default(),
@@ -162,7 +170,7 @@ impl Pool {
     /// The file of a run that lies beside the pool, under `name`.
     pub(super) fn claim_own_file(self: &Arc<Self>, name: &str, size: u64) -> Result<RunFile> {
         let path = self.dir.join(name);
-        match open_if_there(&*self.vfs, &path, Open::Read)? {
+        match open_if_there(&*self.vfs, &path, self.reading)? {
             Some(file) if file.size()? == size => Ok(self.wrap(Place::OwnFile(path, file))),
             _ => Err(Error::corrupt(format!("{name} is missing or has the wrong size"))),
         }
@@ -221,6 +229,16 @@ impl Pool {
         // Not `Error::NoSpace`, whatever the cause, since trying again cannot help.
         self.syncs.time(|| self.file().sync()).map_err(Error::Io)?;
         *has_failed = false;
+        self.check_name()
+    }
+
+    /// Fails if the file has been deleted or replaced, so that a start would not find what is written to it.
+    fn check_name(&self) -> Result<()> {
+        let path = self.dir.join(FILE);
+        let ids = self.vfs.file_id(&path).zip(self.file_id);
+        if ids.is_some_and(|(found, own)| found.is_copy_of(own)) || !self.vfs.exists(&path)? {
+            return Err(Error::corrupt("its pool has been deleted or replaced"));
+        }
         Ok(())
     }
 
@@ -235,7 +253,12 @@ impl Pool {
     /// the disk `is_short` of room, it gives back all that is free.
     pub(super) fn shrink(&self, delay: Duration, is_short: bool) -> Result<()> {
         let obsolete = std::mem::take(&mut self.free().obsolete);
-        obsolete.into_iter().try_for_each(|(path, _file)| self.vfs.remove_file(&path))?;
+        for (path, _file) in obsolete {
+            match self.vfs.remove_file(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                removed => removed?,
+            }
+        }
 
         // The log and other programs cannot use spare extents, so those dwindle as the disk fills.
         let affordable = self.vfs.free_bytes(&self.dir)? / 2 / self.extent_bytes;
@@ -352,20 +375,16 @@ impl RunFile {
         assert!(self.heir.set((count, Arc::clone(heir))).is_ok(), "a run is cut once");
     }
 
-    /// The file and the place in it of the byte at `offset`, and how many of the `len` bytes from
-    /// there lie together.
+    /// The place in its file of the byte at `offset`, and how many of the `len` bytes from there lie together.
     #[inline]
-    fn locate(&self, offset: u64, len: usize) -> (&dyn File, u64, usize) {
-        let list = match &self.place {
-            Place::Extents { list, .. } => list,
-            Place::OwnFile(_, file) => return (&**file, offset, len),
-        };
+    fn locate(&self, offset: u64, len: usize) -> (u64, usize) {
+        let Place::Extents { list, .. } = &self.place else { return (offset, len) };
         let size = self.pool.extent_bytes;
         let (first, within) = ((offset / size) as usize, offset % size);
         let touched = &list[first..first + (within + len as u64).div_ceil(size) as usize];
         let range = ranges_of(touched).next().expect("a read or a write is not empty");
         let together = (range.len() as u64 * size - within).min(len as u64);
-        (self.pool.file(), u64::from(range.start) * size + within, together as usize)
+        (u64::from(range.start) * size + within, together as usize)
     }
 
     /// Starts to load what [`Self::read`] needs in order to find the byte at `offset`.
@@ -376,9 +395,41 @@ impl RunFile {
 
     /// Fills `buffer` from `offset` on. Returns false instead if it gave up.
     pub(super) fn read(&self, buffer: &mut [u8], offset: u64, on_miss: OnMiss) -> Result<bool> {
+        let file = match &self.place {
+            Place::Extents { .. } => self.pool.file(),
+            Place::OwnFile(_, file) => &**file,
+        };
+        self.read_from(file, buffer, offset, on_miss)
+    }
+
+    /// Opens its file as the next start would find it: by its name, and past the page cache.
+    pub(super) fn open_on_disk(&self) -> Result<Box<dyn File>> {
+        let path = match &self.place {
+            Place::Extents { .. } => &self.pool.dir.join(FILE),
+            Place::OwnFile(path, _) => path,
+        };
+        let file = open_if_there(&*self.pool.vfs, path, Open::Uncached)?;
+        file.ok_or_else(|| Error::corrupt(format!("{} is missing", path.display())))
+    }
+
+    /// Has compaction rewrite it. The damage `is_hidden` if [`Self::read`] does not meet it.
+    pub(super) fn mark_damaged(&self, is_hidden: bool) {
+        self.pool.hidden_damage.fetch_add(is_hidden.into(), Relaxed);
+        self.is_damaged.store(true, Relaxed);
+    }
+
+    /// As [`Self::read`], through this opening of its file.
+    #[inline]
+    pub(super) fn read_from(
+        &self,
+        file: &dyn File,
+        buffer: &mut [u8],
+        offset: u64,
+        on_miss: OnMiss,
+    ) -> Result<bool> {
         let (mut done, mut is_whole) = (0, true);
         while done < buffer.len() {
-            let (file, place, len) = self.locate(offset + done as u64, buffer.len() - done);
+            let (place, len) = self.locate(offset + done as u64, buffer.len() - done);
             let piece = &mut buffer[done..done + len];
             let was_read = match on_miss {
                 OnMiss::Wait => self
@@ -422,9 +473,9 @@ impl RunFile {
         let start = list.len() as u64 * size;
         list.extend((0..(bytes.len() as u64).div_ceil(size)).map(|_| free.allocate(may_reuse)));
         drop(free);
-        let (mut done, mut written) = (0, Vec::new());
+        let (file, mut done, mut written) = (self.pool.file(), 0, Vec::new());
         while done < bytes.len() {
-            let (file, place, len) = self.locate(start + done as u64, bytes.len() - done);
+            let (place, len) = self.locate(start + done as u64, bytes.len() - done);
             self.pool.writes.time(|| file.write_all_at(&bytes[done..done + len], place))?;
             written.push(place..place + len as u64);
             done += len;

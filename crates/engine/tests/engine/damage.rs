@@ -314,3 +314,44 @@ fn a_bad_sector_is_damage() {
     disk.spoil(&Path::new(DIR).join("manifest"), 0);
     assert!(Lsm::new(disk.vfs()).open(DIR.as_ref(), hasher()).is_err_and(is_damage));
 }
+
+/// A copy has each run in a file of its own, and the store has them in its pool.
+#[test]
+fn damage_that_only_the_disk_has_is_found_and_mended_from_memory() {
+    for (dir, is_deleted) in [(DIR, false), (COPY, false), (COPY, true)] {
+        let (disk, rng) = (SimDisk::new(1), &mut seeded());
+        let source = placed::open(&disk, TINY);
+        placed::checkpoint(&*source, 0..1, || placed::members(0..100, Some(100), rng));
+        copy(&source.export().unwrap(), &*disk.vfs(), COPY.as_ref()).unwrap();
+        let (name, state) = (runs_of(&*source).remove(0).name, state_of(&*source).unwrap());
+        drop(source);
+        let backend = |disk: &SimDisk| Lsm::with_tuning(disk.vfs(), TINY);
+        let engine = backend(&disk).open(dir.as_ref(), hasher()).unwrap();
+
+        let path = Path::new(dir).join(if dir == DIR { "pool" } else { &name });
+        if is_deleted {
+            disk.vfs().remove_file(&path).unwrap()
+        } else {
+            disk.rot(&path, 50)
+        }
+        let as_copy = backend(&disk).open_read_only(dir.as_ref(), hasher());
+        assert!(as_copy.and_then(|copy| state_of(&*copy)).is_err_and(is_damage), "{path:?}");
+        assert_eq!(damaged_files(&*engine), [name]);
+        assert!(engine.stats().hidden_damage > 0);
+        compact_all(&*engine, false).unwrap();
+
+        let disk = disk.restart(Restart::PowerLoss { survival: 0.0 });
+        let engine = backend(&disk).open(dir.as_ref(), hasher()).unwrap();
+        assert!(damaged_files(&*engine).is_empty() && state_of(&*engine).unwrap() == state);
+    }
+}
+
+#[test]
+fn no_checkpoint_is_saved_in_a_pool_that_has_been_deleted() {
+    let disk = SimDisk::new(1);
+    let engine = placed::open(&disk, TINY);
+    disk.vfs().remove_file(POOL.as_ref()).unwrap();
+    let objects = placed::members(0..100, Some(100), &mut seeded());
+    let change = Change { key: placed::key_in(0), clears: false, objects };
+    assert!(ingest(&*engine, &[change], 1, false, true).is_err_and(is_damage));
+}

@@ -1,6 +1,7 @@
 //! Digests of the state in the engine: of one range of hashes for the scrub, and of all for `verify`.
 
 use std::ops::{ControlFlow, Range};
+use std::sync::atomic::Ordering;
 
 use abreast_engine::{Engine, Snapshot, hashes_of};
 use abreast_log::Mark;
@@ -22,9 +23,13 @@ pub(crate) fn verify(
 ) {
     let pulse = store.underway.begin_reading(mark.position);
     let pace = |_| store.check_open().inspect(|()| pulse.beat());
+    let hidden_damage = engine.stats().hidden_damage;
     let digest =
         in_shares(|hashes| digest_and_compare(store, engine, (&*snapshot, mark), hashes, &pace));
     drop(snapshot);
+    if engine.stats().hidden_damage > hidden_damage {
+        store.rot_found_at.fetch_max(mark.position.0, Ordering::SeqCst);
+    }
     match digest {
         Ok(digest) => (store.on_event)(Event::Verified { mark, digest }),
         Err(error) => store.report(error),

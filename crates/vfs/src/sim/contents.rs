@@ -20,6 +20,8 @@ pub(super) struct Contents {
     unsynced: Vec<Edit>,
     /// The numbers of the blocks that take no room: those that were punched, or that a write skipped.
     holes: BTreeSet<usize>,
+    /// The bytes whose lowest bit has flipped in `durable` alone.
+    rotten: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -31,6 +33,16 @@ pub(super) enum Edit {
 impl Contents {
     pub(super) fn visible(&self) -> &[u8] {
         &self.visible
+    }
+
+    pub(super) fn rot(&mut self, offset: usize) {
+        assert!(self.rotten.insert(offset), "a byte rots once");
+        Arc::make_mut(&mut self.durable)[offset] ^= 1;
+    }
+
+    /// Turns the visible `bytes` from `offset` on into those that the disk has.
+    pub(super) fn show_rot(&self, bytes: &mut [u8], offset: usize) {
+        self.rotten.range(offset..offset + bytes.len()).for_each(|at| bytes[at - offset] ^= 1);
     }
 
     /// The room that it takes on the disk.
@@ -69,6 +81,10 @@ impl Contents {
             Edit::Resize(size) => size / BLOCK..usize::MAX,
         };
         self.holes.retain(|block| !filled.contains(block));
+        self.rotten.retain(|at| match &edit {
+            Edit::Write { offset, bytes } => !(*offset..offset + bytes.len()).contains(at),
+            Edit::Resize(size) => at < size,
+        });
         edit.apply(Arc::make_mut(&mut self.visible));
         self.unsynced.push(edit);
     }
@@ -92,6 +108,7 @@ impl Contents {
     /// From now on, readers see what the disk has.
     pub(super) fn drop_cache(&mut self) {
         self.visible = Arc::clone(&self.durable);
+        self.rotten.clear();
         // A punch that was lost has freed nothing.
         self.holes.retain(|block| self.visible.chunks(BLOCK).nth(*block) == Some(&[0; BLOCK]));
     }

@@ -40,7 +40,7 @@ impl SimFile {
     }
 
     fn edit(&self, state: &mut State, edit: Edit) {
-        assert_ne!(self.how, Open::Read, "{} is open for reading only", self.path.display());
+        assert!(self.how.writes(), "{} is open for reading only", self.path.display());
         state.contents(self.inode).0.edit(edit);
     }
 
@@ -65,6 +65,9 @@ impl File for SimFile {
         }
         let bytes = state.contents(self.inode).0.visible().get(range);
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+        if self.how == Open::Uncached {
+            state.contents(self.inode).0.show_rot(buffer, offset as usize);
+        }
         Ok(())
     }
 

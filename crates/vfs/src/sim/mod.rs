@@ -105,6 +105,14 @@ impl SimDisk {
         state.bad_sectors.push((inode, offset as usize / crate::BLOCK));
     }
 
+    /// Flips a bit of a synced byte under the page cache. Only [`Open::Uncached`] shows that, until
+    /// the power is lost.
+    pub fn rot(&self, path: &Path, offset: u64) {
+        let mut state = self.state.lock();
+        let inode = state.names.find(path).expect("the file exists");
+        state.contents(inode).0.rot(offset as usize);
+    }
+
     /// The operation that the injected fault struck, if it has come to that.
     pub fn struck(&self) -> Option<String> {
         self.state.lock().struck.clone()
@@ -142,7 +150,7 @@ impl SimDisk {
 impl Vfs for SimDisk {
     fn open(&self, path: &Path, how: Open) -> io::Result<Box<dyn File>> {
         let creates = |state: &State| {
-            how == Open::CreateNew || (how != Open::Read && state.names.find(path).is_err())
+            how == Open::CreateNew || (how.writes() && state.names.find(path).is_err())
         };
         let access = if creates(&self.state.lock()) { Access::Change } else { Access::Read };
         let mut state = self.begin(access, "open", path)?;
