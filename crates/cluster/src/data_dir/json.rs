@@ -20,15 +20,21 @@ pub(super) fn read_json<T: DeserializeOwned>(
     vfs: &Arc<dyn Vfs>,
     path: &Path,
 ) -> Result<Option<T>, Error> {
+    let parse = |json: Vec<u8>| serde_json::from_slice(&json).map_err(|_| damaged(path));
+    read_bytes(vfs, path)?.map_or(Ok(None), parse)
+}
+
+/// None if the file is missing, and [`Error::Format`] if it has a bad sector.
+pub(super) fn read_bytes(vfs: &Arc<dyn Vfs>, path: &Path) -> Result<Option<Vec<u8>>, Error> {
     match vfs.read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) if abreast_vfs::is_bad_sector(&error) => {
-            Err(Error::Format(path.display().to_string()))
-        }
-        read => {
-            serde_json::from_slice(&read?).map_err(|_| Error::Format(path.display().to_string()))
-        }
+        Err(error) if abreast_vfs::is_bad_sector(&error) => Err(damaged(path)),
+        read => Ok(Some(read?)),
     }
+}
+
+fn damaged(path: &Path) -> Error {
+    Error::Format(path.display().to_string())
 }
 
 /// None if the file is missing or damaged.

@@ -181,7 +181,7 @@ impl DataDir {
 
     /// None unless the log has been begun anew beyond the store.
     pub(crate) fn way_back(&self) -> Result<Option<WayBack>, Error> {
-        let file = self.read_note::<Option<(WayBack, u64)>>(WAY_BACK)?.flatten();
+        let file = read_unless_damaged::<(WayBack, u64)>(&self.vfs, &self.store().join(WAY_BACK))?;
         Ok(file.filter(|(way, checksum)| *checksum == checksum_of(way)).map(|(way, _)| way))
     }
 

@@ -5,6 +5,7 @@ pub(crate) mod format;
 mod json;
 mod label;
 mod log_loss;
+mod note;
 mod recognize;
 mod seen;
 mod store;
@@ -16,10 +17,8 @@ use std::sync::{Arc, OnceLock};
 use abreast_replication::{Config, Name};
 use abreast_vfs::{File, Open, TempDir, Vfs};
 use abreast_view::HashSecret;
-use serde::de::DeserializeOwned;
 
 pub(crate) use self::config_copy::Remains;
-use self::json::read_unless_damaged;
 pub(crate) use self::json::write_json;
 use self::label::Label;
 pub(crate) use self::log_loss::{Extent, Loss, Restoration, WayBack};
@@ -138,11 +137,6 @@ impl DataDir {
     /// An empty folder on the same disk, which is deleted when dropped, or at the next start.
     pub(crate) fn scratch(&self) -> io::Result<TempDir> {
         TempDir::new_in(&self.vfs, &self.dir.join(SCRATCH))
-    }
-
-    /// Reads a file about the store that the node can do without. None if it is missing or damaged.
-    fn read_note<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
-        read_unless_damaged(&self.vfs, &self.store().join(name))
     }
 
     fn keep(&self, entry: &str) -> io::Result<()> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use abreast_vfs::Vfs;
 
 use super::{
-    CONDEMNED, CONFIG_COPY, COVERAGE, DAMAGED_LOG, HEALTH, KEPT, LINEAGE, LOCK, LOG, LOSS,
+    CASE, CONDEMNED, CONFIG_COPY, COVERAGE, DAMAGED_LOG, HEALTH, KEPT, LINEAGE, LOCK, LOG, LOSS,
     NEW_STORE, OWNER, RESTORED, SCRATCH, SEEN, STORE, VERDICT, WAY_BACK, names_in,
 };
 use crate::balancer;
@@ -54,7 +54,7 @@ pub(super) fn strange_entry(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option
 
 /// Whether a store has files of this name, or writes drafts under it.
 fn is_store_file(name: &str) -> bool {
-    let known = ["manifest", "pool", HEALTH, VERDICT, LINEAGE, COVERAGE, WAY_BACK, CONDEMNED];
+    let known = ["manifest", "pool", HEALTH, VERDICT, LINEAGE, COVERAGE, CASE, WAY_BACK, CONDEMNED];
     let is_draft_of = |file: &&str| Path::new(file).with_extension("new") == Path::new(name);
     let is_id = |id: &str| id.len() >= 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
     let is_run = name.split('.').next().is_some_and(is_id);

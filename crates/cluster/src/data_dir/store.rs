@@ -6,13 +6,32 @@ use std::sync::Arc;
 
 use abreast_replication::{Name, StoreHealth};
 use abreast_vfs::{TempDir, Vfs};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::json::{read_json, write_json};
+use super::note::{self, Note};
 use super::{CASE, CONDEMNED, COVERAGE, DataDir, HEALTH, KEPT, LINEAGE, NEW_STORE, STORE, VERDICT};
 use crate::Error;
 use crate::digests::{Case, Coverage, Lineage, Verdict};
 
 impl DataDir {
+    /// Reads a note as the store is opened, and gives it a checksum if it has none.
+    fn take_up_note<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+    ) -> Result<Option<T>, Error> {
+        let path = self.store().join(name);
+        let Some(Note { value, has_checksum }) = note::read(&self.vfs, &path)? else {
+            return Ok(None);
+        };
+        if !has_checksum {
+            note::write(&self.vfs, &path, &value)?;
+        }
+        Ok(Some(value))
+    }
+
+    /// It needs no checksum, since no flipped bit turns one of its three words into another.
     pub(crate) fn health(&self) -> Result<StoreHealth, Error> {
         match read_json(&self.vfs, &self.store().join(HEALTH)) {
             // The verdict is lost, and a rebuild is right whatever it was.
@@ -27,19 +46,21 @@ impl DataDir {
 
     /// The operator's verdict that has condemned the store, if one has.
     pub(crate) fn verdict(&self) -> Result<Option<Verdict>, Error> {
-        let verdict = self.read_note::<Option<Verdict>>(VERDICT)?.flatten();
-        Ok(if self.health()? == StoreHealth::Wrong { verdict } else { None })
+        if self.health()? != StoreHealth::Wrong {
+            return Ok(None);
+        }
+        Ok(note::read(&self.vfs, &self.store().join(VERDICT))?.and_then(|note| note.value))
     }
 
     /// It comes before [`set_health`](Self::set_health), so that no crash leaves a condemned store
     /// without its verdict.
     pub(crate) fn set_verdict(&self, verdict: Option<&Verdict>) -> io::Result<()> {
-        write_json(&self.vfs, &self.store().join(VERDICT), &verdict)
+        note::write(&self.vfs, &self.store().join(VERDICT), &verdict)
     }
 
     /// Where the store came from. A store with no record of that begins a lineage of its own.
     pub(crate) fn lineage(&self, member: Name) -> Result<Lineage, Error> {
-        if let Some(lineage) = self.read_note(LINEAGE)? {
+        if let Some(lineage) = self.take_up_note(LINEAGE)? {
             return Ok(lineage);
         }
         let lineage = Lineage::root(member);
@@ -49,25 +70,25 @@ impl DataDir {
 
     /// Records the lineage of the store in `dir`, which may be a checkpoint yet to be installed.
     pub(crate) fn set_lineage(&self, dir: &Path, lineage: &Lineage) -> io::Result<()> {
-        write_json(&self.vfs, &dir.join(LINEAGE), lineage)
+        note::write(&self.vfs, &dir.join(LINEAGE), lineage)
     }
 
     pub(crate) fn coverage(&self) -> Result<Coverage, Error> {
-        Ok(self.read_note(COVERAGE)?.unwrap_or_default())
+        Ok(self.take_up_note(COVERAGE)?.unwrap_or_default())
     }
 
     /// It writes through `vfs`, since the folder's own waits for room on a full disk.
     pub(crate) fn set_coverage(&self, vfs: &Arc<dyn Vfs>, coverage: &Coverage) -> io::Result<()> {
-        write_json(vfs, &self.store().join(COVERAGE), coverage)
+        note::write(vfs, &self.store().join(COVERAGE), coverage)
     }
 
     pub(crate) fn case(&self) -> Result<Case, Error> {
-        Ok(self.read_note(CASE)?.unwrap_or_default())
+        Ok(self.take_up_note(CASE)?.filter(Case::is_possible).unwrap_or_default())
     }
 
     /// For the store in `dir`, as [`Self::set_lineage`], and through `vfs`, as [`Self::set_coverage`].
     pub(crate) fn set_case(&self, vfs: &Arc<dyn Vfs>, dir: &Path, case: &Case) -> io::Result<()> {
-        write_json(vfs, &dir.join(CASE), case)
+        note::write(vfs, &dir.join(CASE), case)
     }
 
     /// Puts a synced checkpoint in the place of the store, which must be closed. After the first

@@ -29,6 +29,11 @@ pub(crate) struct Case {
 }
 
 impl Case {
+    /// False of one that was damaged before it had a checksum, as far as that shows.
+    pub(crate) fn is_possible(&self) -> bool {
+        self.ruling.is_possible()
+    }
+
     /// A vote on some keys takes the place of every earlier one on them.
     pub(super) fn note_vote(&mut self, position: Position, slice: Slice, has_lost: bool) {
         let what_is_left = |(at, old): (Position, Slice)| {

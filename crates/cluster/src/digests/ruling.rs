@@ -18,6 +18,11 @@ pub(crate) struct Ruling {
 }
 
 impl Ruling {
+    /// Every ruling has judged somebody. A node of 0.3 passes on whatever its disk says.
+    pub(super) fn is_possible(&self) -> bool {
+        self.number == 0 || !self.judged.is_empty()
+    }
+
     /// The time of day orders it after any that its maker has not heard of.
     pub(crate) fn next(&self, judged: Vec<Name>, now_ms: u64) -> Self {
         Self { number: now_ms.max(self.number + 1), judged }
@@ -27,7 +32,7 @@ impl Ruling {
 impl Digests {
     /// The last one that this node has heard of.
     pub(crate) fn last_ruling(&self) -> &Ruling {
-        let heard = self.others.values().map(|other| &other.ruling);
+        let heard = self.others.values().map(|other| &other.ruling).filter(|it| it.is_possible());
         heard.fold(&self.case.ruling, |last, it| if it.number > last.number { it } else { last })
     }
 
