@@ -1,6 +1,6 @@
 //! `abreast node`.
 
-use std::io::Write;
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use rustix::net::sockopt;
 
-use crate::logging::Logging;
+use crate::logging::{self, Logging};
 use crate::reload::Reloader;
 use crate::security::{Coordinator, Ports, Security};
 use crate::{allocator, machine, repair, resident};
@@ -136,14 +136,17 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     abort_on_panic();
     let structured = args.logging.is_structured();
     let started = Instant::now();
-    let Err(error) = serve(args) else { return Ok(ExitCode::SUCCESS) };
+    let Err(error) = serve(args) else {
+        logging::flush();
+        return Ok(ExitCode::SUCCESS);
+    };
     let error = repair::restart_if_it_helps(error, started.elapsed());
     if structured {
         tracing::error!("{error:#}");
     } else {
-        // The failure may be that this cannot be written.
-        _ = writeln!(std::io::stderr(), "abreast: {error:#}");
+        logging::write_plainly(format_args!("abreast: {error:#}"));
     }
+    logging::flush();
     machine::exit_at_once()
 }
 
@@ -278,10 +281,14 @@ fn listen(address: &str) -> anyhow::Result<TcpListener> {
 
 /// A thread that panics may leave a write half installed. A stopped node is better than a wrong one.
 fn abort_on_panic() {
-    let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         repair::yield_to_restart();
-        report(panic);
+        let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+        logging::write_plainly(format_args!("thread '{}' {panic}", thread.name().unwrap_or("?")));
+        if backtrace.status() == BacktraceStatus::Captured {
+            logging::write_plainly(backtrace);
+        }
+        logging::flush();
         std::process::abort();
     }));
 }

@@ -59,6 +59,7 @@ fn restart(error: anyhow::Error, restarts_for_damage: Option<u32>) -> anyhow::Er
     program.arg0(words.next().unwrap_or_default()).args(words);
     program.envs(restarts_for_damage.map(|count| (RESTARTS, count.to_string())));
     let _replacing = REPLACING.lock();
+    crate::logging::flush();
     let failure = program.exec();
     error.context(format!("cannot start again ({failure})"))
 }

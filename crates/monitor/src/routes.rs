@@ -69,12 +69,21 @@ fn check(test: fn(&Watched) -> Result<(), String>) -> MethodRouter<Watched> {
 }
 
 impl Watched {
+    fn answers_clients(&self) -> Result<(), &'static str> {
+        match self.node.are_clients_stuck() {
+            true => Err("a thread that serves clients is stuck"),
+            false => Ok(()),
+        }
+    }
+
     fn is_alive(&self) -> Result<(), String> {
+        self.answers_clients()?;
         let silence = self.history.lock().reported_at.elapsed();
         if silence < STUCK_AFTER { Ok(()) } else { Err(format!("stuck for {silence:.0?}")) }
     }
 
     fn service(&self) -> Result<Arc<abreast_cluster::Service>, &'static str> {
+        self.answers_clients()?;
         self.node.service().ok_or("this node is loading, is being rebuilt or has diverged")
     }
 

@@ -5,6 +5,7 @@ mod lock;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use abreast_log::{Batch, Draft, Epoch, EpochId, Mark, Position};
@@ -389,7 +390,10 @@ impl Driver {
     fn tick(&mut self, shared: &Arc<Shared>) {
         self.update_clock(shared);
         let readable = Input::Readable(self.store.published());
-        let pace = Input::StorePace(self.store_pace(shared.options.tuning.timing));
+        let pace = Input::StorePace(match shared.events.are_clients_stuck.load(Relaxed) {
+            true => StorePace::Blocking,
+            false => self.store_pace(shared.options.tuning.timing),
+        });
         let failure = shared.has_failed().then_some(Input::DiskFailed);
         for input in failure.into_iter().chain([readable, pace, Input::Tick]) {
             self.machine.handle(clock::now(), input);

@@ -7,6 +7,7 @@ pub(crate) mod sensors;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use abreast_log::{EpochId, Mark, Position};
@@ -225,6 +226,16 @@ impl Node {
     /// Sets what every member's status says of this node's certificates and reloaded files.
     pub fn set_security_health(&self, health: abreast_security::SecurityHealth) {
         *self.shared.security.lock() = health;
+    }
+
+    /// Whether a thread that serves clients is stuck. To a leader that is like a read of its store that hangs.
+    pub fn are_clients_stuck(&self) -> bool {
+        self.shared.events.are_clients_stuck.load(Relaxed)
+    }
+
+    /// The server says what [`Self::are_clients_stuck`] is to give.
+    pub fn set_clients_stuck(&self, are_stuck: bool) {
+        self.shared.events.are_clients_stuck.store(are_stuck, Relaxed);
     }
 
     /// Notes that a load balancer is being told that this node is the primary.

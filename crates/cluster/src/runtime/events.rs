@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use abreast_replication::Name;
 use abreast_store::{Event, Store};
@@ -20,6 +21,8 @@ use crate::{Error, Options};
 pub(crate) struct Events {
     pub(crate) services: Services,
     pub(crate) digests: Mutex<Digests>,
+    /// See [`Node::are_clients_stuck`](crate::Node::are_clients_stuck).
+    pub(crate) are_clients_stuck: AtomicBool,
     /// The first fatal error.
     pub(crate) failure: watch::Sender<Option<Error>>,
 }

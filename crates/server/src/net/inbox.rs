@@ -1,7 +1,7 @@
 //! How other threads reach a worker: they give it connections, and wake those that it has.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Wake, Waker};
 
 use parking_lot::Mutex;
@@ -14,6 +14,8 @@ pub(crate) struct Inbox {
     bell: mio::Waker,
     /// The worker has nothing to do, and is in that wait.
     pub(super) is_asleep: AtomicBool,
+    /// It grows with each round of the worker, and with each group that it visits.
+    pub(super) steps: AtomicU64,
 }
 
 #[derive(Default)]
@@ -26,7 +28,12 @@ pub(super) struct Mail {
 
 impl Inbox {
     pub(super) fn new(bell: mio::Waker) -> Arc<Self> {
-        Arc::new(Self { mail: Mutex::default(), bell, is_asleep: false.into() })
+        Arc::new(Self { mail: Mutex::default(), bell, is_asleep: false.into(), steps: 0.into() })
+    }
+
+    /// Only the worker calls this.
+    pub(super) fn count_step(&self) {
+        self.steps.store(self.steps.load(Relaxed) + 1, Relaxed);
     }
 
     pub(super) fn hand_over(&self, connection: Connection) {

@@ -11,4 +11,5 @@ mod inbox;
 mod state;
 mod stream;
 mod wait_list;
+mod watchdog;
 pub(crate) mod worker;

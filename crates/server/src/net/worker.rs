@@ -23,11 +23,11 @@ use crate::Server;
 use crate::client::input::MAX_SPARES;
 use crate::client::memory::MANY_CONNECTIONS;
 use crate::net::balance::{Balancer, PERIOD, Transfer};
-use crate::net::coalesce;
 use crate::net::commit_watch::CommitWatch;
 use crate::net::connection::{Connection, Next, Visit};
 use crate::net::inbox::Inbox;
 use crate::net::wait_list::WaitList;
+use crate::net::{coalesce, watchdog};
 
 /// Threads that may block take several megabytes each of the allocator's memory, so a node has one
 /// for each this much of `--memory`, and between 2 and 32 for each worker.
@@ -72,6 +72,7 @@ pub(crate) fn start(server: &Arc<Server>, count: usize) -> io::Result<Vec<Arc<In
         let worker = Worker::new(team.clone(), number, poll, CommitWatch::new(server.node.clone()));
         std::thread::Builder::new().name("clients".into()).spawn(move || worker.run())?;
     }
+    watchdog::start(server.node.clone(), team.inboxes.clone())?;
     Ok(team.inboxes.clone())
 }
 
@@ -128,16 +129,19 @@ impl Worker {
     fn run(mut self) {
         let team = self.team.clone();
         let _runtime = team.runtime.enter();
-        let waker = Waker::from(team.inboxes[self.number].clone());
+        let inbox = &team.inboxes[self.number];
+        let waker = Waker::from(inbox.clone());
         let (mut events, mut round) = (Events::with_capacity(MAX_EVENTS), Vec::new());
         loop {
             self.wait(&mut events, &waker);
+            inbox.count_step();
             let began = Instant::now();
             self.take_events(&events, began);
             std::mem::swap(&mut round, &mut self.slots.ready);
             let (mut due, mut now) = (round.drain(..), began);
             while due.len() > 0 {
                 self.visit_group(&mut due, now);
+                inbox.count_step();
                 self.follow_commits();
                 now = Instant::now();
             }

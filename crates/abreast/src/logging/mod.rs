@@ -1,9 +1,16 @@
 //! A node's log, on standard error.
 
+mod outlet;
+
 use std::io::{IsTerminal, stderr};
 
 use anyhow::Context;
 use tracing_subscriber::EnvFilter;
+
+use self::outlet::Outlet;
+
+/// All that a node writes to standard error goes through this.
+static STDERR: Outlet = Outlet::new();
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Logging {
@@ -30,8 +37,12 @@ enum Format {
 impl Logging {
     pub(crate) fn start(&self) -> anyhow::Result<()> {
         let filter = EnvFilter::try_new(&self.log).context("--log is not a filter")?;
-        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
-        // Or a line that a full disk refuses would be reported with a panic.
+        let report = |dropped| tracing::warn!(dropped, "lines of this log were not read in time");
+        std::thread::Builder::new()
+            .name("stderr".into())
+            .spawn(move || STDERR.serve(stderr(), report))?;
+        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| &STDERR);
+        // Those would go straight to standard error.
         let logs = logs.log_internal_errors(false);
         match self.log_format {
             Format::Text => logs.with_target(false).with_ansi(stderr().is_terminal()).init(),
@@ -44,4 +55,14 @@ impl Logging {
     pub(crate) fn is_structured(&self) -> bool {
         matches!(self.log_format, Format::Json)
     }
+}
+
+/// Adds a plain line, whatever the log's format and filter.
+pub(crate) fn write_plainly(line: impl std::fmt::Display) {
+    STDERR.add(format!("{line}\n").as_bytes());
+}
+
+/// Gives the last lines a moment to be written. Call it before the process ends or is replaced.
+pub(crate) fn flush() {
+    STDERR.drain();
 }
