@@ -17,6 +17,7 @@ const MAX_SILENCE: Duration = Duration::from_secs(30);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What it takes to use a cluster's client ports.
+#[derive(Clone)]
 pub(crate) struct Access {
     pub(crate) credentials: Option<Credentials>,
     pub(crate) encrypted: bool,

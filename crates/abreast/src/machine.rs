@@ -66,6 +66,25 @@ pub(crate) fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
     })
 }
 
+/// Has a thread call `act` for each Ctrl-C or SIGTERM from now on.
+pub(crate) fn on_stop_signals(mut act: impl FnMut() + Send + 'static) -> std::io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut next = runtime.block_on(async { stop_signal() })?;
+    let listen = async move {
+        loop {
+            next.await;
+            act();
+            // `timeout` and `sudo` pass on a signal that the process group gets too.
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            next = stop_signal().expect("its handlers are in place");
+        }
+    };
+    std::thread::Builder::new()
+        .name("signals".into())
+        .spawn(move || runtime.block_on(listen))
+        .map(drop)
+}
+
 /// Hooks that rotate logs or renew certificates send these, and by default each ends a process.
 /// A node needs none of them, since it watches its files.
 #[expect(unsafe_code, reason = "the standard library cannot ignore a signal")]

@@ -80,10 +80,18 @@ impl Tls {
         self.tls.contains(&Ports::All) || self.tls.contains(&ports)
     }
 
+    pub(crate) fn authority_file(&self) -> Option<&Path> {
+        self.tls_ca.as_deref()
+    }
+
+    pub(crate) fn authority(&self) -> anyhow::Result<Option<Vec<u8>>> {
+        Ok(self.authority_file().map(read_pem).transpose()?)
+    }
+
     /// How to reach a node's client port with `credentials`.
     pub(crate) fn access(&self, credentials: Option<Credentials>) -> anyhow::Result<Access> {
         ensure!(self.tls_ca.is_none() || !self.tls.is_empty(), "--tls-ca needs --tls");
-        let authority = self.tls_ca.as_deref().map(read_pem).transpose()?;
+        let authority = self.authority()?;
         Ok(Access {
             credentials,
             encrypted: self.covers(Ports::Clients),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use abreast_security::SignIn;
+use abreast_security::{FileWatch, SignIn};
 use abreast_server::Report;
 use serde::de::DeserializeOwned;
 
@@ -36,5 +36,32 @@ impl Target {
 
     pub(crate) fn report(&self) -> anyhow::Result<Report> {
         self.access()?.report(&self.address)
+    }
+}
+
+/// The [`Access`] of a command that runs for so long that the authority or the password may be rotated.
+pub(crate) struct WatchedAccess<'a> {
+    target: &'a Target,
+    access: Access,
+    authority: FileWatch,
+    password: FileWatch,
+}
+
+impl<'a> WatchedAccess<'a> {
+    pub(crate) fn new(target: &'a Target) -> anyhow::Result<Self> {
+        let authority = FileWatch::new(target.tls.authority_file());
+        let password = FileWatch::new(target.sign_in.password_file());
+        Ok(Self { target, access: target.access()?, authority, password })
+    }
+
+    /// As the files have stood since the last call. One that cannot be used changes nothing, as on a node.
+    pub(crate) fn current(&mut self) -> &Access {
+        if let Some(Ok(authority)) = self.authority.poll(|| self.target.tls.authority()) {
+            self.access.authority = authority;
+        }
+        if let Some(Ok(credentials)) = self.password.poll(|| self.target.sign_in.credentials()) {
+            self.access.credentials = credentials;
+        }
+        &self.access
     }
 }

@@ -16,7 +16,7 @@ use crate::space::ballast::Ballast;
 use crate::{ClockTrust, ClusterClock, Moment, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
-const MAX_LAG: Duration = Duration::from_millis(1950);
+pub(crate) const MAX_LAG: Duration = Duration::from_millis(1950);
 /// How long a primary's reads wait for a lapsed lease: `MAX_LAG` less the lease.
 const RENEWAL_WAIT: Duration = Duration::from_millis(1450);
 /// A few records of this size would use up the reserve for the log.
@@ -94,6 +94,16 @@ impl Service {
     pub fn may_read(&self) -> Result<(), Unavailable> {
         self.check_current()?;
         if self.is_outvoted.load(SeqCst) { Err(Unavailable::Outvoted) } else { Ok(()) }
+    }
+
+    /// What is readable after this call has every write that was acknowledged so long before it began.
+    /// None if the node serves no reads.
+    pub(crate) fn lag(&self) -> Option<Duration> {
+        let (now, valid_until) =
+            (clock::now(), Duration::from_nanos(self.valid_until.load(SeqCst)));
+        self.may_read().ok()?;
+        let is_primary = self.sequencer.is_some();
+        Some(if is_primary { Duration::ZERO } else { (now + MAX_LAG).saturating_sub(valid_until) })
     }
 
     /// Whether a read that is [`Stale`](Unavailable::Stale) should ask again soon, and not be refused.

@@ -356,16 +356,26 @@ pub(crate) struct OpenBatch {
 }
 
 impl OpenBatch {
-    /// Sees to it that `record` will lie in one of `blocks`.
-    pub(crate) fn make_room(&mut self, record: Record<'_>, blocks: &mut BufferPool) {
-        blocks.make_room(&mut self.bytes, BatchHeader::SIZE + varint::MAX_SIZE + record.size());
+    /// Sees to it that a record of `size` bytes will lie in one of `blocks`.
+    pub(crate) fn make_room(&mut self, size: usize, blocks: &mut BufferPool) {
+        blocks.make_room(&mut self.bytes, BatchHeader::SIZE + varint::MAX_SIZE + size);
     }
 
     pub(crate) fn push(&mut self, record: Record<'_>) {
+        self.push_after(Record::default(), record);
+    }
+
+    /// Adds one record, which has the entries of `events` and then those of `record`.
+    #[inline]
+    pub(crate) fn push_after(&mut self, events: Record<'_>, record: Record<'_>) {
         if self.records == 0 {
             self.bytes.resize(BatchHeader::SIZE, 0);
         }
-        varint::encode(record.0.len() as u64, |byte| self.bytes.put_u8(byte));
+        varint::encode((events.size() + record.size()) as u64, |byte| self.bytes.put_u8(byte));
+        if events.has_events() {
+            self.bytes.put_slice(events.0);
+            self.has_events = true;
+        }
         self.bytes.put_slice(record.0);
         self.records += 1;
         self.has_events |= record.has_events();

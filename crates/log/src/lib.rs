@@ -15,6 +15,7 @@ mod position;
 mod record;
 mod sequencer;
 mod slice;
+mod true_time;
 pub mod varint;
 
 pub use batch::{Batch, BatchError, BatchHeader, Point};

@@ -9,8 +9,8 @@ use crossbeam_utils::CachePadded;
 use crate::append_buffer::AppendBuffer;
 use crate::batch::OpenBatch;
 use crate::{
-    Batch, BatchHeader, BufferPool, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals,
-    varint,
+    Batch, BatchHeader, BufferPool, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record,
+    RecordBuilder, Totals, true_time, varint,
 };
 
 /// Threads beyond this many share append buffers.
@@ -262,11 +262,19 @@ impl Sequencer {
 
     /// Takes every record appended so far, in batches, the last of which ends in `point`.
     pub fn seal(&self, point: Point) -> Vec<Batch> {
-        self.seal_with(point, usize::MAX)
+        self.seal_with(point, usize::MAX, || 0)
     }
 
     /// The same, and each batch of `huge_bytes` or more ends in a checkpoint, if in nothing more.
-    pub fn seal_with(&self, point: Point, huge_bytes: usize) -> Vec<Batch> {
+    ///
+    /// `held_until_ms` gives the last time at which the log's time was behind the clock. It is asked once
+    /// the batches are closed, and becomes the [true time](Batch::true_time_ms) of those that are earlier.
+    pub fn seal_with(
+        &self,
+        point: Point,
+        huge_bytes: usize,
+        held_until_ms: impl FnOnce() -> u64,
+    ) -> Vec<Batch> {
         let mut sealer = lock(&self.sealer);
         let ends = {
             let mut append_buffers =
@@ -278,7 +286,7 @@ impl Sequencer {
             }
             ends
         };
-        let batches = sealer.gather(&ends, point, huge_bytes);
+        let batches = sealer.gather(&ends, point, huge_bytes, held_until_ms());
         sealer.append_buffers.iter_mut().for_each(AppendBuffer::clear);
         batches
     }
@@ -343,7 +351,13 @@ impl Head {
 
 impl Sealer {
     /// Copies its append buffers into batches with these `ends`.
-    fn gather(&mut self, ends: &[Mark], point: Point, huge_bytes: usize) -> Vec<Batch> {
+    fn gather(
+        &mut self,
+        ends: &[Mark],
+        point: Point,
+        huge_bytes: usize,
+        held_until_ms: u64,
+    ) -> Vec<Batch> {
         let Some(last) = ends.last() else { return Vec::new() };
         let first = self.sealed.next().0;
         let mut records = vec![None; (last.position.0 - self.sealed.0) as usize];
@@ -352,14 +366,21 @@ impl Sealer {
         }
         let mut batches = Vec::with_capacity(ends.len());
         for end in ends {
-            for position in self.sealed.next().0..=end.position.0 {
-                let record =
-                    records[(position - first) as usize].expect("it is in some append_buffer");
-                self.batch.make_room(record, &mut self.blocks);
-                self.batch.push(record);
+            let own = &records
+                [(self.sealed.next().0 - first) as usize..=(end.position.0 - first) as usize];
+            let own = own.iter().map(|record| record.expect("it is in some append_buffer"));
+            let point = if end == last { point } else { Point::Plain };
+            // An archive begins at a point to verify. Any other batch without writes must stay one.
+            let is_stamped = end.time_ms < held_until_ms
+                && (point == Point::Verify || own.clone().any(|record| record.size() > 0));
+            let stamp = is_stamped.then(|| true_time::stamp(held_until_ms));
+            let mut stamp = stamp.as_ref().map(RecordBuilder::record);
+            for record in own {
+                let events = stamp.take().unwrap_or_default();
+                self.batch.make_room(events.size() + record.size(), &mut self.blocks);
+                self.batch.push_after(events, record);
             }
             self.sealed = end.position;
-            let point = if end == last { point } else { Point::Plain };
             let is_huge = self.batch.size() >= huge_bytes;
             let point = if is_huge { point.max(Point::Checkpoint) } else { point };
             batches.push(self.batch.take().seal(*end, point));

@@ -74,6 +74,11 @@ pub struct SignIn {
 }
 
 impl SignIn {
+    /// The file that the password is read from, if it is.
+    pub fn password_file(&self) -> Option<&Path> {
+        self.password_file.as_deref()
+    }
+
     /// None if no password is given.
     pub fn credentials(&self) -> Result<Option<Credentials>, Error> {
         match SecretText::find(self.password_file.as_deref(), "ABREAST_PASSWORD")? {

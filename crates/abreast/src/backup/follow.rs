@@ -8,40 +8,44 @@ use std::fs::{self, Permissions};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{ArchivedLog, BackupError, LogWriter, Manifest, Storage};
-use anyhow::Context;
+use anyhow::{Context, bail};
 use bytesize::ByteSize;
 
-use super::sources::Sources;
+use super::sources::{CANNOT_WRITE, Sources};
 use super::{back_up, describe};
 use crate::machine;
 use crate::migrate::report;
-use crate::target::Target;
+use crate::target::{Target, WatchedAccess};
 
 /// How often the log is fetched while the follower keeps up, and how often it is committed.
 const INTERVAL: Duration = Duration::from_millis(500);
-/// How long a follower that is told to stop goes on catching up.
-const LAST_CALL: Duration = Duration::from_secs(2);
+/// How long a follower that is told to stop waits for any node to give it log. A failover takes less.
+const LAST_CALL: Duration = Duration::from_secs(10);
+/// How often it then asks a backup that has yet to hear from its primary.
+const LAST_CALL_INTERVAL: Duration = Duration::from_millis(25);
 /// Each attempt at the copy has every node read all of its data, so there are only a few.
 const COPY_ATTEMPTS: usize = 3;
 /// The least pause between them. A backup goes on calling itself fresh for 2 s after its primary has failed.
 const COPY_PAUSE: Duration = Duration::from_secs(3);
+
+const NO_COPY: &str = "stopped before the copy was whole";
 
 enum Event {
     Copied(Box<anyhow::Result<Manifest>>),
     Stop,
 }
 
-struct Follower {
-    sources: Sources,
+struct Follower<'a> {
+    sources: Sources<'a>,
     writer: LogWriter,
 }
 
 pub(super) fn run(node: &Target, folder: &Path, rate: ByteSize) -> anyhow::Result<()> {
-    let (storage, access) = (Storage::default(), node.access()?);
+    let (storage, access) = (Storage::default(), WatchedAccess::new(node)?);
     let in_folder = || format!("cannot follow into {}", folder.display());
     match fs::create_dir(folder) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
@@ -50,34 +54,32 @@ pub(super) fn run(node: &Target, folder: &Path, rate: ByteSize) -> anyhow::Resul
     let writer = LogWriter::open(&storage, folder).with_context(in_folder)?;
     let sources = Sources::new(access, &node.address, writer.addresses());
     let (mut follower, (sender, events)) = (Follower { sources, writer }, mpsc::channel());
-    if follower.writer.copy().is_none() {
-        fs::set_permissions(folder, Permissions::from_mode(0o700)).with_context(in_folder)?;
-        while follower.writer.end().is_none() {
-            follower.catch_up(INTERVAL)?;
-        }
-    }
-    let begin_copy = |address: &str| {
-        let (access, address, folder) = (node.access()?, address.to_owned(), folder.to_owned());
-        let sender = sender.clone();
+    let stopper = sender.clone();
+    machine::on_stop_signals(move || _ = stopper.send(Event::Stop))?;
+    let begin_copy = |(access, address): (_, String)| {
+        let (folder, sender) = (folder.to_owned(), sender.clone());
         std::thread::spawn(move || {
             _ = sender.send(Event::Copied(back_up(&access, &address, &folder, rate).into()));
         });
-        anyhow::Ok(())
     };
     if follower.writer.copy().is_none() {
-        begin_copy(follower.sources.address())?;
+        fs::set_permissions(folder, Permissions::from_mode(0o700)).with_context(in_folder)?;
+        while follower.writer.end().is_none() {
+            anyhow::ensure!(events.try_recv().is_err(), NO_COPY);
+            follower.catch_up()?;
+        }
+        begin_copy(follower.sources.node());
     }
-    send_on_stop_signal(sender.clone())?;
 
     let coverage =
         |copy: &Manifest| ArchivedLog::open(&storage, folder, copy).map(|it| it.coverage);
     let (status, mut is_announced) = (report::progress("{spinner} {msg}", 0), false);
     let (mut attempts, mut next_copy) = (1, None);
     loop {
-        let has_caught_up = follower.catch_up(INTERVAL)?;
+        let has_caught_up = follower.catch_up()?;
         // The node in use is then fresh, so the cluster has a primary.
         if has_caught_up && next_copy.take_if(|due| *due <= Instant::now()).is_some() {
-            begin_copy(follower.sources.address())?;
+            begin_copy(follower.sources.node());
         }
         if let Some(copy) = follower.writer.copy() {
             status.set_message(format!("The backup covers {}.", coverage(copy)?));
@@ -106,35 +108,43 @@ pub(super) fn run(node: &Target, folder: &Path, rate: ByteSize) -> anyhow::Resul
             Err(_) => {}
         }
     }
-    follower.catch_up(LAST_CALL)?;
+    let copy = follower.writer.copy().cloned().context(NO_COPY)?;
+    let outcome = follower.fetch_the_rest(&events);
     status.finish_and_clear();
-    let copy = follower.writer.copy().context("stopped before the copy was whole")?;
-    anstream::println!("Stopped. The backup covers {}.", coverage(copy)?);
-    Ok(())
+    anstream::println!("Stopped. The backup covers {}.", coverage(&copy)?);
+    outcome.context("the backup may lack the latest writes")
 }
 
-impl Follower {
-    /// Fetches the log for about `limit` at most, and commits it. Says whether it has reached the end.
-    fn catch_up(&mut self, limit: Duration) -> anyhow::Result<bool> {
-        const CANNOT_WRITE: &str = "cannot add to the backup, which keeps all that it had";
+impl Follower<'_> {
+    /// Fetches the log for about one [`INTERVAL`] at most, and commits it. Says whether it has reached the end.
+    fn catch_up(&mut self) -> anyhow::Result<bool> {
         let (began, mut has_caught_up) = (Instant::now(), false);
-        while !has_caught_up && began.elapsed() < limit {
-            if let Some(piece) = self.sources.fetch(&self.writer)? {
-                self.writer.append(&piece).context(CANNOT_WRITE)?;
-                has_caught_up = piece.is_last() && piece.is_fresh;
-            }
+        while !has_caught_up && began.elapsed() < INTERVAL {
+            has_caught_up = self.sources.fetch(&mut self.writer)?;
         }
         self.writer.commit().context(CANNOT_WRITE)?;
         Ok(has_caught_up)
     }
-}
 
-fn send_on_stop_signal(events: Sender<Event>) -> io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let stop = runtime.block_on(async { machine::stop_signal() })?;
-    std::thread::spawn(move || {
-        runtime.block_on(stop);
-        _ = events.send(Event::Stop);
-    });
-    Ok(())
+    /// Goes on until the archive has every write that has been acknowledged so far.
+    fn fetch_the_rest(&mut self, events: &Receiver<Event>) -> anyhow::Result<()> {
+        let (stopped_at, mut was_mentioned) = (Instant::now(), false);
+        self.sources.forget_failures();
+        loop {
+            let has_caught_up = self.catch_up()?;
+            if self.sources.has_reached(stopped_at) {
+                return Ok(());
+            }
+            if let Some(failures) = self.sources.outage(LAST_CALL) {
+                bail!("no node gave the rest of the log:{failures}");
+            }
+            if !has_caught_up && !std::mem::replace(&mut was_mentioned, true) {
+                report::note("Fetching the rest of the log. Stop it again to go without.");
+            }
+            let pause = if has_caught_up { LAST_CALL_INTERVAL } else { Duration::ZERO };
+            if events.recv_timeout(pause).is_ok() {
+                bail!("it was stopped again before it had the rest of the log");
+            }
+        }
+    }
 }

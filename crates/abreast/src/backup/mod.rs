@@ -1,6 +1,7 @@
 //! `abreast backup`, `abreast check-backup` and `abreast restore`.
 
 mod follow;
+mod pace;
 mod restore;
 mod sources;
 

@@ -1,38 +1,54 @@
 //! Which node a follower fetches the log from, and when it gives up.
 //!
-//! It stays with one node until that fails or is stale, and then asks the others in turn. It waits for
-//! as long as it takes for a cluster that has gone down. It gives up only on *refusals*, which asking
-//! again will not change: a trimmed log, another history, another cluster, or a wrong password.
+//! It stays with one node until that fails, is stale or gives the log too slowly, and then asks the
+//! others in turn. It waits for as long as it takes for a cluster that has gone down. It gives up only on
+//! *refusals*, which asking again will not change: a trimmed log, another history, another cluster, a
+//! wrong password, or a certificate that it does not trust.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::error::Error;
+use std::io;
 use std::time::{Duration, Instant};
 
-use abreast_cluster::{CannotFollow, LogPiece, LogWriter};
-use anyhow::bail;
+use abreast_cluster::{CannotFollow, LogPiece, LogWriter, TimeOfDay};
+use anyhow::{Context, bail};
 use redis::{Connection, ErrorKind, RedisError, RedisResult};
 
+use super::pace::Pace;
 use crate::access::{Access, explain};
 use crate::migrate::report;
+use crate::target::WatchedAccess;
 
+pub(super) const CANNOT_WRITE: &str = "cannot add to the backup, which keeps all that it had";
 /// A node that is silent for so long may have been replaced, so the others are asked.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long no node may give the log before the user is told.
 const MENTION_AFTER: Duration = Duration::from_secs(5);
-/// How long the nodes that are away are waited for, if others refuse or none has answered yet.
+/// How long the nodes that are away are waited for, if others refuse.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-pub(super) struct Sources {
-    access: Access,
+pub(super) struct Sources<'a> {
+    access: WatchedAccess<'a>,
     /// The first is the one in use.
     addresses: VecDeque<String>,
     connection: Option<Connection>,
     /// Whether any member of the cluster has answered yet.
     has_begun: bool,
-    /// Why each node failed, and since when, if none has served since then.
+    /// Whether an earlier run has reached the cluster, so that nodes which do not answer are merely down.
+    is_resumed: bool,
+    /// Why each node failed, and since when, if none has given any log since then.
     failures: BTreeMap<String, Failure>,
     failing_since: Option<Instant>,
-    was_mentioned: bool,
+    pace: Pace,
+    /// What the user was last told, unless the follower has caught up since.
+    mentioned: Option<Trouble>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trouble {
+    Waiting,
+    Behind,
 }
 
 struct Failure {
@@ -40,40 +56,79 @@ struct Failure {
     is_refusal: bool,
 }
 
-impl Sources {
+impl<'a> Sources<'a> {
     /// Starts with `address`. The `others` are those that an earlier run has heard of.
-    pub(super) fn new(access: Access, address: &str, others: &[String]) -> Self {
-        let others = others.iter().filter(|other| *other != address).cloned();
-        let addresses = [address.to_owned()].into_iter().chain(others).collect();
-        let (connection, has_begun, failures, failing_since, was_mentioned) = Default::default();
-        Self { access, addresses, connection, has_begun, failures, failing_since, was_mentioned }
+    pub(super) fn new(access: WatchedAccess<'a>, address: &str, others: &[String]) -> Self {
+        let rest = others.iter().filter(|other| *other != address).cloned();
+        Self {
+            access,
+            addresses: [address.to_owned()].into_iter().chain(rest).collect(),
+            connection: None,
+            has_begun: false,
+            is_resumed: !others.is_empty(),
+            failures: BTreeMap::new(),
+            failing_since: None,
+            pace: Pace::new(Instant::now()),
+            mentioned: None,
+        }
     }
 
-    /// The node in use.
-    pub(super) fn address(&self) -> &str {
-        &self.addresses[0]
+    /// The node in use, and what it takes to reach it.
+    pub(super) fn node(&mut self) -> (Access, String) {
+        (self.access.current().clone(), self.addresses[0].clone())
     }
 
-    /// Asks one node for what follows the `writer`'s log. None if another node is to be asked.
-    pub(super) fn fetch(&mut self, writer: &LogWriter) -> anyhow::Result<Option<LogPiece>> {
+    /// Whether what has been fetched has every write that had been acknowledged by `moment`.
+    pub(super) fn has_reached(&self, moment: Instant) -> bool {
+        self.pace.has_reached(moment)
+    }
+
+    /// Asks one node for what follows the `writer`'s log, and appends it. Says whether that was all there is.
+    pub(super) fn fetch(&mut self, writer: &mut LogWriter) -> anyhow::Result<bool> {
         for address in writer.addresses() {
             if !self.addresses.contains(address) {
                 self.addresses.push_back(address.clone());
             }
         }
+        let asked_at = Instant::now();
         let piece = match self.ask(writer) {
             Ok(piece) => piece,
-            Err(failure) => return self.move_on(failure).map(|()| None),
+            Err(failure) => return self.move_on(failure).map(|()| false),
         };
-        if piece.is_last() && !piece.is_fresh {
-            self.move_on(Failure { why: "it is behind".to_owned(), is_refusal: false })?;
-        } else {
-            (self.failures, self.failing_since) = Default::default();
-            if std::mem::take(&mut self.was_mentioned) {
-                report::note(format!("Following {} again.", self.addresses[0]));
+        writer.append(&piece).context(CANNOT_WRITE)?;
+        let (now, end) = (Instant::now(), writer.end().expect("a piece says where the log is"));
+        let complete_at = piece.lag().and_then(|lag| asked_at.checked_sub(lag));
+        let is_slow = self.pace.note_piece(now, end.time_ms, complete_at);
+        let has_helped = complete_at.is_some() || !piece.is_empty();
+        if has_helped {
+            self.forget_failures();
+            if !self.pace.is_behind(now) {
+                self.mentioned
+                    .take()
+                    .inspect(|_| report::note(format!("Following {} again.", self.addresses[0])));
+            } else if self.mentioned.replace(Trouble::Behind) != Some(Trouble::Behind) {
+                report::note(format!("The backup is behind: it ends at {}.", TimeOfDay::of(end)));
             }
         }
-        Ok(Some(piece))
+        if is_slow || !has_helped || !piece.is_fresh {
+            self.move_on(Failure { why: "it is behind".to_owned(), is_refusal: false })?;
+        }
+        Ok(complete_at.is_some())
+    }
+
+    /// Gives every node another chance.
+    pub(super) fn forget_failures(&mut self) {
+        (self.failures, self.failing_since) = Default::default();
+    }
+
+    /// Why each node has failed, if all have, and none has given any log for so long.
+    pub(super) fn outage(&self, length: Duration) -> Option<String> {
+        let is_long = self.failing_since.is_some_and(|since| since.elapsed() > length);
+        (is_long && self.failures.len() == self.addresses.len()).then(|| self.list_failures())
+    }
+
+    fn list_failures(&self) -> String {
+        self.failures.iter().map(|(address, it)| format!("\n  {address}: {}", it.why)).collect()
     }
 
     fn ask(&mut self, writer: &LogWriter) -> Result<LogPiece, Failure> {
@@ -90,11 +145,12 @@ impl Sources {
     }
 
     fn request(&mut self, writer: &LogWriter) -> RedisResult<Vec<u8>> {
+        let access = self.access.current();
         let connection = match &mut self.connection {
             Some(connection) => connection,
             none => {
-                let mut connection = self.access.open(&self.addresses[0], Some(ANSWER_WITHIN))?;
-                self.access.sign_in(&mut connection)?;
+                let mut connection = access.open(&self.addresses[0], Some(ANSWER_WITHIN))?;
+                access.sign_in(&mut connection)?;
                 none.insert(connection)
             }
         };
@@ -104,12 +160,16 @@ impl Sources {
     }
 
     fn is_refusal(&self, error: &RedisError) -> bool {
+        let io_error = error.source().and_then(|source| source.downcast_ref::<io::Error>());
         match error.code() {
             Some("NOAUTH" | "WRONGPASS" | "NOPERM") => true,
             Some("LOADING" | "TRYAGAIN") => false,
             _ if error.kind() == ErrorKind::AuthenticationFailed => true,
-            // At the start anything else is a mistake in the command, unless a member is merely down.
-            _ => !self.has_begun && (!error.is_io_error() || self.addresses.len() == 1),
+            // That is how TLS reports a certificate that it rejects, or a port that does not speak it.
+            _ if io_error.is_some_and(|it| it.kind() == io::ErrorKind::InvalidData) => true,
+            _ if self.is_resumed => !self.has_begun && error.kind() == ErrorKind::ParseError,
+            // At the start anything else is a mistake in the command, such as a wrong address.
+            _ => !self.has_begun,
         }
     }
 
@@ -120,19 +180,19 @@ impl Sources {
         self.failures.insert(self.addresses[0].clone(), failure);
         self.addresses.rotate_left(1);
         self.connection = None;
+        self.pace.change_node();
         let waited = self.failing_since.get_or_insert_with(Instant::now).elapsed();
         let refusals = self.failures.values().filter(|failure| failure.is_refusal).count();
-        let lines = self.failures.iter().map(|(address, it)| format!("\n  {address}: {}", it.why));
-        if refusals > 0 && (is_mistake || refusals == self.addresses.len())
-            || waited > PATIENCE && (refusals > 0 || !self.has_begun)
-        {
+        if refusals > 0 && (is_mistake || refusals == self.addresses.len() || waited > PATIENCE) {
             bail!(
                 "cannot follow the log. The backup keeps all that it had.{}",
-                String::from_iter(lines)
+                self.list_failures()
             );
         }
-        if waited > MENTION_AFTER && !std::mem::replace(&mut self.was_mentioned, true) {
-            report::note(format!("Waiting for the cluster:{}", String::from_iter(lines)));
+        if waited > MENTION_AFTER
+            && self.mentioned.replace(Trouble::Waiting) != Some(Trouble::Waiting)
+        {
+            report::note(format!("Waiting for the cluster:{}", self.list_failures()));
         }
         std::thread::sleep(RETRY_INTERVAL);
         Ok(())

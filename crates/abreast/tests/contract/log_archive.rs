@@ -290,3 +290,36 @@ fn a_follower_stops_where_an_accepted_loss_has_changed_the_history_and_keeps_the
     restored.start_all();
     assert_eq!(restored.connect_primary().ask("MGET lost new"), "[1 nil]");
 }
+
+#[test]
+fn a_stopped_follower_succeeds_only_once_it_has_every_write() {
+    let mut cluster = Cluster::start(3);
+    let mut archive = Archive::following(&cluster, 2);
+    cluster.wait_acquainted();
+    archive.wait_for(position_of(&mut cluster.connect_primary(), "SET first 1"));
+    cluster.pause(2);
+    let primary = &mut cluster.connect_primary();
+    let flushes =
+        [(); 25].map(|()| [position_of(primary, "SET k 1"), position_of(primary, "FLUSHALL")][1]);
+    archive.end(Some(Signal::TERM)).success();
+    let report = archive.check().success();
+    assert!(flushes.iter().all(|it| report.contains(&format!("Record {it},"))), "{report}");
+
+    (0..3).for_each(|node| cluster.kill(node));
+    archive.start(&cluster, 2);
+    wait_until("it waits", || archive.output().contains("Waiting for the cluster"));
+    assert!(archive.end(Some(Signal::TERM)).failure().contains("may lack the latest writes"));
+}
+
+#[test]
+fn a_plain_backup_is_not_continued_from_a_cluster_that_was_restored_from_it() {
+    let (cluster, mut archive) = (Cluster::start(2), Archive::new());
+    cli(&["backup", &cluster.address(1), &archive.folder]).success();
+    let (mut restored, said) = archive.restore(&[]);
+    said.success();
+    restored.start_all();
+    archive.start(&restored, 1);
+    assert!(archive.end(None).failure().contains("another cluster"));
+    archive.start(&cluster, 1);
+    archive.wait_for(position_of(&mut cluster.connect_primary(), "SET own 1"));
+}

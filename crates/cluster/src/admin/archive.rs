@@ -32,7 +32,7 @@ use abreast_vfs::Open;
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 
-use self::coverage::{Coverage, Until};
+use self::coverage::{Coverage, TimeOfDay, Until};
 use self::log_source::CannotFollow;
 use crate::admin::{requests, verify};
 use crate::data_dir::format;
@@ -115,6 +115,12 @@ pub struct Manifest {
     /// The files cannot be read without it, so a restored cluster inherits it.
     hash_secret: HashSecret,
     files: Vec<(String, u64)>,
+    /// The id of the cluster that it was taken from. 0.3 did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    cluster: Option<u64>,
+    /// The time of the batch that ends at `mark`, if the log's time was behind that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    true_time: Option<TimeOfDay>,
 }
 
 impl Manifest {
@@ -125,13 +131,19 @@ impl Manifest {
         hash_secret: HashSecret,
         files: Vec<(String, u64)>,
     ) -> Self {
-        Self { format: level.0, mark, digest, confirmed_by, hash_secret, files }
+        let (cluster, true_time) = (None, None);
+        Self { format: level.0, mark, digest, confirmed_by, hash_secret, files, cluster, true_time }
+    }
+
+    /// It has every write that was acknowledged before this time, and none that was sent after it.
+    fn time(&self) -> TimeOfDay {
+        self.true_time.unwrap_or(TimeOfDay::of(self.mark))
     }
 
     /// Reads the manifest of the backup in `dir`.
     pub fn read(storage: &Storage, dir: &Path) -> Result<Self, BackupError> {
         let path = dir.join(MANIFEST);
-        match storage.vfs.read(&path) {
+        match storage.vfs.read_uncached(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err(BackupError::Unfinished),
             json => Self::decode(&json?, path.display()),
         }
@@ -247,7 +259,10 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
         let exported = tokio::time::timeout(CHECKPOINT_LIMIT, exporting).await;
         let exported = exported.map_err(|_| BackupError::NoCheckpoint)?;
         let Export { mark, files } = exported.map_err(io::Error::other)??;
-        if point == mark.into() && is_same_store() {
+        if point == mark.into()
+            && is_same_store()
+            && let Some(time) = time_of_batch(shared, mark).await
+        {
             let verification = verify::gather_digests(shared, point).await;
             if !is_same_store() {
                 continue;
@@ -267,10 +282,19 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
             let level = level_in_use(shared).await;
             let manifest =
                 Manifest::new(level, (mark, digest), confirmed_by, shared.hash_secret, sizes);
-            return Ok(Archive { manifest, files });
+            let cluster = Some(shared.identity.cluster);
+            let true_time = Some(time).filter(|time| *time != manifest.time());
+            return Ok(Archive { manifest: Manifest { cluster, true_time, ..manifest }, files });
         }
     }
     Err(BackupError::NoCheckpoint)
+}
+
+/// The time of the batch that ends at `mark`, unless the log has lost it.
+async fn time_of_batch(shared: &Shared, mark: Mark) -> Option<TimeOfDay> {
+    let log = Arc::clone(&shared.tail.log);
+    let read = tokio::task::spawn_blocking(move || log.read_past(Position(mark.position.0 - 1)));
+    read.await.ok()?.ok()?.first().map(TimeOfDay::of_batch)
 }
 
 /// A level at least as new as all that has been logged. During an upgrade the log may bring newer

@@ -21,6 +21,8 @@ pub struct ClusterClock {
     agreement: Mutex<Agreement>,
     /// A copy of the agreement's, behind a sequence lock: requests read it, and write nothing.
     estimate: AtomicCell<Estimate>,
+    /// The last time at which an earlier estimate held the log's time back. It goes with `agreement`.
+    held_until: AtomicI64,
     pauses: PauseWatch,
     /// When the latest request came that has waited for a check. It only rises.
     wanted: AtomicI64,
@@ -51,6 +53,7 @@ impl ClusterClock {
         Self {
             estimate: agreement.estimate().into(),
             agreement: agreement.into(),
+            held_until: 0.into(),
             pauses: PauseWatch::new(),
             wanted: Micros::MIN.into(),
             on_heard: Notify::new(),
@@ -68,6 +71,21 @@ impl ClusterClock {
     #[inline]
     pub(crate) fn estimate_ms(&self) -> u64 {
         to_ms(self.estimate.load().best(monotonic()))
+    }
+
+    /// The last time, up to the present, at which [`Self::now_ms`] was behind [`Self::estimate_ms`].
+    pub(crate) fn held_until_ms(&self) -> u64 {
+        let agreement = self.agreement.lock();
+        let (estimate, now) = (agreement.estimate(), monotonic());
+        self.note_hold(estimate, now);
+        // The clock may have been corrected since.
+        to_ms(self.held_until.load(Ordering::Relaxed).min(estimate.best(now)))
+    }
+
+    fn note_hold(&self, estimate: Estimate, now: Micros) {
+        if estimate.log_time(now) < estimate.best(now) {
+            self.held_until.store(estimate.best(now), Ordering::Relaxed);
+        }
     }
 
     /// The time since 1970.
@@ -152,7 +170,7 @@ impl ClusterClock {
     fn change(&self, change: impl FnOnce(&mut Agreement, LocalClocks)) {
         let mut agreement = self.agreement.lock();
         change(&mut agreement, local_clocks());
-        self.estimate.store(agreement.estimate());
+        self.note_hold(self.estimate.swap(agreement.estimate()), monotonic());
     }
 }
 

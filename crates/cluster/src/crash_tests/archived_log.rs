@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use abreast_log::{Batch, Mark, Point, Position, Record};
+use abreast_log::{Batch, Draft, Mark, Point, Position, Record, Sequencer};
 use abreast_vfs::sim::{Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
 use abreast_vfs::{Open, Vfs};
 
@@ -35,6 +35,7 @@ fn piece(after: u64, batches: Vec<Batch>) -> LogPiece {
         addresses: Vec::new(),
         after: Ok(mark(after)),
         complete_at: None,
+        lag: None,
         is_fresh: true,
         batches,
     }
@@ -226,4 +227,62 @@ fn a_follower_takes_nothing_but_the_next_records_of_its_own_cluster() {
     assert_eq!(writer.check(&LogPiece { cluster: 2, ..from(3) }), Err(CannotFollow::OtherCluster));
     let newer = LogPiece::decode(LogPiece { format: 999, ..from(3) }.encode()).unwrap();
     assert_eq!(writer.check(&newer), Err(CannotFollow::NewerRelease));
+}
+
+#[test]
+fn a_time_leaves_out_a_later_write_that_has_a_held_back_time() {
+    let (source, vfs) = (Source::new(), SimDisk::new(1).vfs());
+    let mut writer = source.start_follower(&vfs).unwrap();
+    let (sequencer, model) = (Sequencer::new(mark(COPY), mark(COPY).epoch), batch(3, Point::Plain));
+    let (write, tick) = (model.records().next().unwrap().1, Record::default());
+    // The log's time stands at 100 until the clock has passed 300.
+    let steps = [
+        (write, 100, 0),
+        (write, 100, 300),
+        (tick, 100, 310),
+        (write, 400, 320),
+        (write, 400, 600),
+        (tick, 400, 610),
+    ];
+    let seal = |(record, time_ms, held_until_ms)| {
+        sequencer.append(Draft { record, ..Draft::tick(time_ms) }).unwrap();
+        sequencer.seal_with(Point::Plain, usize::MAX, || held_until_ms)
+    };
+    writer.append(&piece(COPY, steps.into_iter().flat_map(seal).collect())).unwrap();
+    writer.commit().unwrap();
+    let log = source.open(&vfs).unwrap();
+    let find = |ms| log.find(Until::Time(TimeOfDay(ms))).map_or(0, |position| position.0);
+    assert_eq!([99, 100, 299, 300, 400, 600, 601].map(find), [2, 3, 3, 5, 6, 8, 0]);
+}
+
+#[test]
+fn a_check_finds_rot_under_the_page_cache_in_every_file() {
+    let source = Source::new();
+    let files_in = |vfs: &dyn Vfs, dir: &Path| {
+        let paths = vfs.list(dir).unwrap().into_iter().map(|name| dir.join(name));
+        Vec::from_iter(paths.filter(|it| !it.ends_with("log") && vfs.size(it).unwrap() > 0))
+    };
+    let (sound, dir) = (SimDisk::new(1), Path::new(ARCHIVE));
+    source.archive(&sound.vfs());
+    for path in [files_in(&sound, dir), files_in(&sound, &dir.join("log"))].concat() {
+        let disk = sound.restart(Restart::Kill);
+        let check = || {
+            let storage = storage(&disk.vfs());
+            Manifest::read(&storage, dir)?.check(&storage, dir)?;
+            source.open(&disk.vfs())?.check(&|_| {})
+        };
+        check().unwrap();
+        disk.rot(&path, 5);
+        assert!(check().is_err_and(|it| !matches!(it, BackupError::Blemished(_))), "{path:?}");
+    }
+}
+
+#[test]
+fn a_node_that_has_not_shown_the_copys_history_does_not_give_the_log_its_cluster() {
+    let (source, vfs) = (Source::new(), SimDisk::new(1).vfs());
+    drop(source.start_follower(&vfs).unwrap());
+    vfs.remove_dir_all(&Path::new(ARCHIVE).join("log")).unwrap();
+    let mut writer = source.start_follower(&vfs).unwrap();
+    writer.append(&LogPiece { cluster: 2, ..piece(COPY, Vec::new()) }).unwrap();
+    assert_eq!(append(&mut writer, 1).unwrap(), COPY + 1);
 }

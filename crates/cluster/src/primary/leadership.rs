@@ -59,6 +59,7 @@ pub(crate) struct Leadership {
 /// What a seal is to do. It may take long, so it needs no [`Leadership`], and no driver's lock.
 pub(crate) struct Seal {
     sequencer: Arc<Sequencer>,
+    cluster_clock: Arc<ClusterClock>,
     began: Time,
     /// The time of a record that is needed only for that, or to carry the point.
     tick_ms: Option<u64>,
@@ -80,7 +81,8 @@ impl Seal {
     pub(crate) fn run(self) -> Sealed {
         let tick = self.tick_ms.and_then(|ms| self.sequencer.append(Draft::tick(ms)).ok());
         let filled_bytes = self.sequencer.filled_bytes();
-        let batches = self.sequencer.seal_with(self.point, self.huge_bytes);
+        let held_until_ms = || self.cluster_clock.held_until_ms();
+        let batches = self.sequencer.seal_with(self.point, self.huge_bytes, held_until_ms);
         Sealed { seal: self, ticked: tick.map(|slot| slot.position), filled_bytes, batches }
     }
 }
@@ -195,7 +197,8 @@ impl Leadership {
         }
         let huge_bytes = self.service.as_ref().map_or(usize::MAX, |it| it.store.huge_bytes());
         let sequencer = Arc::clone(&self.sequencer);
-        Seal { sequencer, began: now, tick_ms, point: self.due, huge_bytes }
+        let cluster_clock = Arc::clone(&self.cluster_clock);
+        Seal { sequencer, cluster_clock, began: now, tick_ms, point: self.due, huge_bytes }
     }
 
     /// Takes the batches in, and says so, unless the seal began under an earlier leadership.

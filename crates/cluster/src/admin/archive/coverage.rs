@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use abreast_log::{Mark, Position};
+use abreast_log::{Batch, Mark, Position};
 use chrono::{DateTime, SecondsFormat};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,18 @@ use serde::{Deserialize, Serialize};
 pub struct TimeOfDay(pub i64);
 
 impl TimeOfDay {
-    /// When the primary ran the last record before `mark`.
+    /// A time at which all writes of `batch` had been sent, and none had been acknowledged.
+    pub(super) fn of_batch(batch: &Batch) -> Self {
+        Self::of(Mark { time_ms: batch.true_time_ms(), ..batch.end() })
+    }
+
+    /// Whether the time of a `batch` that comes `after` a mark counts even if it is earlier than the last.
+    /// One without writes has only the log's time, which may be behind, unless it is of `reset-clock`.
+    pub(super) fn is_told_by(batch: &Batch, after: Mark) -> bool {
+        batch.header().has_writes() || batch.end().clock_offset_ms != after.clock_offset_ms
+    }
+
+    /// The log's time at `mark`, which may have been [held back](Batch::true_time_ms).
     pub fn of(mark: Mark) -> Self {
         Self(mark.time_ms.saturating_sub(mark.clock_offset_ms) as i64)
     }

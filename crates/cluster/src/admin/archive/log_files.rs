@@ -54,7 +54,7 @@ impl LogState {
         let damaged = |what| BackupError::Damaged(format!("{LOG_DIR}/{STATE} {what}"));
         // The state is written before the first segment.
         let has_segments = !segments(vfs, dir)?.is_empty();
-        let json = match vfs.read(&dir.join(LOG_DIR).join(STATE)) {
+        let json = match vfs.read_uncached(&dir.join(LOG_DIR).join(STATE)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 return if has_segments { Err(damaged("is missing")) } else { Ok(None) };
             }

@@ -15,9 +15,6 @@ use super::log_files::{GROUP_HEADER_SIZE, LogState, group_size, segment_path, se
 use super::{BackupError, Manifest};
 use crate::Storage;
 
-/// How many of the last flushes a check lists.
-const LISTED_FLUSHES: usize = 20;
-
 /// The log of an archive, from its copy on. It is empty if the archive has never been followed.
 #[derive(Clone, Debug)]
 pub struct ArchivedLog {
@@ -56,7 +53,7 @@ impl ArchivedLog {
 
     /// For a log whose state is damaged: takes it to reach `end`. Reading it fails if it does not.
     pub fn assume_end(storage: &Storage, dir: &Path, copy: &Manifest, end: Position) -> Self {
-        let (start, from) = (copy.mark, TimeOfDay::of(copy.mark));
+        let (start, from) = (copy.mark, copy.time());
         let coverage =
             Coverage { positions: [start.position, end.max(start.position)], times: [from; 2] };
         Self { vfs: Arc::clone(&storage.vfs), dir: dir.to_owned(), start, coverage }
@@ -70,14 +67,19 @@ impl ArchivedLog {
             Until::Time(time) if time > to => None,
             Until::Time(time) => {
                 let (mut found, mut has_passed) = ((from <= time).then_some(first), false);
+                let mut end = self.start;
                 // `reset-clock` takes the time back, so the first later batch does not end the search.
                 for batch in self.batches()? {
-                    match batch {
-                        Ok(batch) if TimeOfDay::of(batch.end()) > time => has_passed = true,
-                        Ok(batch) => (found, has_passed) = (Some(batch.end().position), false),
+                    let batch = match batch {
                         Err(_) if has_passed => break,
-                        Err(damage) => return Err(damage),
+                        read => read?,
+                    };
+                    if TimeOfDay::of_batch(&batch) > time {
+                        has_passed = true;
+                    } else if found.is_some() && !has_passed || TimeOfDay::is_told_by(&batch, end) {
+                        (found, has_passed) = (Some(batch.end().position), false);
                     }
+                    end = batch.end();
                 }
                 found
             }
@@ -85,9 +87,9 @@ impl ArchivedLog {
         found.ok_or(BackupError::NotCovered(until, self.coverage))
     }
 
-    /// Reads every record, and returns the last few flushes. `progress` is told how far it has come.
+    /// Reads every record, and returns all the flushes. `progress` is told how far it has come.
     pub fn check(&self, progress: &dyn Fn(Position)) -> Result<Vec<Flush>, BackupError> {
-        let (mut flushes, mut batches) = (VecDeque::new(), self.batches()?);
+        let (mut flushes, mut batches) = (Vec::new(), self.batches()?);
         for batch in &mut batches {
             let batch = batch?;
             for (position, record) in batch.records() {
@@ -97,17 +99,12 @@ impl ArchivedLog {
                 let Some(map) = map else { continue };
                 let databases = Vec::from_iter(Database::all().filter(|it| map.is_replaced(*it)));
                 if !databases.is_empty() {
-                    flushes.push_back(Flush {
-                        position,
-                        time: TimeOfDay::of(batch.end()),
-                        databases,
-                    });
-                    flushes.drain(..flushes.len().saturating_sub(LISTED_FLUSHES));
+                    flushes.push(Flush { position, time: TimeOfDay::of_batch(&batch), databases });
                 }
             }
             progress(batch.end().position);
         }
-        batches.blemished.map_or(Ok(flushes.into()), |name| Err(BackupError::Blemished(name)))
+        batches.blemished.map_or(Ok(flushes), |name| Err(BackupError::Blemished(name)))
     }
 
     /// Reads the last segment, which is quick however long the log is.
@@ -185,7 +182,8 @@ impl Batches<'_> {
         let next = self.end.position.next();
         if let Some(&first) = self.unread.front().filter(|first| **first <= next) {
             self.unread.pop_front();
-            let file = self.log.vfs.open(&self.log.dir.join(segment_path(first)), Open::Read)?;
+            let file =
+                self.log.vfs.open(&self.log.dir.join(segment_path(first)), Open::Uncached)?;
             let name = segment_path(first).display().to_string();
             self.segment = Some(Segment { name, size: file.size()?, file, offset: 0 });
         }

@@ -1,6 +1,7 @@
 //! How a node hands its committed log to `abreast backup --follow`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use abreast_log::{Batch, Log, Mark, Position};
 use abreast_replication::SupportedLevels;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::coverage::TimeOfDay;
 use crate::Service;
 use crate::runtime::shared::Shared;
+use crate::service::MAX_LAG;
 use crate::wal::cursor::{LogCursor, LogGap};
 
 /// A piece takes no more batches once it is this large.
@@ -28,6 +30,9 @@ pub struct LogPiece {
     pub(crate) after: Result<Mark, CannotFollow>,
     /// If they reach the end of the node's log: every write that was acknowledged by then is there.
     pub(crate) complete_at: Option<TimeOfDay>,
+    /// How long before the request that was, at most. 0.3 does not say.
+    #[serde(default)]
+    pub(crate) lag: Option<Duration>,
     /// Whether the node serves reads. If not, another may have more.
     pub is_fresh: bool,
     #[serde(skip)]
@@ -49,7 +54,7 @@ pub enum CannotFollow {
     },
     /// The archive's last record is not in the node's history.
     #[error(
-        "its history no longer has the backup's last record, at position {0}, as after `accept-loss`"
+        "its history no longer has the backup's last record, at position {0}, as after a restore or `accept-loss`"
     )]
     Diverged(Position),
     /// The node is no member of the archive's cluster.
@@ -61,9 +66,14 @@ pub enum CannotFollow {
 }
 
 impl LogPiece {
-    /// Whether the node had nothing more to give.
-    pub fn is_last(&self) -> bool {
-        self.complete_at.is_some() || self.batches.is_empty()
+    /// If it completes the log: how long before it was asked for a write that it lacks can have been acknowledged.
+    pub fn lag(&self) -> Option<Duration> {
+        self.complete_at.map(|_| self.lag.unwrap_or(MAX_LAG))
+    }
+
+    /// Whether it has no records.
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
     }
 
     /// Its form on the wire.
@@ -98,9 +108,9 @@ pub(crate) fn read(
     after: Option<Mark>,
 ) -> Result<LogPiece, LogGap> {
     shared.retention.note_consumer();
-    // In this order, so that what is read next has all that the lag vouches for.
-    let (now, status) = (shared.clock.time_of_day(), crate::Status::gather(shared));
-    let lag_ms = status.member(&status.name).and_then(|own| own.lag_ms);
+    let status = crate::Status::gather(shared);
+    // In this order, so that a stall between any two only makes it claim less.
+    let (now, lag) = (shared.clock.time_of_day(), service.lag());
     let readable = service.store.readable();
     let after = after.unwrap_or(readable);
     let mut piece = LogPiece {
@@ -110,9 +120,15 @@ pub(crate) fn read(
         addresses: status.members.into_iter().filter_map(|it| it.client_address).collect(),
         after: check_history(&shared.tail.log, after, readable).map(|()| after),
         complete_at: None,
-        is_fresh: service.may_read().is_ok(),
+        lag: None,
+        is_fresh: lag.is_some(),
         batches: Vec::new(),
     };
+    // No member has a record that the primary has not given out.
+    if service.sequencer.as_ref().is_some_and(|it| piece.is_fresh && after.position > it.assigned())
+    {
+        piece.after = Err(CannotFollow::Diverged(after.position));
+    }
     if piece.after.is_err() || after.position > readable.position {
         return Ok(piece);
     }
@@ -120,8 +136,9 @@ pub(crate) fn read(
     while cursor.position() < readable.position && encoded_size(&piece.batches) < ENOUGH_BYTES {
         piece.batches.extend(cursor.read_readable()?);
     }
-    if cursor.position() >= readable.position && piece.is_fresh {
-        piece.complete_at = lag_ms.map(|lag_ms| TimeOfDay(now.as_millis() as i64 - lag_ms as i64));
+    if cursor.position() >= readable.position {
+        piece.complete_at = lag.map(|lag| TimeOfDay(now.saturating_sub(lag).as_millis() as i64));
+        piece.lag = lag;
     }
     Ok(piece)
 }

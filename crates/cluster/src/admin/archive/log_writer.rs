@@ -141,10 +141,10 @@ impl LogWriter {
     /// Returns where `piece` begins, if it continues the log.
     pub fn check(&self, piece: &LogPiece) -> Result<Mark, CannotFollow> {
         if self.state.as_ref().is_some_and(|state| state.cluster != piece.cluster)
-            || self
-                .copy
-                .as_ref()
-                .is_some_and(|it| it.hash_secret.fingerprint() != piece.hash_fingerprint)
+            || self.copy.as_ref().is_some_and(|copy| {
+                copy.cluster.is_some_and(|cluster| cluster != piece.cluster)
+                    || copy.hash_secret.fingerprint() != piece.hash_fingerprint
+            })
         {
             return Err(CannotFollow::OtherCluster);
         }
@@ -159,11 +159,21 @@ impl LogWriter {
         let start = self.check(piece)?;
         let mut state = match self.state.clone() {
             Some(state) => state,
+            // Its node has not shown that it has the copy's history, so it must not give the log its cluster.
+            None if self.copy.is_some() && piece.is_empty() && piece.lag().is_none() => {
+                return Ok(());
+            }
             None => self.begin_log(piece, start)?,
         };
-        if let Some(last) = piece.batches.last() {
+        if !piece.is_empty() {
             self.write_group(&piece.batches)?;
-            (state.end, state.complete_at) = (last.end(), TimeOfDay::of(last.end()));
+        }
+        for batch in &piece.batches {
+            if TimeOfDay::is_told_by(batch, state.end) {
+                state.complete_at = TimeOfDay::of_batch(batch);
+            }
+            (state.end, state.complete_at) =
+                (batch.end(), state.complete_at.max(TimeOfDay::of(batch.end())));
         }
         state.complete_at = piece.complete_at.into_iter().fold(state.complete_at, Ord::max);
         state.format = state.format.max(piece.format);
