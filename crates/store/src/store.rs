@@ -392,6 +392,11 @@ impl Store {
         digest_all(&*engine.snapshot(), self.hash_secret(), &pace).map(drop)
     }
 
+    /// Whether [`Self::close`] has been called. It waits for whoever has a checkpoint pinned.
+    pub fn is_closed(&self) -> bool {
+        self.shared.check_open().is_err()
+    }
+
     /// Stops the background threads and frees the folder. A checkpoint under way is abandoned.
     /// Views that then need the engine are interrupted.
     pub fn close(&self) {

@@ -15,6 +15,14 @@ impl dyn Vfs {
         }
     }
 
+    /// Removes a file that is no longer needed, unless somebody else has.
+    pub fn discard(&self, path: &Path) -> io::Result<()> {
+        match self.remove_file(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+
     /// The whole of a file.
     pub fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
         self.read_whole(path, Open::Read)

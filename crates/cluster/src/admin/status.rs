@@ -163,6 +163,7 @@ impl Gossip {
     /// It may wait for replay, so the caller must not hold the driver's lock.
     pub(crate) fn own(shared: &Shared) -> Self {
         let (room, snag) = (*shared.room.lock(), *shared.rebuild_blocker.lock());
+        let copy_error = shared.failed_copies.lock().lasting_error().filter(|_| snag.is_none());
         let store = shared.store();
         Self {
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
@@ -170,6 +171,7 @@ impl Gossip {
             leaves_log: log_receiver::should_leave_log_to_others(shared),
             has_log_consumers: shared.retention.has_consumers(),
             snag,
+            copy_error,
             store_bytes: Some(store.disk_bytes()),
             sentinel_address: shared.options.sentinel_address.clone(),
             cluster_address: shared.options.cluster_address.clone(),
@@ -269,6 +271,12 @@ fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Gossip) -
             troubles.push(gossip.room.wait(name, old, new));
         }
         troubles.extend(gossip.snag.map(|snag| snag.trouble(name, lacks_store(member.report))));
+        troubles.extend(
+            gossip
+                .copy_error
+                .iter()
+                .map(|error| format!("the copy of the data for {name} keeps failing: {error}")),
+        );
         let warnings = gossip.security.expiring.iter().chain(&gossip.security.reload_errors);
         troubles.extend(warnings.map(|warning| format!("on {name}, {warning}")));
     }

@@ -40,6 +40,7 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
         if own.lag.is_some_and(|lag| lag < INTERVAL) {
             // It is up to date, so it needs no copy any more.
             *shared.rebuild_blocker.lock() = None;
+            shared.failed_copies.lock().forget();
         }
     }
     // It has no use now, and takes room that a backup may need in order to catch up.

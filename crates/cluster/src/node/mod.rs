@@ -152,6 +152,7 @@ impl Node {
             claimed_bytes: 0.into(),
             copy_bytes: 0.into(),
             rebuild_blocker: Mutex::default(),
+            failed_copies: Mutex::default(),
             security: Mutex::default(),
             evidence: Default::default(),
             stopping: false.into(),

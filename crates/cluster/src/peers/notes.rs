@@ -60,6 +60,8 @@ pub(crate) struct Gossip {
     /// See [`crate::wal::retention`].
     pub(crate) has_log_consumers: bool,
     pub(crate) snag: Option<RebuildBlocker>,
+    /// See [`crate::transfer::FailedCopies::lasting_error`].
+    pub(crate) copy_error: Option<String>,
     /// See [`abreast_store::Store::disk_bytes`].
     pub(crate) store_bytes: Option<u64>,
     /// See [`abreast_store::Store::digests_underway`].

@@ -19,7 +19,7 @@ use crate::runtime::events::Events;
 use crate::runtime::worker::{Launcher, Worker};
 use crate::space::accounting::DiskSpace;
 use crate::space::ballast::Ballast;
-use crate::transfer::RebuildBlocker;
+use crate::transfer::{FailedCopies, RebuildBlocker};
 use crate::wal::queue::Disk;
 use crate::wal::retention::Retention;
 use crate::wal::tail::Tail;
@@ -53,6 +53,7 @@ pub(crate) struct Shared {
     /// `claimed_bytes`, plus the bytes of that checkpoint that have arrived.
     pub(crate) copy_bytes: AtomicU64,
     pub(crate) rebuild_blocker: Mutex<Option<RebuildBlocker>>,
+    pub(crate) failed_copies: Mutex<FailedCopies>,
     pub(crate) security: Mutex<abreast_security::SecurityHealth>,
     pub(crate) evidence: Evidence,
     pub(crate) stopping: AtomicBool,

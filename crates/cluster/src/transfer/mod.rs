@@ -89,3 +89,25 @@ impl RebuildBlocker {
         }
     }
 }
+
+/// The copies in a row that did not arrive whole.
+#[derive(Debug, Default)]
+pub(crate) struct FailedCopies {
+    count: u32,
+    last_error: String,
+}
+
+impl FailedCopies {
+    pub(crate) fn note(&mut self, error: &std::io::Error) {
+        (self.count, self.last_error) = (self.count + 1, error.to_string());
+    }
+
+    pub(crate) fn forget(&mut self) {
+        *self = Self::default();
+    }
+
+    /// The last error, if there have been more than a failover explains.
+    pub(crate) fn lasting_error(&self) -> Option<String> {
+        (self.count >= 3).then(|| self.last_error.clone())
+    }
+}

@@ -52,6 +52,7 @@ pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()>
         },
         Err(error) => {
             tracing::warn!("a checkpoint did not arrive whole: {error}");
+            shared.failed_copies.lock().note(&error);
             tokio::time::sleep(RETRY_PAUSE).await;
             shared.handle(Input::StreamFailed(stream));
         }
@@ -293,6 +294,7 @@ fn install(
     let Some(plan) = plan.filter(|_| shared.is_running()) else { return Ok(false) };
     tracing::info!(position = %mark.position, "installing a checkpoint");
     *shared.rebuild_blocker.lock() = None;
+    shared.failed_copies.lock().forget();
     shared.replayer.stop(&old);
     let waste = shared.folder.swap_store(dir)?;
     // Nothing shows that the copy has all that such a store had.

@@ -50,6 +50,9 @@ const READ_HANDLES: usize = 8;
 /// A disk that keeps up seldom has this many reads left by the time that a thread waits for them.
 const LONG_QUEUE: usize = 8;
 
+/// A store keeps its runs' own files open up to one in this many of all that the process may open.
+const OPEN_FILES_SHARE: u64 = 8;
+
 /// The number of an extent in the pool.
 pub(super) type Extent = u32;
 
@@ -68,6 +71,8 @@ pub(super) struct Pool {
     reading: Open,
     /// The same file, opened again for reads that do not wait.
     handles: Vec<Box<dyn File>>,
+    /// How many more own files it may keep open. The others are opened for each read.
+    spare_handles: AtomicU64,
     extent_bytes: u64,
     free: Mutex<FreeSpace>,
     /// What has been dropped and is not yet in `free`. A run's last reader may be a client's thread,
@@ -100,7 +105,7 @@ struct FreeSpace {
     /// Since when it has had more spare extents than it needs.
     surplus_since: Option<Instant>,
     /// Runs' own files that are to be deleted.
-    obsolete: Vec<(PathBuf, Box<dyn File>)>,
+    obsolete: Vec<(PathBuf, Option<Box<dyn File>>)>,
 }
 
 /// Where a run's bytes lie.
@@ -108,7 +113,7 @@ enum Place {
     /// With the number of wipes before the run was begun.
     Extents { list: Vec<Extent>, wipes: u64 },
     /// A run that was copied from another store stays a file of its own until it is compacted.
-    OwnFile(PathBuf, Box<dyn File>),
+    OwnFile(PathBuf, Option<Box<dyn File>>),
 }
 
 impl Pool {
@@ -132,6 +137,7 @@ impl Pool {
             file_id: vfs.file_id(&dir.join(FILE)),
             reading: if how == Open::Write { Open::Read } else { how },
             handles,
+            spare_handles: (vfs.max_open_files() / OPEN_FILES_SHARE).into(),
             extent_bytes,
             free: FreeSpace { end, stale: (0..end).collect(), ..FreeSpace::default() }.into(),
             dropped: Mutex::default(),
@@ -171,7 +177,11 @@ impl Pool {
     pub(super) fn claim_own_file(self: &Arc<Self>, name: &str, size: u64) -> Result<RunFile> {
         let path = self.dir.join(name);
         match open_if_there(&*self.vfs, &path, self.reading)? {
-            Some(file) if file.size()? == size => Ok(self.wrap(Place::OwnFile(path, file))),
+            Some(file) if file.size()? == size => {
+                let stays_open =
+                    self.spare_handles.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1));
+                Ok(self.wrap(Place::OwnFile(path, stays_open.is_ok().then_some(file))))
+            }
             _ => Err(Error::corrupt(format!("{name} is missing or has the wrong size"))),
         }
     }
@@ -253,12 +263,7 @@ impl Pool {
     /// the disk `is_short` of room, it gives back all that is free.
     pub(super) fn shrink(&self, delay: Duration, is_short: bool) -> Result<()> {
         let obsolete = std::mem::take(&mut self.free().obsolete);
-        for (path, _file) in obsolete {
-            match self.vfs.remove_file(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                removed => removed?,
-            }
-        }
+        obsolete.into_iter().try_for_each(|(path, _file)| self.vfs.discard(&path))?;
 
         // The log and other programs cannot use spare extents, so those dwindle as the disk fills.
         let affordable = self.vfs.free_bytes(&self.dir)? / 2 / self.extent_bytes;
@@ -397,18 +402,25 @@ impl RunFile {
     pub(super) fn read(&self, buffer: &mut [u8], offset: u64, on_miss: OnMiss) -> Result<bool> {
         let file = match &self.place {
             Place::Extents { .. } => self.pool.file(),
-            Place::OwnFile(_, file) => &**file,
+            Place::OwnFile(_, Some(file)) => &**file,
+            // Opening it may take the disk.
+            Place::OwnFile(_, None) if on_miss != OnMiss::Wait => return Ok(false),
+            Place::OwnFile(_, None) => &*self.open_by_name(self.pool.reading)?,
         };
         self.read_from(file, buffer, offset, on_miss)
     }
 
     /// Opens its file as the next start would find it: by its name, and past the page cache.
     pub(super) fn open_on_disk(&self) -> Result<Box<dyn File>> {
+        self.open_by_name(Open::Uncached)
+    }
+
+    fn open_by_name(&self, how: Open) -> Result<Box<dyn File>> {
         let path = match &self.place {
             Place::Extents { .. } => &self.pool.dir.join(FILE),
             Place::OwnFile(path, _) => path,
         };
-        let file = open_if_there(&*self.pool.vfs, path, Open::Uncached)?;
+        let file = open_if_there(&*self.pool.vfs, path, how)?;
         file.ok_or_else(|| Error::corrupt(format!("{} is missing", path.display())))
     }
 

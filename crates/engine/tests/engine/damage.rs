@@ -326,7 +326,7 @@ fn damage_that_only_the_disk_has_is_found_and_mended_from_memory() {
         let (name, state) = (runs_of(&*source).remove(0).name, state_of(&*source).unwrap());
         drop(source);
         let backend = |disk: &SimDisk| Lsm::with_tuning(disk.vfs(), TINY);
-        let engine = backend(&disk).open(dir.as_ref(), hasher()).unwrap();
+        let engine = backend(&disk).open(dir.as_ref(), placed::hasher()).unwrap();
 
         let path = Path::new(dir).join(if dir == DIR { "pool" } else { &name });
         if is_deleted {
@@ -334,14 +334,14 @@ fn damage_that_only_the_disk_has_is_found_and_mended_from_memory() {
         } else {
             disk.rot(&path, 50)
         }
-        let as_copy = backend(&disk).open_read_only(dir.as_ref(), hasher());
+        let as_copy = backend(&disk).open_read_only(dir.as_ref(), placed::hasher());
         assert!(as_copy.and_then(|copy| state_of(&*copy)).is_err_and(is_damage), "{path:?}");
         assert_eq!(damaged_files(&*engine), [name]);
         assert!(engine.stats().hidden_damage > 0);
         compact_all(&*engine, false).unwrap();
 
         let disk = disk.restart(Restart::PowerLoss { survival: 0.0 });
-        let engine = backend(&disk).open(dir.as_ref(), hasher()).unwrap();
+        let engine = backend(&disk).open(dir.as_ref(), placed::hasher()).unwrap();
         assert!(damaged_files(&*engine).is_empty() && state_of(&*engine).unwrap() == state);
     }
 }
@@ -354,4 +354,21 @@ fn no_checkpoint_is_saved_in_a_pool_that_has_been_deleted() {
     let objects = placed::members(0..100, Some(100), &mut seeded());
     let change = Change { key: placed::key_in(0), clears: false, objects };
     assert!(ingest(&*engine, &[change], 1, false, true).is_err_and(is_damage));
+}
+
+#[test]
+fn a_store_keeps_only_its_share_of_files_open_and_reads_the_others_all_the_same() {
+    let (disk, rng) = (SimDisk::new(1), &mut seeded());
+    let source = placed::open(&disk, TINY);
+    placed::checkpoint(&*source, 0..10, || placed::members(0..10, Some(100), rng));
+    copy(&source.export().unwrap(), &*disk.vfs(), COPY.as_ref()).unwrap();
+    let backend = Lsm::with_tuning(disk.with_max_open_files(24).vfs(), TINY);
+    let engine = backend.open(COPY.as_ref(), placed::hasher()).unwrap();
+    assert!(state_of(&*engine).unwrap() == state_of(&*source).unwrap());
+
+    let is_open = |run: &abreast_engine::ExportedFile| {
+        disk.vfs().remove_file(&Path::new(COPY).join(&run.name)).unwrap();
+        run.read(0, 1).is_ok()
+    };
+    assert_eq!(runs_of(&*engine).into_iter().filter(is_open).count(), 3);
 }

@@ -30,7 +30,8 @@ impl BlockFile {
         Ok(self.0.size()? / BLOCK as u64 * BLOCK as u64)
     }
 
-    /// A bad sector reads as zeros, and so fails its checksum as any other damage does.
+    /// A bad sector reads as zeros, and so fails its checksum as any other damage does. So does a
+    /// block that has been cut off the file.
     pub(super) fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         self.read_with_losses(offset, len).map(|(bytes, _)| bytes)
     }
@@ -57,7 +58,9 @@ impl BlockFile {
 
     fn read_unless_bad(&self, blocks: &mut [u8], offset: u64) -> io::Result<bool> {
         match self.0.read_exact_at(blocks, offset) {
-            Err(error) if is_bad_sector(&error) => Ok(false),
+            Err(error) if is_bad_sector(&error) || error.kind() == io::ErrorKind::UnexpectedEof => {
+                Ok(false)
+            }
             outcome => outcome.map(|()| true),
         }
     }

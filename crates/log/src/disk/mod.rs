@@ -323,7 +323,7 @@ impl Log {
     pub fn set_short_of_space(&self, is_short: bool) -> io::Result<()> {
         self.is_short_of_space.store(is_short, Ordering::Relaxed);
         let take = || is_short.then(|| self.spares.lock().take(Instant::now()))?;
-        std::iter::from_fn(take).try_for_each(|spare| self.vfs.remove_file(&spare))
+        std::iter::from_fn(take).try_for_each(|spare| self.vfs.discard(&spare))
     }
 
     /// Gives up the oldest segments that hold nothing after `through`, and then more of them, up
@@ -333,7 +333,7 @@ impl Log {
         let through = through.max(self.given_up.lock().position);
         // One a call, since the disk may take a while over each.
         let needless = self.spares.lock().take_needless(Instant::now());
-        needless.map_or(Ok(()), |path| self.vfs.remove_file(&path))?;
+        needless.map_or(Ok(()), |path| self.vfs.discard(&path))?;
         loop {
             let too_large = self.bytes_after(Position::ZERO) > max_bytes;
             let limit = if too_large { at_most } else { through.min(at_most) };
@@ -351,8 +351,11 @@ impl Log {
     fn retire(&self, segment: Segment) -> io::Result<()> {
         let path = segment_path(&self.dir, segment.start);
         // Out of `segments` it gains no readers. One that it has must not see it overwritten.
-        if Arc::strong_count(&segment.file) > 1 || !self.spares.lock().has_room() {
-            self.vfs.remove_file(&path)?;
+        if Arc::strong_count(&segment.file) > 1
+            || !self.spares.lock().has_room()
+            || !self.vfs.exists(&path)?
+        {
+            self.vfs.discard(&path)?;
             return self.vfs.sync_dir(&self.dir);
         }
         let spare = spare_path(&self.dir, segment.salt);

@@ -175,7 +175,7 @@ impl Writer {
             let first = log.segments.lock()[0].start;
             writer.remove_segments_from(first.position.next())?;
             // A crash from here on leaves no segment, which is read as the empty log.
-            log.vfs.remove_file(&segment_path(&log.dir, first))?;
+            log.vfs.discard(&segment_path(&log.dir, first))?;
             log.vfs.sync_dir(&log.dir)?;
             let segment = writer.create_segment(start, &[])?;
             let mut segments = log.segments.lock();

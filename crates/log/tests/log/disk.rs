@@ -326,3 +326,16 @@ fn a_bad_sector_is_damage_and_never_a_torn_end() {
         }
     }
 }
+
+#[test]
+fn a_segment_that_is_cut_short_is_damaged_and_one_that_is_deleted_can_be_trimmed() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = Writer::open(dir.path(), SMALL_SEGMENTS).unwrap();
+    append(&mut writer, 10);
+    let (first, log) = (&files(dir.path())[0], writer.log());
+    fs::File::options().write(true).open(first).unwrap().set_len(3 * BLOCK as u64 + 10).unwrap();
+    assert!(matches!(log.read(Position::ZERO), Err(DiskError::Damaged { .. })));
+    fs::remove_file(first).unwrap();
+    log.trim(Position(16), Position(16), u64::MAX).unwrap();
+    assert_eq!(read_all(log).last().unwrap().end(), writer.end());
+}

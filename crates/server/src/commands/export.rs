@@ -13,7 +13,7 @@ use std::time::Duration;
 use abreast_cluster::{Node, Unavailable};
 use abreast_commands::export_key;
 use abreast_rdb::{FileWriter, Version};
-use abreast_store::PinnedCheckpoint;
+use abreast_store::{PinnedCheckpoint, Store};
 use abreast_view::Interrupted;
 use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, Semaphore, mpsc};
@@ -28,6 +28,7 @@ const QUEUED_CHUNKS: usize = 8;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A client that reads nothing for so long loses its export, which is keeping disk space from reuse.
 const MAX_STALL: Duration = Duration::from_secs(60);
+const CLOSING_POLL: Duration = Duration::from_millis(50);
 
 /// The connection's end of an export. Dropping it stops the thread.
 pub(crate) struct Export {
@@ -43,7 +44,8 @@ impl Export {
         let (sender, chunks) = mpsc::channel(QUEUED_CHUNKS);
         let export = move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-            let sent = runtime.and_then(|it| send(&node, Pipe { runtime: &it, sender: &sender }));
+            let sent = runtime
+                .and_then(|it| send(&node, Pipe { runtime: &it, sender: &sender, store: None }));
             drop(place);
             if let Err(error) = sent {
                 tracing::warn!(%error, "a snapshot was not sent to its end");
@@ -82,12 +84,28 @@ impl Export {
 struct Pipe<'a> {
     runtime: &'a Runtime,
     sender: &'a mpsc::Sender<Answer>,
+    /// The one that is being read. It cannot close, as a rebuild needs it to, until the thread lets go.
+    store: Option<&'a Store>,
 }
 
 impl Pipe<'_> {
     fn send(self, answer: Answer) -> io::Result<()> {
-        let sent = self.runtime.block_on(self.sender.send_timeout(answer, MAX_STALL));
-        sent.map_err(|_| io::Error::other("the client has gone, or has stopped reading"))
+        let closing = async {
+            while !self.store.is_some_and(Store::is_closed) {
+                tokio::time::sleep(CLOSING_POLL).await;
+            }
+        };
+        self.runtime.block_on(async {
+            let why = tokio::select! {
+                biased;
+                sent = self.sender.send_timeout(answer, MAX_STALL) => match sent {
+                    Ok(()) => return Ok(()),
+                    Err(_) => "the client has gone, or has stopped reading",
+                },
+                () = closing => "the node is being rebuilt, or is stopping",
+            };
+            Err(io::Error::other(why))
+        })
     }
 }
 
@@ -116,7 +134,7 @@ fn send(node: &Node, mut pipe: Pipe<'_>) -> io::Result<()> {
     }
     let mark = format!("{:040x}", rand::random::<u128>());
     pipe.write_all(format!("$EOF:{mark}\r\n").as_bytes())?;
-    let mut file = FileWriter::new(pipe, Version::REDIS_7_0);
+    let mut file = FileWriter::new(Pipe { store: Some(&store), ..pipe }, Version::REDIS_7_0);
     let read = store.pin_checkpoint(&|| !pipe.sender.is_closed(), |it| write_all(it, &mut file));
     if !file.has_failed() && !pipe.sender.is_closed() {
         read.map_err(io::Error::other)?;

@@ -54,6 +54,7 @@ pub enum Restart {
 pub struct SimDisk {
     state: Arc<Mutex<State>>,
     observer: Option<Arc<Observer>>,
+    max_open_files: u64,
 }
 
 type Observer = dyn Fn(&SimDisk) + Send + Sync;
@@ -65,7 +66,7 @@ impl SimDisk {
     }
 
     fn from_state(state: State) -> Self {
-        Self { state: Arc::new(state.into()), observer: None }
+        Self { state: Arc::new(state.into()), observer: None, max_open_files: u64::MAX }
     }
 
     /// A handle that calls `observer` before each change, on the thread that makes it.
@@ -74,7 +75,12 @@ impl SimDisk {
     /// The observer keeps a [`restart`](Self::restart) of the disk with what has been confirmed so
     /// far, and the test later hands each pair to [`crash_during_recovery`].
     pub fn observed(&self, observer: impl Fn(&Self) + Send + Sync + 'static) -> Self {
-        Self { state: Arc::clone(&self.state), observer: Some(Arc::new(observer)) }
+        Self { observer: Some(Arc::new(observer)), ..self.clone() }
+    }
+
+    /// A handle that gives this as [`Vfs::max_open_files`]. It does not enforce it.
+    pub fn with_max_open_files(&self, max_open_files: u64) -> Self {
+        Self { max_open_files, ..self.clone() }
     }
 
     /// The handle for the code under test.
@@ -231,6 +237,10 @@ impl Vfs for SimDisk {
 
     fn free_bytes(&self, dir: &Path) -> io::Result<u64> {
         Ok(self.begin(Access::Read, "measure", dir)?.shown_bytes())
+    }
+
+    fn max_open_files(&self) -> u64 {
+        self.max_open_files
     }
 
     fn nonce(&self) -> u64 {
