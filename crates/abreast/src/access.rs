@@ -1,6 +1,8 @@
 //! Connections to a cluster's client ports.
 
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::error::Error;
+use std::io;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use abreast_security::Credentials;
@@ -13,8 +15,10 @@ use serde::de::DeserializeOwned;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// How long a node that is at a long task may show no sign of life.
-const MAX_SILENCE: Duration = Duration::from_secs(30);
+pub(crate) const MAX_SILENCE: Duration = Duration::from_secs(30);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) const SILENT: &str = "the node has stopped answering";
 
 /// What it takes to use a cluster's client ports.
 #[derive(Clone)]
@@ -51,12 +55,14 @@ impl Access {
         } else {
             Client::open(format!("redis://{address}"))?
         };
-        let connection = client.get_connection_with_timeout(ANSWER_WITHIN)?;
+        let connection = despite_pauses(|| client.get_connection_with_timeout(ANSWER_WITHIN))?;
         connection.set_read_timeout(limit).map(|()| connection)
     }
 
     pub(crate) fn sign_in(&self, connection: &mut Connection) -> RedisResult<()> {
-        let sign_in = |it: &Credentials| redis::Cmd::new().arg(it.command()).exec(connection);
+        let sign_in = |it: &Credentials| {
+            despite_pauses(|| redis::Cmd::new().arg(it.command()).exec(connection))
+        };
         self.credentials.as_ref().map_or(Ok(()), sign_in)
     }
 
@@ -66,9 +72,9 @@ impl Access {
         words: &[&str],
         limit: Option<Duration>,
     ) -> anyhow::Result<T> {
-        let mut connection = self.connect(address, limit)?;
-        let json: String =
-            redis::cmd("ABREAST").arg(words).query(&mut connection).map_err(explain)?;
+        let answer = ask_on_thread(self.connect(address, limit)?, words)?;
+        let reply = answer.recv_timeout(limit.unwrap_or(Duration::MAX)).ok().context(SILENT)?;
+        let (json, _) = reply.map_err(explain)?;
         Ok(serde_json::from_str(&json)?)
     }
 
@@ -88,12 +94,11 @@ impl Access {
     }
 }
 
-/// One connection carries all the pings, since a machine that has restarted would answer a new one.
-fn ask_while_alive(
+/// Sends `ABREAST words…` exactly once. The socket has no time limit, so no pause interrupts the wait.
+fn ask_on_thread(
     mut asker: Connection,
-    mut pinger: Connection,
     words: &[&str],
-) -> anyhow::Result<(String, Connection)> {
+) -> RedisResult<Receiver<RedisResult<(String, Connection)>>> {
     asker.set_read_timeout(None)?;
     let (answered, answer) = mpsc::channel();
     let request = redis::cmd("ABREAST").arg(words).clone();
@@ -101,16 +106,43 @@ fn ask_while_alive(
         let reply = request.query(&mut asker);
         drop(answered.send(reply.map(|json| (json, asker))));
     });
+    Ok(answer)
+}
+
+/// One connection carries all the pings, since a machine that has restarted would answer a new one.
+fn ask_while_alive(
+    asker: Connection,
+    mut pinger: Connection,
+    words: &[&str],
+) -> anyhow::Result<(String, Connection)> {
+    let answer = ask_on_thread(asker, words)?;
     let mut is_alive = true;
     loop {
         match answer.recv_timeout(PING_INTERVAL) {
             Ok(reply) => return reply.map_err(explain),
             Err(RecvTimeoutError::Timeout) if is_alive => {}
-            Err(_) => return Err(anyhow!("the node has stopped answering")),
+            Err(_) => return Err(anyhow!(SILENT)),
         }
         // Even a refusal is a sign of life.
-        is_alive = !redis::cmd("PING").exec(&mut pinger).is_err_and(|error| error.is_io_error());
+        let pong = despite_pauses(|| redis::cmd("PING").exec(&mut pinger));
+        is_alive = !pong.is_err_and(|error| error.is_io_error());
     }
+}
+
+/// Makes a `request` that does no harm if it is repeated. When a process is stopped and continued, Linux
+/// interrupts its reads that have a time limit. The connection then skips the answer that was awaited.
+pub(crate) fn despite_pauses<T>(mut request: impl FnMut() -> RedisResult<T>) -> RedisResult<T> {
+    loop {
+        match request() {
+            Err(error) if io_kind(&error) == Some(io::ErrorKind::Interrupted) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+/// What the socket reported, if `error` is the socket's.
+pub(crate) fn io_kind(error: &RedisError) -> Option<io::ErrorKind> {
+    error.source()?.downcast_ref().map(io::Error::kind)
 }
 
 pub(crate) fn explain(error: RedisError) -> anyhow::Error {

@@ -30,12 +30,12 @@ pub(crate) fn is_loopback(address: &str) -> anyhow::Result<bool> {
     Ok(resolved.all(|address| address.ip().to_canonical().is_loopback()))
 }
 
-/// Ends the process with a failure. An ordinary exit would first run libraries' destructors, while
+/// Ends the process with this `status`. An ordinary exit would first run libraries' destructors, while
 /// other threads may be stuck on a failed disk, and nothing could start the node again meanwhile.
 #[expect(unsafe_code, reason = "the standard library has no exit without destructors")]
-pub(crate) fn exit_at_once() -> ! {
+pub(crate) fn exit_at_once(status: i32) -> ! {
     // SAFETY: it has no preconditions. To the data it is a kill, which a node survives at any moment.
-    unsafe { libc::_exit(libc::EXIT_FAILURE) }
+    unsafe { libc::_exit(status) }
 }
 
 /// Takes all the descriptors that are allowed: the usual 1,024 is too few for clients and files.
@@ -73,10 +73,8 @@ pub(crate) fn on_stop_signals(mut act: impl FnMut() + Send + 'static) -> std::io
     let listen = async move {
         loop {
             next.await;
-            act();
-            // `timeout` and `sudo` pass on a signal that the process group gets too.
-            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
             next = stop_signal().expect("its handlers are in place");
+            act();
         }
     };
     std::thread::Builder::new()

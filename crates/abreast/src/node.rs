@@ -4,6 +4,7 @@ use std::backtrace::{Backtrace, BacktraceStatus};
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{Node, Tuning, Zone};
@@ -11,6 +12,7 @@ use abreast_replay::Strategy;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use rustix::net::sockopt;
+use tokio::sync::Notify;
 
 use crate::logging::{self, Logging};
 use crate::reload::Reloader;
@@ -132,11 +134,13 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     machine::ignore_reload_signals();
     machine::stop_with_parent();
+    let memory = args.memory.unwrap_or(ByteSize(machine::memory() / 5));
+    allocator::tune(memory.as_u64())?;
     args.logging.start()?;
     abort_on_panic();
     let structured = args.logging.is_structured();
     let started = Instant::now();
-    let Err(error) = serve(args) else {
+    let Err(error) = serve(args, memory) else {
         logging::flush();
         return Ok(ExitCode::SUCCESS);
     };
@@ -147,14 +151,28 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         logging::write_plainly(format_args!("abreast: {error:#}"));
     }
     logging::flush();
-    machine::exit_at_once()
+    machine::exit_at_once(libc::EXIT_FAILURE)
 }
 
-fn serve(args: Args) -> anyhow::Result<()> {
-    let memory = args.memory.unwrap_or(ByteSize(machine::memory() / 5));
+/// Handles Ctrl-C and SIGTERM from now on, since process 1 of a container gets no signal that it does not handle.
+/// They end the process at once until the result is set, and from then on notify what it holds.
+fn handle_stop_signals() -> std::io::Result<&'static OnceLock<Notify>> {
+    static STOP: OnceLock<Notify> = OnceLock::new();
+    machine::on_stop_signals(|| match STOP.get() {
+        Some(stop) => stop.notify_one(),
+        None => {
+            tracing::info!("stopping before the start has finished");
+            logging::flush();
+            machine::exit_at_once(libc::EXIT_SUCCESS)
+        }
+    })?;
+    Ok(&STOP)
+}
+
+fn serve(args: Args, memory: ByteSize) -> anyhow::Result<()> {
+    let stop = handle_stop_signals()?;
     ensure!(memory >= MIN_MEMORY, "--memory must be at least {MIN_MEMORY}");
     ensure!(args.rebuild_rate >= ByteSize::mib(1), "--rebuild-rate must be at least 1MiB");
-    allocator::tune(memory.as_u64())?;
     let others = args.sentinel_listen.iter().chain(&args.cluster_listen).chain(&args.http_listen);
     for address in [&args.listen, &args.peer_listen].into_iter().chain(others) {
         args.security.permit_listening(address)?;
@@ -201,6 +219,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
             ..Tuning::default()
         },
     })?;
+    let stop = stop.get_or_init(Notify::new);
     let serving = abreast_server::Options {
         listener,
         sentinel_listener,
@@ -225,7 +244,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
 
     machine::block_on(async {
         tokio::select! {
-            () = machine::stop_signal()? => Ok(()),
+            () = stop.notified() => Ok(()),
             error = node.failed() => Err(error.into()),
         }
     })?;

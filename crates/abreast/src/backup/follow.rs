@@ -11,7 +11,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
-use abreast_cluster::{ArchivedLog, BackupError, LogWriter, Manifest, Storage};
+use abreast_cluster::{ArchivedLog, BackupError, Inspection, LogWriter, Manifest, Storage};
 use anyhow::{Context, bail};
 use bytesize::ByteSize;
 
@@ -27,6 +27,8 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const LAST_CALL: Duration = Duration::from_secs(10);
 /// How often it then asks a backup that has yet to hear from its primary.
 const LAST_CALL_INTERVAL: Duration = Duration::from_millis(25);
+/// `timeout` and `sudo` pass on a signal that the process group gets too. One this soon is the same.
+const ECHO: Duration = Duration::from_millis(200);
 /// Each attempt at the copy has every node read all of its data, so there are only a few.
 const COPY_ATTEMPTS: usize = 3;
 /// The least pause between them. A backup goes on calling itself fresh for 2 s after its primary has failed.
@@ -35,8 +37,8 @@ const COPY_PAUSE: Duration = Duration::from_secs(3);
 const NO_COPY: &str = "stopped before the copy was whole";
 
 enum Event {
-    Copied(Box<anyhow::Result<Manifest>>),
-    Stop,
+    Copied(Box<anyhow::Result<(Manifest, Inspection)>>),
+    Stop(Instant),
 }
 
 struct Follower<'a> {
@@ -55,7 +57,7 @@ pub(super) fn run(node: &Target, folder: &Path, rate: ByteSize) -> anyhow::Resul
     let sources = Sources::new(access, &node.address, writer.addresses());
     let (mut follower, (sender, events)) = (Follower { sources, writer }, mpsc::channel());
     let stopper = sender.clone();
-    machine::on_stop_signals(move || _ = stopper.send(Event::Stop))?;
+    machine::on_stop_signals(move || _ = stopper.send(Event::Stop(Instant::now())))?;
     let begin_copy = |(access, address): (_, String)| {
         let (folder, sender) = (folder.to_owned(), sender.clone());
         std::thread::spawn(move || {
@@ -75,7 +77,7 @@ pub(super) fn run(node: &Target, folder: &Path, rate: ByteSize) -> anyhow::Resul
         |copy: &Manifest| ArchivedLog::open(&storage, folder, copy).map(|it| it.coverage);
     let (status, mut is_announced) = (report::progress("{spinner} {msg}", 0), false);
     let (mut attempts, mut next_copy) = (1, None);
-    loop {
+    let stopped_at = loop {
         let has_caught_up = follower.catch_up()?;
         // The node in use is then fresh, so the cluster has a primary.
         if has_caught_up && next_copy.take_if(|due| *due <= Instant::now()).is_some() {
@@ -90,8 +92,8 @@ pub(super) fn run(node: &Target, folder: &Path, rate: ByteSize) -> anyhow::Resul
         }
         match events.recv_timeout(if has_caught_up { INTERVAL } else { Duration::ZERO }) {
             Ok(Event::Copied(outcome)) => match *outcome {
-                Ok(copy) => {
-                    status.suspend(|| describe(&copy));
+                Ok((copy, found)) => {
+                    status.suspend(|| describe(&copy, &found));
                     follower.writer.finish_copy(copy)?;
                 }
                 // A `BackupError` arose on this machine, so another node would do no better.
@@ -104,12 +106,12 @@ pub(super) fn run(node: &Target, folder: &Path, rate: ByteSize) -> anyhow::Resul
                     (attempts, next_copy) = (attempts + 1, Some(Instant::now() + COPY_PAUSE));
                 }
             },
-            Ok(Event::Stop) => break,
+            Ok(Event::Stop(at)) => break at,
             Err(_) => {}
         }
-    }
+    };
     let copy = follower.writer.copy().cloned().context(NO_COPY)?;
-    let outcome = follower.fetch_the_rest(&events);
+    let outcome = follower.fetch_the_rest(stopped_at, &events);
     status.finish_and_clear();
     anstream::println!("Stopped. The backup covers {}.", coverage(&copy)?);
     outcome.context("the backup may lack the latest writes")
@@ -126,9 +128,13 @@ impl Follower<'_> {
         Ok(has_caught_up)
     }
 
-    /// Goes on until the archive has every write that has been acknowledged so far.
-    fn fetch_the_rest(&mut self, events: &Receiver<Event>) -> anyhow::Result<()> {
-        let (stopped_at, mut was_mentioned) = (Instant::now(), false);
+    /// Goes on until the archive has every write that had been acknowledged when it was `stopped_at`.
+    fn fetch_the_rest(
+        &mut self,
+        stopped_at: Instant,
+        events: &Receiver<Event>,
+    ) -> anyhow::Result<()> {
+        let mut was_mentioned = false;
         self.sources.forget_failures();
         loop {
             let has_caught_up = self.catch_up()?;
@@ -142,7 +148,7 @@ impl Follower<'_> {
                 report::note("Fetching the rest of the log. Stop it again to go without.");
             }
             let pause = if has_caught_up { LAST_CALL_INTERVAL } else { Duration::ZERO };
-            if events.recv_timeout(pause).is_ok() {
+            if matches!(events.recv_timeout(pause), Ok(Event::Stop(at)) if at > stopped_at + ECHO) {
                 bail!("it was stopped again before it had the rest of the log");
             }
         }

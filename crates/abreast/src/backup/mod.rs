@@ -10,15 +10,13 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use abreast_cluster::{Manifest, Storage};
+use abreast_cluster::{Inspection, Manifest, Storage};
 use anstream::println;
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
 
-use crate::access::{Access, explain};
+use crate::access::{Access, MAX_SILENCE, SILENT, despite_pauses, explain};
 use crate::target::Target;
-
-const CHUNK_WITHIN: Duration = Duration::from_secs(60);
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -59,11 +57,12 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
                 .mode(0o700)
                 .create(&folder)
                 .with_context(|| format!("cannot create {}", folder.display()))?;
-            let manifest = back_up(&access, &node.address, &folder, rate).inspect_err(|_| {
-                // If it cannot be deleted, its lack of a manifest still shows that it is unfinished.
-                let _ = fs::remove_dir_all(&folder);
-            })?;
-            describe(&manifest);
+            let (manifest, found) =
+                back_up(&access, &node.address, &folder, rate).inspect_err(|_| {
+                    // If it cannot be deleted, its lack of a manifest still shows that it is unfinished.
+                    let _ = fs::remove_dir_all(&folder);
+                })?;
+            describe(&manifest, &found);
             println!("Saved in {}, and checked.", folder.display());
         }
         Command::CheckBackup { folder } => restore::check(&folder)?,
@@ -77,26 +76,27 @@ fn back_up(
     address: &str,
     folder: &Path,
     rate: ByteSize,
-) -> anyhow::Result<Manifest> {
+) -> anyhow::Result<(Manifest, Inspection)> {
     // Like `verify`, this takes as long as a read of all the data.
     let (json, mut node) = access.ask_at_length(address, &["BACKUP"])?;
     let manifest = Manifest::decode(json.as_bytes(), "that node's data")?;
-    node.set_read_timeout(Some(CHUNK_WITHIN))?;
+    node.set_read_timeout(Some(MAX_SILENCE))?;
     let mut due = Instant::now();
-    manifest.save(&Storage::default(), folder, move |name, offset| {
+    let found = manifest.save(&Storage::default(), folder, move |name, offset| {
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
         let began = Instant::now();
-        let read = redis::cmd("ABREAST").arg(("BACKUP-READ", name, offset)).query(&mut node);
-        let chunk: Vec<u8> = read.map_err(explain)?;
+        let read = || redis::cmd("ABREAST").arg(("BACKUP-READ", name, offset)).query(&mut node);
+        let chunk: Vec<u8> = despite_pauses(read)
+            .map_err(|error| if error.is_timeout() { anyhow!(SILENT) } else { explain(error) })?;
         due = began + Duration::from_secs_f64(chunk.len() as f64 / rate.as_u64() as f64);
         anyhow::Ok(chunk)
     })?;
-    Ok(manifest)
+    Ok((manifest, found))
 }
 
-fn describe(manifest: &Manifest) {
+fn describe(manifest: &Manifest, found: &Inspection) {
     let Manifest { mark, digest, confirmed_by, .. } = manifest;
     let size = ByteSize(manifest.files().map(|(_, size)| size).sum());
-    println!("position {}: {} keys in {size}", mark.position, mark.totals.keys);
+    println!("position {}: {} keys in {size}", mark.position, found.keys);
     println!("digest {digest}, as found by {}", confirmed_by.join(", "));
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use abreast_cluster::{
-    ArchivedLog, BackupError, Flush, Manifest, RollForward, Storage, TimeOfDay, Until,
+    ArchivedLog, BackupError, Flush, Manifest, Restored, RollForward, Storage, TimeOfDay, Until,
 };
 use abreast_commands::Database;
 use anstream::println;
@@ -70,14 +70,19 @@ pub(super) fn restore(args: Args) -> anyhow::Result<()> {
     };
     let roll_forward = (records > 0).then_some(&roll_forward);
     let source = (&*folder, &copy, roll_forward);
-    let (mark, digest) = abreast_cluster::restore(&storage, source, &dir, url, members)?;
+    let Restored { of_copy, end } = abreast_cluster::restore(&storage, source, &dir, url, members)?;
     drop(bar);
-    describe(&copy);
+    describe(&copy, &of_copy);
     if records > 0 {
-        let (seconds, time) = (began.elapsed().as_secs_f64(), TimeOfDay::of(mark));
+        let (seconds, time) = (began.elapsed().as_secs_f64(), TimeOfDay::of(end.mark));
         println!("That copy and the {records} records after it took {seconds:.1} s, and give:");
-        println!("position {until}: {} keys at {time}", mark.totals.keys);
-        println!("digest {digest}");
+        println!("position {until}: {} keys at {time}", end.keys);
+        println!("digest {}", end.digest);
+    }
+    if end.keys < end.mark.totals.keys {
+        println!(
+            "A flush before this point has left data to delete, which will change the digest."
+        );
     }
     println!("Restored and checked. Start {first} on that folder, and the rest on empty ones.");
     Ok(())
@@ -86,8 +91,7 @@ pub(super) fn restore(args: Args) -> anyhow::Result<()> {
 pub(super) fn check(folder: &Path) -> anyhow::Result<()> {
     let storage = Storage::default();
     let copy = Manifest::read(&storage, folder)?;
-    copy.check(&storage, folder)?;
-    describe(&copy);
+    describe(&copy, &copy.check(&storage, folder)?);
     let log = ArchivedLog::open(&storage, folder, &copy)?;
     let [start, end] = log.coverage.positions;
     let bar = progress("Checking", end.0 - start.0);

@@ -6,7 +6,6 @@
 //! wrong password, or a certificate that it does not trust.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::error::Error;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -15,7 +14,7 @@ use anyhow::{Context, bail};
 use redis::{Connection, ErrorKind, RedisError, RedisResult};
 
 use super::pace::Pace;
-use crate::access::{Access, explain};
+use crate::access::{Access, despite_pauses, explain, io_kind};
 use crate::migrate::report;
 use crate::target::WatchedAccess;
 
@@ -156,17 +155,16 @@ impl<'a> Sources<'a> {
         };
         let after =
             writer.end().map(|end| serde_json::to_string(&end).expect("it is plain numbers"));
-        redis::cmd("ABREAST").arg("BACKUP-LOG").arg(after).query(connection)
+        despite_pauses(|| redis::cmd("ABREAST").arg("BACKUP-LOG").arg(&after).query(connection))
     }
 
     fn is_refusal(&self, error: &RedisError) -> bool {
-        let io_error = error.source().and_then(|source| source.downcast_ref::<io::Error>());
         match error.code() {
             Some("NOAUTH" | "WRONGPASS" | "NOPERM") => true,
             Some("LOADING" | "TRYAGAIN") => false,
             _ if error.kind() == ErrorKind::AuthenticationFailed => true,
             // That is how TLS reports a certificate that it rejects, or a port that does not speak it.
-            _ if io_error.is_some_and(|it| it.kind() == io::ErrorKind::InvalidData) => true,
+            _ if io_kind(error) == Some(io::ErrorKind::InvalidData) => true,
             _ if self.is_resumed => !self.has_begun && error.kind() == ErrorKind::ParseError,
             // At the start anything else is a mistake in the command, such as a wrong address.
             _ => !self.has_begun,

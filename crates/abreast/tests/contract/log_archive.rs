@@ -323,3 +323,18 @@ fn a_plain_backup_is_not_continued_from_a_cluster_that_was_restored_from_it() {
     archive.start(&cluster, 1);
     archive.wait_for(position_of(&mut cluster.connect_primary(), "SET own 1"));
 }
+
+#[test]
+fn a_restore_does_not_count_keys_that_a_flush_has_left_to_be_deleted() {
+    let cluster = Cluster::start(2);
+    let (archive, primary) = (Archive::following(&cluster, 1), &mut cluster.connect_primary());
+    let pairs = String::from_iter((0..5000).map(|key| format!(" {key} 1")));
+    primary.pipeline(&["SET kept 1", "SELECT 1"]);
+    position_of(primary, &format!("MSET{pairs}"));
+    let flush = position_of(primary, "FLUSHDB");
+    archive.wait_for(flush);
+    for (until, keys) in [(flush - 1, 5001), (flush, 1)] {
+        let said = archive.restore(&["--until", &until.to_string()]).1.success();
+        assert!(said.contains(&format!(": {keys} keys at ")), "{said}");
+    }
+}

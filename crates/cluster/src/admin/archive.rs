@@ -10,6 +10,7 @@
 //! pieces, a follower's [`log_writer`] adds those, and a restore can [`roll_forward`] to any position.
 
 pub(crate) mod coverage;
+mod level;
 mod log_files;
 pub(crate) mod log_reader;
 pub(crate) mod log_source;
@@ -26,8 +27,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::{Mark, Position};
-use abreast_replication::{Command, FormatLevel, Name, SupportedLevels};
-use abreast_store::{Digest, Export, ExportedFile, Store};
+use abreast_replication::{FormatLevel, Name};
+use abreast_store::{Digest, Export, ExportedFile, Inspection, Store};
 use abreast_vfs::Open;
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
@@ -162,7 +163,7 @@ impl Manifest {
 
     /// Reads every byte of the files in `dir`, and changes none. A restore makes the same check of
     /// its copy, which has only the files that are listed here, so the list is checked too.
-    pub fn check(&self, storage: &Storage, dir: &Path) -> Result<(), BackupError> {
+    pub fn check(&self, storage: &Storage, dir: &Path) -> Result<Inspection, BackupError> {
         let found = abreast_store::inspect(&*storage.engine, dir, &self.hash_secret)
             .map_err(|e| BackupError::Damaged(e.to_string()))?;
         if (found.mark, found.digest) != (self.mark, self.digest) {
@@ -180,7 +181,10 @@ impl Manifest {
         if let Some(name) = unlisted.first() {
             return Err(BackupError::Damaged(format!("{MANIFEST} does not list {name}")));
         }
-        found.damaged_file().map_or(Ok(()), |name| Err(BackupError::Blemished(name.to_owned())))
+        found
+            .damaged_file()
+            .map(str::to_owned)
+            .map_or(Ok(found), |name| Err(BackupError::Blemished(name)))
     }
 
     /// Makes the empty folder `dir` a backup, if its files pass the check. `fetch` gives the bytes
@@ -190,12 +194,12 @@ impl Manifest {
         storage: &Storage,
         dir: &Path,
         fetch: impl FnMut(&str, u64) -> Result<Vec<u8>, E>,
-    ) -> Result<(), E> {
+    ) -> Result<Inspection, E> {
         self.copy_files(storage, dir, fetch)?;
-        self.check(storage, dir)?;
+        let found = self.check(storage, dir)?;
         let vfs = &storage.vfs;
         let finish = write_json(vfs, &dir.join(MANIFEST), self).and_then(|()| vfs.ensure_dir(dir));
-        Ok(finish.map_err(BackupError::from)?)
+        Ok(finish.map(|()| found).map_err(BackupError::from)?)
     }
 
     /// Copies the files into `dir`, durably.
@@ -279,7 +283,9 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
                 continue;
             }
             let sizes = files.iter().map(|file| (file.name.clone(), file.size)).collect();
-            let level = level_in_use(shared).await;
+            let asker = Arc::clone(shared);
+            let level = tokio::task::spawn_blocking(move || level::through(&asker, mark.position));
+            let Some(level) = level.await.map_err(io::Error::other)? else { continue };
             let manifest =
                 Manifest::new(level, (mark, digest), confirmed_by, shared.hash_secret, sizes);
             let cluster = Some(shared.identity.cluster);
@@ -295,15 +301,6 @@ async fn time_of_batch(shared: &Shared, mark: Mark) -> Option<TimeOfDay> {
     let log = Arc::clone(&shared.tail.log);
     let read = tokio::task::spawn_blocking(move || log.read_past(Position(mark.position.0 - 1)));
     read.await.ok()?.ok()?.first().map(TimeOfDay::of_batch)
-}
-
-/// A level at least as new as all that has been logged. During an upgrade the log may bring newer
-/// formats before the config does, so the old level counts only if a swap shows that it is current.
-async fn level_in_use(shared: &Arc<Shared>) -> FormatLevel {
-    let known = || shared.machine(|it| it.config().level);
-    let newest = SupportedLevels::THIS_BUILD.newest;
-    let is_old = known() < newest && requests::command(shared, Command::TrySwap).await.is_ok();
-    if is_old { known() } else { newest }
 }
 
 /// Exports the first checkpoint that it sees at `position` or beyond.

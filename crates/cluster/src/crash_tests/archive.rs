@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use abreast_vfs::Vfs;
-use abreast_vfs::sim::{Outcome, SimDisk, crash_at_every_operation, for_each_seed};
+use abreast_vfs::sim::{Fault, Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
 
 use super::{DIR, Member, checkpoint_files, mark, storage};
 use crate::admin::archive::restore::restore_folder;
@@ -73,4 +73,28 @@ fn an_archive_with_a_manifest_is_whole_and_a_restored_folder_has_its_data() {
         Ok(())
     };
     for_each_seed(4, |seed| crash_at_every_operation(seed, &Done::Nothing, workload, recover));
+}
+
+#[test]
+fn a_restore_that_was_killed_before_it_had_labelled_the_folder_can_be_run_again() {
+    let (member, files, archive) = (Member::first(), checkpoint_files(2), Path::new(ARCHIVE));
+    let (manifest, saved) = (manifest_of(&files), SimDisk::new(1));
+    saved.vfs().ensure_dir(archive).unwrap();
+    for (name, bytes) in &files {
+        saved.vfs().write_atomically(&archive.join(name), bytes).unwrap();
+    }
+    let restore = |disk: &SimDisk| {
+        let source = (archive, &manifest, None);
+        restore_folder(&storage(&disk.vfs()), source, Path::new(DIR), &member.config).map(drop)
+    };
+    for operations in 0.. {
+        let disk = saved.restart(Restart::Kill);
+        disk.inject(Fault::Crash, operations);
+        restore(&disk).unwrap_err();
+        let disk = disk.restart(Restart::Kill);
+        if disk.vfs().exists(&Path::new(DIR).join("node.json")).unwrap() {
+            break;
+        }
+        restore(&disk).unwrap();
+    }
 }

@@ -92,7 +92,8 @@ impl Source {
         let roll_forward =
             RollForward { log, until, memory: 32 << 20, threads: 2, progress: &|_| {} };
         let source = (Path::new(ARCHIVE), &self.manifest, Some(&roll_forward));
-        restore_folder(&storage(vfs), source, DIR.as_ref(), &self.heir.config).map(|it| it.2)
+        restore_folder(&storage(vfs), source, DIR.as_ref(), &self.heir.config)
+            .map(|it| it.1.end.digest)
     }
 }
 

@@ -6,21 +6,24 @@ use std::path::Path;
 
 use abreast_engine::{ALL_HASHES, Backend, Engine, ExportedFile};
 use abreast_log::Mark;
-use abreast_view::HashSecret;
+use abreast_view::{Database, HashSecret, Interrupted, View};
 
 use super::metadata::Metadata;
-use crate::Error;
+use crate::databases::counts;
 use crate::integrity::digest::Digest;
 use crate::integrity::state::digest_all;
 use crate::key::hasher;
+use crate::{Error, IoMode, PinnedCheckpoint};
 
 /// What a copy holds, if all its objects can be read.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Inspection {
     /// Its end.
     pub mark: Mark,
     /// What [`Event::Verified`](crate::Event::Verified) would give there.
     pub digest: Digest,
+    /// How many keys its databases have. The mark also counts those that a flush has left to be deleted.
+    pub keys: i64,
     /// The files that it is made of, and whether each has damage. Then no object depends on the
     /// damaged bytes, and [`mend`] removes them.
     pub files: BTreeMap<String, bool>,
@@ -43,7 +46,16 @@ pub fn inspect(
     let mark = Metadata::load(&*engine, secret)?.mark;
     let digest = digest_all(&*engine.snapshot(), secret, &|_| Ok(()))?;
     let files = engine.export()?.into_iter().map(|file| (file.name.clone(), file.is_damaged()));
-    Ok(Inspection { mark, digest, files: files.collect() })
+    let snapshot = engine.snapshot();
+    let checkpoint = PinnedCheckpoint::new(&*snapshot, mark, secret, &|| true);
+    let keys = count_keys(&mut checkpoint.view());
+    let keys = keys.map_err(|_| checkpoint.into_error())?;
+    Ok(Inspection { mark, digest, keys, files: files.collect() })
+}
+
+fn count_keys(view: &mut dyn View) -> Result<i64, Interrupted> {
+    let (totals, catalog) = (counts::sum(view, IoMode::Blocking)?, view.catalog()?);
+    Ok(Database::all().filter_map(|it| totals.get(&catalog.space(it))).map(|it| it.keys).sum())
 }
 
 /// The end of the copy in `dir`. It opens every file, and fails if any byte of the `new` ones is damaged.

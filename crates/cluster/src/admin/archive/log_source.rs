@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::coverage::TimeOfDay;
+use super::level;
 use crate::Service;
 use crate::runtime::shared::Shared;
 use crate::service::MAX_LAG;
@@ -20,7 +21,7 @@ const ENOUGH_BYTES: usize = 4 << 20;
 /// A node's answer to a follower. On the wire it is a line of JSON, and then the batches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogPiece {
-    /// The newest format level that the node may have logged in.
+    /// A format level at least as new as any of its records.
     pub(crate) format: u32,
     pub(crate) cluster: u64,
     pub(crate) hash_fingerprint: u64,
@@ -114,7 +115,7 @@ pub(crate) fn read(
     let readable = service.store.readable();
     let after = after.unwrap_or(readable);
     let mut piece = LogPiece {
-        format: SupportedLevels::THIS_BUILD.newest.0,
+        format: status.format_level.0,
         cluster: shared.identity.cluster,
         hash_fingerprint: shared.identity.hash_fingerprint,
         addresses: status.members.into_iter().filter_map(|it| it.client_address).collect(),
@@ -135,6 +136,10 @@ pub(crate) fn read(
     let mut cursor = LogCursor::new(shared, service, after.position);
     while cursor.position() < readable.position && encoded_size(&piece.batches) < ENOUGH_BYTES {
         piece.batches.extend(cursor.read_readable()?);
+    }
+    match level::through(shared, cursor.position()) {
+        Some(level) => piece.format = level.0,
+        None => return Ok(LogPiece { is_fresh: false, batches: Vec::new(), ..piece }),
     }
     if cursor.position() >= readable.position {
         piece.complete_at = lag.map(|lag| TimeOfDay(now.saturating_sub(lag).as_millis() as i64));

@@ -3,9 +3,9 @@
 use std::io;
 use std::path::Path;
 
-use abreast_log::{Mark, Position, Writer};
+use abreast_log::{Position, Writer};
 use abreast_replication::Config;
-use abreast_store::Digest;
+use abreast_store::Inspection;
 use abreast_vfs::{File, Open, TempDir};
 
 use super::roll_forward::RollForward;
@@ -16,25 +16,35 @@ use crate::{Error, Storage, Tuning, Url, coordinator};
 /// An archive's folder, its copy, and how much of its log to add to that.
 type Source<'a> = (&'a Path, &'a Manifest, Option<&'a RollForward<'a>>);
 
+/// What a restore has read back from its files.
+#[derive(Debug)]
+pub struct Restored {
+    /// What the archive's copy holds.
+    pub of_copy: Inspection,
+    /// What the new cluster begins with.
+    pub end: Inspection,
+}
+
 /// Creates a cluster, as [`init`](crate::init) does, that goes on from `source`. `dir` becomes the
 /// first member's data folder, and the others copy from that member when they start.
-/// Returns where the data ends, and its digest. Blocks, and must not be called from a runtime's thread.
+/// It blocks, and must not be called from a runtime's thread.
 pub fn restore(
     storage: &Storage,
     source: Source<'_>,
     dir: &Path,
     url: Url,
     members: Vec<(String, String)>,
-) -> Result<(Mark, Digest), BackupError> {
+) -> Result<Restored, BackupError> {
     let mut config = coordinator::first_config(members)?;
     coordinator::ensure_vacant(&url)?;
-    let (_folder, mark, digest) = restore_folder(storage, source, dir, &config)?;
+    let (_folder, restored) = restore_folder(storage, source, dir, &config)?;
+    let mark = restored.end.mark;
     // Epochs must go on rising. And with this floor, no member that lacks the data can be elected.
     (config.epoch, config.floor) = (mark.epoch, mark.into());
     config.epoch_ids.insert(mark.epoch, mark.epoch_id);
     // The cluster comes last, so that it never exists without its data.
     coordinator::create(url, config, source.1.hash_secret)?;
-    Ok((mark, digest))
+    Ok(restored)
 }
 
 /// Makes the empty `dir` the data folder of the first member, durably, and returns it locked.
@@ -43,7 +53,7 @@ pub(crate) fn restore_folder(
     (backup, manifest, roll_forward): Source<'_>,
     dir: &Path,
     config: &Config,
-) -> Result<(DataDir, Mark, Digest), BackupError> {
+) -> Result<(DataDir, Restored), BackupError> {
     let vfs = &storage.vfs;
     let names = if vfs.exists(dir)? { vfs.list(dir)? } else { Vec::new() };
     if let Some(name) = names.iter().find(|name| !is_debris(name)) {
@@ -59,30 +69,31 @@ pub(crate) fn restore_folder(
         let chunk = file.and_then(|file| read_chunk(&*file, offset));
         chunk.map_err(|error| BackupError::Damaged(format!("{name}: {error}")))
     })?;
-    match manifest.check(storage, copy.path()) {
+    let of_copy = match manifest.check(storage, copy.path()) {
         // It may be the only backup, and has lost nothing.
         Err(BackupError::Blemished(_)) => {
             let (engine, secret) = (&*storage.engine, &manifest.hash_secret);
             abreast_store::mend(engine, copy.path(), secret).map_err(Error::from)?;
+            abreast_store::inspect(engine, copy.path(), secret).map_err(Error::from)?
         }
         outcome => outcome?,
-    }
-    let (mark, digest) = match roll_forward {
+    };
+    let end = match roll_forward {
         Some(roll_forward) => roll_forward.apply(storage, copy.path(), manifest.hash_secret)?,
-        None => (manifest.mark, manifest.digest),
+        None => of_copy.clone(),
     };
 
     folder.claim(config, config.members[0].name, manifest.hash_secret)?;
     folder.swap_store(copy.path())?;
     let log =
         Writer::open_after(vfs, &folder.log(), Tuning::default().segment_bytes, Position::ZERO);
-    log.and_then(|mut log| log.reset(mark)).map_err(Error::from)?;
-    Ok((folder, mark, digest))
+    log.and_then(|mut log| log.reset(end.mark)).map_err(Error::from)?;
+    Ok((folder, Restored { of_copy, end }))
 }
 
 /// What a new filesystem has in it, or a restore that was refused or interrupted has left.
 fn is_debris(name: &str) -> bool {
-    name == "lost+found" || name == "lock" || TempDir::is_name(name)
+    ["lost+found", "lock", "node.new"].contains(&name) || TempDir::is_name(name)
 }
 
 /// Empty at the end of the file.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Mark, Point, Position};
 use abreast_replay::{NoRoom, Replay};
-use abreast_store::{Digest, Event, Store};
+use abreast_store::{Event, Inspection, Store};
 use abreast_view::HashSecret;
 
 use super::BackupError;
@@ -38,13 +38,13 @@ impl std::fmt::Debug for RollForward<'_> {
 
 impl RollForward<'_> {
     /// Leaves the store in `dir` with a durable checkpoint at `until`, which must lie beyond its last.
-    /// Returns its end and its digest, as they are read back from the files.
+    /// Returns what it holds, as that is read back from the files.
     pub(super) fn apply(
         &self,
         storage: &Storage,
         dir: &Path,
         hash_secret: HashSecret,
-    ) -> Result<(Mark, Digest), BackupError> {
+    ) -> Result<Inspection, BackupError> {
         let (report, failures) = mpsc::channel();
         let on_event = move |event| {
             if let Event::Failed(error) = event {
@@ -85,7 +85,7 @@ impl RollForward<'_> {
         let found =
             abreast_store::inspect(&*storage.engine, dir, &hash_secret).map_err(Error::from)?;
         assert_eq!(found.mark.position, until, "replay ends with a checkpoint");
-        Ok((found.mark, found.digest))
+        Ok(found)
     }
 }
 
