@@ -30,7 +30,7 @@ pub(crate) fn run(Args { node, file }: &Args) -> anyhow::Result<()> {
     let partial = tempfile::Builder::new().prefix("export-").suffix(".partial").tempfile_in(folder);
     let partial = partial.with_context(cannot_write)?;
     let partial_path = partial.path().to_owned();
-    super::on_stop_signal(move || {
+    crate::machine::on_stop_signals(move || {
         let _ = std::fs::remove_file(&partial_path);
         std::process::exit(1);
     })?;

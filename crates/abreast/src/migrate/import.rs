@@ -66,7 +66,7 @@ static STOP: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let (source, omissions) = (args.source.open()?, &Omissions::default());
-    super::on_stop_signal(|| {
+    crate::machine::on_stop_signals(|| {
         if !IS_FOLLOWING.load(Relaxed) || STOP.swap(true, Relaxed) {
             report::note("abreast: stopped before the copy was whole. Run it again to go on.");
             std::process::exit(1);

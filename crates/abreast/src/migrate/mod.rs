@@ -14,18 +14,3 @@ pub(crate) mod report;
 mod source;
 mod survey;
 mod translate;
-
-/// Calls `handle`, on a thread of its own, for each Ctrl-C or SIGTERM.
-fn on_stop_signal(mut handle: impl FnMut() + Send + 'static) -> std::io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let mut signal = runtime.block_on(async { crate::machine::stop_signal() });
-    std::thread::spawn(move || {
-        let _context = runtime.enter();
-        while let Ok(next) = signal {
-            runtime.block_on(next);
-            signal = crate::machine::stop_signal();
-            handle();
-        }
-    });
-    Ok(())
-}
