@@ -1,10 +1,13 @@
-//! Builds Lua 5.1, with the one change that is in `src/vm/resize.h`.
+//! Builds Lua 5.1, with the changes that are in two headers.
 
 use std::env;
 
 fn main() {
-    println!("cargo:rerun-if-changed=src/vm/resize.h");
-    let flags = format!("{} -include src/vm/resize.h", env::var("CFLAGS").unwrap_or_default());
+    let mut flags = env::var("CFLAGS").unwrap_or_default();
+    for header in ["src/vm/resize.h", "src/vm/dialect.h"] {
+        println!("cargo:rerun-if-changed={header}");
+        flags += &format!(" -include {header}");
+    }
     #[allow(unsafe_code)]
     // SAFETY: no other thread has started. `lua-src` has no other way to take a flag.
     unsafe {

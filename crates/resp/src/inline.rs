@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::ProtocolError;
 
 /// Finds the words of `line`. Each is unescaped where it stands, which can only shorten it.
-pub(crate) fn split(line: &mut [u8], words: &mut Vec<Range<usize>>) -> Result<(), ProtocolError> {
+pub fn split(line: &mut [u8], words: &mut Vec<Range<usize>>) -> Result<(), ProtocolError> {
     let mut read = 0;
     while read < line.len() {
         if is_space(line[read]) {

@@ -7,6 +7,7 @@ mod parser;
 mod reply;
 mod translate;
 
+pub use inline::split as split_inline;
 pub use number::{Double, parse_integer};
 pub use parser::{Limits, MOST_LISTED_ARGS, Parser, ProtocolError, take_unlisted};
 pub use reply::{Aggregate, Pending, Protocol, Reply};

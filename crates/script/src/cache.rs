@@ -26,6 +26,8 @@ struct Entries {
 
 struct Entry {
     script: Arc<Script>,
+    /// The latest in which it was inserted.
+    generation: u64,
     is_used: AtomicBool,
 }
 
@@ -34,10 +36,10 @@ fn size(script: &Script) -> usize {
 }
 
 impl Cache {
-    /// The script with this digest.
-    pub fn get(&self, sha: Sha) -> Option<Arc<Script>> {
+    /// The script with this digest, unless it was last inserted before `generation`.
+    pub fn get(&self, sha: Sha, generation: u64) -> Option<Arc<Script>> {
         let entries = self.0.read();
-        let entry = entries.scripts.get(&sha)?;
+        let entry = entries.scripts.get(&sha).filter(|entry| entry.generation >= generation)?;
         if !entry.is_used.load(Relaxed) {
             entry.is_used.store(true, Relaxed);
         }
@@ -45,9 +47,10 @@ impl Cache {
     }
 
     /// Adds a script, unless it is there already, and returns the one that is kept.
-    pub fn insert(&self, script: Script) -> Arc<Script> {
+    pub fn insert(&self, script: Arc<Script>, generation: u64) -> Arc<Script> {
         let Entries { scripts, oldest_first, bytes } = &mut *self.0.write();
-        if let Some(entry) = scripts.get(&script.sha()) {
+        if let Some(entry) = scripts.get_mut(&script.sha()) {
+            entry.generation = entry.generation.max(generation);
             return entry.script.clone();
         }
         *bytes += size(&script);
@@ -60,10 +63,20 @@ impl Cache {
                 *bytes -= scripts.remove(&oldest).map_or(0, |entry| size(&entry.script));
             }
         }
-        let script = Arc::new(script);
         oldest_first.push_back(script.sha());
-        scripts.insert(script.sha(), Entry { script: script.clone(), is_used: false.into() });
+        scripts.insert(
+            script.sha(),
+            Entry { script: script.clone(), generation, is_used: false.into() },
+        );
         script
+    }
+
+    /// Inserts all the scripts of `other`.
+    pub fn absorb(&self, other: Self) {
+        let Entries { scripts, oldest_first, .. } = other.0.into_inner();
+        for entry in oldest_first.iter().map(|sha| &scripts[sha]) {
+            self.insert(entry.script.clone(), entry.generation);
+        }
     }
 
     /// Forgets every script.
@@ -81,14 +94,19 @@ mod tests {
         let cache = Cache::default();
         let add = |nth: usize| {
             let source = format!("return {nth} --{}", "x".repeat(1000));
-            cache.insert(Script::new(Sha::of(source.as_bytes()), source.as_bytes()).unwrap()).sha()
+            cache
+                .insert(
+                    Script::new(Sha::of(source.as_bytes()), source.as_bytes()).unwrap().into(),
+                    0,
+                )
+                .sha()
         };
         let (used, idle) = (add(0), add(1));
         for nth in 2..50_000 {
             add(nth);
-            assert!(nth % 5000 != 0 || cache.get(used).is_some());
+            assert!(nth % 5000 != 0 || cache.get(used, 0).is_some());
         }
-        assert!(cache.get(idle).is_none());
+        assert!(cache.get(idle, 0).is_none());
         assert!(cache.0.read().bytes <= MAX_BYTES);
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::libs::redis::raise;
 use crate::run::Registration;
-use crate::script::shebang;
+use crate::script::{MAX_SOURCE_BYTES, shebang};
 use crate::vm::{Index, Lua, REGISTRY, Result, Value};
 use crate::{Failure, Flags, quoted};
 
@@ -11,7 +11,6 @@ pub(crate) const CALLBACK: &str = "callback";
 const MAX_FUNCTIONS: usize = 1024;
 /// The longest name of a library or a function.
 pub const MAX_NAME_BYTES: usize = 256;
-const MAX_DESCRIPTION_BYTES: usize = 4096;
 const BAD_NAME: &str = "Library names can only contain letters, numbers, or underscores(_) and must \
     be at least one character long";
 
@@ -32,7 +31,7 @@ fn is_name(name: &[u8]) -> bool {
 }
 
 /// The name in a library's first line, which is `#!lua name=NAME`.
-pub fn library_name(source: &[u8]) -> std::result::Result<&[u8], Failure> {
+pub fn library_name(source: &[u8]) -> std::result::Result<Vec<u8>, Failure> {
     if !source.starts_with(b"#!") {
         return Err("ERR Missing library metadata".into());
     }
@@ -42,15 +41,14 @@ pub fn library_name(source: &[u8]) -> std::result::Result<&[u8], Failure> {
         let Some((_, value)) =
             word.split_at_checked(5).filter(|it| it.0.eq_ignore_ascii_case(b"name="))
         else {
-            return Err(format!("ERR Invalid metadata value given: {}", quoted(word)).into());
+            return Err(format!("ERR Invalid metadata value given: {}", quoted(&word)).into());
         };
-        if name.replace(value).is_some() {
+        if name.replace(value.to_vec()).is_some() {
             return Err("ERR Invalid metadata value, name argument was given multiple times".into());
         }
     }
     let name = name.ok_or("ERR Library name was not given")?;
-    let name = name.strip_prefix(b"\"").and_then(|it| it.strip_suffix(b"\"")).unwrap_or(name);
-    if !is_name(name) {
+    if !is_name(&name) {
         return Err(format!("ERR {BAD_NAME}").into());
     }
     if !engine.eq_ignore_ascii_case(b"lua") {
@@ -93,6 +91,11 @@ pub(crate) fn register_function(lua: &mut Lua<'_>) -> Result<usize> {
         Registration::All(all) if all.len() == MAX_FUNCTIONS => {
             return raise(lua, "a library may have 1024 functions at most");
         }
+        Registration::All(all)
+            if described_bytes(all.iter().chain([&function])) > MAX_SOURCE_BYTES =>
+        {
+            return raise(lua, "a library's descriptions may have 4 MiB at most");
+        }
         Registration::All(all) => all.push(function),
         Registration::Only(name) if name.eq_ignore_ascii_case(&function.name) => {
             lua.run().registration = Registration::Found(function.name);
@@ -102,6 +105,10 @@ pub(crate) fn register_function(lua: &mut Lua<'_>) -> Result<usize> {
         _ => {}
     }
     Ok(0)
+}
+
+fn described_bytes<'a>(functions: impl Iterator<Item = &'a Function>) -> usize {
+    functions.flat_map(|it| &it.description).map(Vec::len).sum()
 }
 
 /// The first bytes of the string or number at `index`.
@@ -114,43 +121,50 @@ fn text(lua: &mut Lua<'_>, index: Index, max_bytes: usize) -> Option<Vec<u8>> {
 /// Returns the function, and the place of its callback.
 fn named_arguments(lua: &mut Lua<'_>) -> Result<(Function, Index)> {
     let (mut name, mut description, mut flags) = (None, None, Flags::default());
+    let mut callback_key = None;
     lua.for_each(1, |lua| {
-        let error = match (lua.value(-2), lua.value(-1)) {
-            (Value::String(b"function_name"), _) => {
+        let spelling = match lua.value(-2) {
+            Value::String(key) => key[..key.len().min(MAX_NAME_BYTES)].to_vec(),
+            Value::Number(_) => Vec::new(),
+            _ => return raise(lua, "named argument key given to redis.register_function is not a string"),
+        };
+        let error = match (&spelling.to_ascii_lowercase()[..], lua.value(-1)) {
+            (b"function_name", _) => {
                 name = text(lua, -1, MAX_NAME_BYTES + 1);
                 name.is_none().then_some(
                     "function_name argument given to redis.register_function must be a string",
                 )
             }
-            (Value::String(b"description"), _) => {
-                description = text(lua, -1, MAX_DESCRIPTION_BYTES);
+            (b"description", _) => {
+                description = text(lua, -1, usize::MAX);
                 (description.is_none())
                     .then_some("description argument given to redis.register_function must be a string")
             }
-            (Value::String(b"callback"), Value::Function { .. }) => None,
-            (Value::String(b"callback"), _) => {
+            (b"callback", Value::Function { .. }) => {
+                callback_key = Some(spelling);
+                None
+            }
+            (b"callback", _) => {
                 Some("callback argument given to redis.register_function must be a function")
             }
-            (Value::String(b"flags"), Value::Table) => {
+            (b"flags", Value::Table) => {
                 flags = read_flags(lua, lua.top())?;
                 None
             }
-            (Value::String(b"flags"), _) => Some(
+            (b"flags", _) => Some(
                 "flags argument to redis.register_function must be a table representing function flags",
             ),
-            (Value::String(_) | Value::Number(_), _) => {
-                Some("unknown argument given to redis.register_function")
-            }
-            _ => Some("named argument key given to redis.register_function is not a string"),
+            _ => Some("unknown argument given to redis.register_function"),
         };
         error.map_or(Ok(()), |error| raise(lua, error))
     })?;
     let Some(name) = name else {
         return raise(lua, "redis.register_function must get a function name argument");
     };
-    if lua.get_field(1, "callback")?.is_nil() {
+    let Some(callback_key) = callback_key else {
         return raise(lua, "redis.register_function must get a callback argument");
-    }
+    };
+    lua.get_field(1, callback_key)?;
     Ok((Function { name, description, flags }, lua.top()))
 }
 

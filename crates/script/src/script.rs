@@ -80,16 +80,19 @@ impl Script {
         if !source.starts_with(b"#!") {
             return Ok(script);
         }
-        let mut words = shebang(source).ok_or("ERR Invalid script shebang")?;
+        if !source.contains(&b'\n') {
+            return Err("ERR Invalid script shebang".into());
+        }
+        let mut words = shebang(source).ok_or("ERR Invalid engine in script shebang")?;
         let engine = words.next().unwrap_or_default();
         if engine != b"#!lua" {
             return Err(
-                format!("ERR Unexpected engine in script shebang: {}", quoted(engine)).into()
+                format!("ERR Unexpected engine in script shebang: {}", quoted(&engine)).into()
             );
         }
         let mut flags = Flags::default();
         for option in words {
-            let unknown = || format!("ERR Unknown lua shebang option: {}", quoted(option));
+            let unknown = || format!("ERR Unknown lua shebang option: {}", quoted(&option));
             let names = option.strip_prefix(b"flags=").ok_or_else(unknown)?;
             for name in names.split(|&byte| byte == b',').filter(|_| !names.is_empty()) {
                 let unexpected =
@@ -143,8 +146,9 @@ impl Script {
     }
 }
 
-/// The words of the first line, if it has an end.
-pub(crate) fn shebang(source: &[u8]) -> Option<impl Iterator<Item = &[u8]>> {
-    let line = &source[..memchr::memchr(b'\n', source)?];
-    Some(line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty()))
+/// The words of the first line, if it has an end. They may be quoted, as in an inline command.
+pub(crate) fn shebang(source: &[u8]) -> Option<impl Iterator<Item = Vec<u8>>> {
+    let (mut line, mut words) = (source[..memchr::memchr(b'\n', source)?].to_vec(), Vec::new());
+    abreast_resp::split_inline(&mut line, &mut words).ok()?;
+    Some(words.into_iter().map(move |word| line[word].to_vec()))
 }

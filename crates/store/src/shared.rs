@@ -98,6 +98,7 @@ pub(crate) struct Shared {
     pub(crate) count_cache: CachePadded<databases::count_cache::CountCache>,
     pub(crate) space_totals: CachePadded<databases::counts::LastSum>,
     pub(crate) reservations: CachePadded<txn::reservations::Reservations>,
+    pub(crate) pin_counts: txn::pins::PinCounts,
     pub(crate) key_memos: cache::reader::keys::Memos,
     pub(crate) closed: AtomicBool,
     pub(crate) on_event: Box<dyn Fn(Event) + Send + Sync>,

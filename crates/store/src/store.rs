@@ -117,6 +117,7 @@ impl Store {
             count_cache: crate::databases::count_cache::CountCache::new().into(),
             space_totals: CachePadded::default(),
             reservations: CachePadded::default(),
+            pin_counts: txn::pins::PinCounts::default(),
             key_memos: cache::reader::keys::Memos::new(),
             closed: false.into(),
             on_event: Box::new(on_event),

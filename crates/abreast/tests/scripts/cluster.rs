@@ -11,7 +11,7 @@ const INCR_IF: &str =
     "if ARGV[1] == 'yes' then pcall(redis.call, 'incr', 'n') end return redis.call('get', 'n')";
 
 /// Runs a request on `node` once it has all that `writer` has written.
-fn after(writer: &mut Connection, node: &mut Connection, words: &[&str]) -> Value {
+pub(crate) fn after(writer: &mut Connection, node: &mut Connection, words: &[&str]) -> Value {
     let position = writer.ask("POSITION").to_string();
     let request = [&["AT", &position, "1000"], words].concat();
     let is_behind = |reply: &Value| matches!(reply.code(), "TRYAGAIN" | "MASTERDOWN");

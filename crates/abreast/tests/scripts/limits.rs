@@ -34,6 +34,7 @@ const ENDLESS: &[&str] = &[
 /// Each needs more memory than a request may have.
 const HUGE: &[&str] = &[
     "return #string.rep('x', 2e9)",
+    "local t = {('x'):rep(1e6)} for i = 2, 7000 do t[i] = t[1] end return redis.pcall('exists', unpack(t))",
     "local s = 'x' while true do pcall(function() s = s .. s end) end",
     "local t = {} for i = 1, 1e9 do t[i] = i end",
     "local t = {('x'):rep(1e6)} for i = 1, 40 do t = {t, t} end return t",

@@ -7,6 +7,7 @@ mod against_redis;
 mod cluster;
 mod contention;
 mod limits;
+mod stored;
 
 use common::{Connection, Value};
 

@@ -98,6 +98,10 @@ fn with_words<'a, T>(
         _ => numbers.next().expect("each has been formatted"),
     });
     let words = SmallVec::<[&[u8]; 8]>::from_iter(words);
+    // One string may be passed thousands of times, and the command works on each.
+    let bytes = words.iter().map(|word| word.len()).sum::<usize>();
+    charge.add(bytes.saturating_sub(lua.heap_bytes())).map_err(|why| lua.stop(why))?;
+    lua.spend(bytes / 16)?;
     Ok(Ok(visit(lua, &words)))
 }
 

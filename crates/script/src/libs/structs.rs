@@ -25,11 +25,18 @@ struct Format<'a> {
     rest: &'a [u8],
     is_big_endian: bool,
     max_alignment: usize,
+    /// Whether unknown letters and digits are passed over.
+    is_lenient: bool,
 }
 
 impl<'a> Format<'a> {
     fn of(lua: &mut Lua<'a>) -> Result<Self> {
-        Ok(Self { rest: lua.string_argument(1)?, is_big_endian: false, max_alignment: 1 })
+        Ok(Self {
+            rest: lua.string_argument(1)?,
+            is_big_endian: false,
+            max_alignment: 1,
+            is_lenient: false,
+        })
     }
 
     fn number_or(&mut self, default: usize) -> Result<usize> {
@@ -77,6 +84,7 @@ impl<'a> Format<'a> {
     fn control(&mut self, option: u8) -> Result {
         match option {
             b' ' => {}
+            _ if self.is_lenient && option.is_ascii_alphanumeric() => {}
             b'>' | b'<' => self.is_big_endian = option == b'>',
             b'!' => match self.number_or(8)? {
                 alignment if alignment.is_power_of_two() => self.max_alignment = alignment,
@@ -178,7 +186,7 @@ fn read_number(format: &Format<'_>, kind: Kind, field: &[u8]) -> f64 {
 }
 
 fn size(lua: &mut Lua<'_>) -> Result<usize> {
-    let (mut format, mut total) = (Format::of(lua)?, 0);
+    let (mut format, mut total) = (Format { is_lenient: true, ..Format::of(lua)? }, 0);
     while let Some((kind, size, padding)) = format.next(lua, total)? {
         match (kind, size) {
             (Kind::Terminated, _) => return bad_argument(1, "option 's' has no fixed size"),

@@ -113,7 +113,7 @@ impl Client {
             (ServerCommand::Info, sections) => {
                 reply.verbatim(&info::text(&self.server, self.port, sections))
             }
-            (ServerCommand::Role, _) => sentinel::role(&self.server, self.port, false, reply),
+            (ServerCommand::Role, _) => sentinel::role(&self.server, self.port, None, reply),
             (ServerCommand::Sentinel, _) => sentinel::answer(&self.server, self.port, args, reply),
             // Such as `PING` with two messages. The session answers the other commands itself.
             _ => wrong_arity(command.name, reply),

@@ -256,8 +256,13 @@ fn describe_sentinels(status: &Status, port: Port, reply: &mut Reply<'_>) {
     }
 }
 
-/// `ROLE`. In a block that reads as a backup does, it says so even if the node has been promoted since.
-pub(crate) fn role(server: &Server, port: Port, reads_as_backup: bool, reply: &mut Reply<'_>) {
+/// `ROLE`. In a block it gives the role in which the block runs, even if the node's has changed since.
+pub(crate) fn role(
+    server: &Server,
+    port: Port,
+    runs_as_primary: Option<bool>,
+    reply: &mut Reply<'_>,
+) {
     let status = &server.node.status();
     let own = status.member(&status.name);
     let position = own.map_or(0, |own| own.readable.0 as i64);
@@ -266,7 +271,7 @@ pub(crate) fn role(server: &Server, port: Port, reads_as_backup: bool, reply: &m
         reply.bulk("sentinel");
         reply.array(1);
         reply.bulk(&server.sentinel_name);
-    } else if is_primary(status) && !reads_as_backup {
+    } else if runs_as_primary.unwrap_or_else(|| is_primary(status)) {
         let connected = || backups(status).filter(|(member, _)| member.reachable);
         reply.array(3);
         reply.bulk("master");

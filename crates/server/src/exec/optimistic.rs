@@ -90,6 +90,7 @@ pub(super) fn transact<J: Job>(
         transaction.swap_undeclared(&mut undeclared);
         crate::stats::attempt::begin();
         let ran = job.run(&mut transaction, reply);
+        let ran = ran.and_then(|effect| transaction.check_pins().map(|()| effect));
         transaction.swap_undeclared(&mut undeclared);
         let keys = all_keys(job, &undeclared);
         needs_everything |= transaction.depends_on_all_keys();

@@ -7,7 +7,7 @@ use abreast_rdb::{Error, Output};
 use abreast_resp::Reply;
 use abreast_script::{Script, Sha, library_name, list_functions, quoted};
 use abreast_store::Versioned;
-use abreast_view::{ByName, FUNCTIONS, Interrupted, View};
+use abreast_view::{Interrupted, View};
 
 use super::host::Calls;
 use super::libraries::{self, Library};
@@ -33,9 +33,11 @@ impl ScriptRequest<'_> {
         let (name, cache) = (self.args[1], &self.node().libraries);
         let (flags, sha) = libraries::find_function(view, name)?;
         let arguments = self.arguments("ERR Bad number of keys provided")?;
-        let library = match cache.get(sha) {
+        let library = match cache.get(sha, 0) {
             Some(library) => library,
-            None => cache.insert(Script::library(sha, &libraries::peek_source(view, sha)?)?),
+            None => {
+                cache.insert(Script::library(sha, &libraries::peek_source(view, sha)?)?.into(), 0)
+            }
         };
         let calls = Calls::new(self, view, &library, ScriptKind::Function);
         let mut calls = calls.with_flags(Some(flags), read_only)?;
@@ -101,23 +103,22 @@ impl ScriptRequest<'_> {
         for source in sources {
             let (name, code) = (library_name(source)?, Script::library(Sha::of(source), source)?);
             let mut calls = Calls::new(self, view, &code, ScriptKind::Function);
-            let library = Library::new(name, &code, list_functions(&code, &mut calls)?);
+            let library = Library::new(&name, &code, list_functions(&code, &mut calls)?);
             charge.add(library.bytes()).map_err(Interrupted::from)?;
             new.push(library);
         }
-        libraries::check_together(new.iter(), "'")?;
-        let is_replaced = |old: &Library| match policy {
-            Policy::Append => false,
-            Policy::Replace => new.iter().any(|it| it.name == old.name),
-            Policy::Flush => true,
-        };
-        let (replaced, kept): (Vec<_>, Vec<_>) =
-            libraries::all(view, &mut charge)?.into_iter().partition(is_replaced);
+        let mut old = Vec::new();
+        match policy {
+            Policy::Append => {}
+            Policy::Replace => {
+                for library in &new {
+                    old.extend(libraries::named(view, &library.name)?);
+                }
+            }
+            Policy::Flush => old = libraries::all(view, &mut charge)?,
+        }
         let quote = if self.id == ScriptCommand::FunctionLoad { "'" } else { "" };
-        libraries::check_together(kept.iter().chain(&new), quote)?;
-        replaced.iter().for_each(|library| library.delete(view));
-        new.iter().zip(sources).for_each(|(library, source)| library.put(view, source));
-        Ok(())
+        libraries::replace(view, &old, (&new, sources), quote)
     }
 
     pub(super) fn delete_library(
@@ -126,8 +127,8 @@ impl ScriptRequest<'_> {
         reply: &mut Reply<'_>,
     ) -> Outcome {
         self.require_write()?;
-        let all = libraries::all(view, &mut Charge::default())?;
-        all.iter().find(|it| it.name == self.args[2]).ok_or("ERR Library not found")?.delete(view);
+        let library = libraries::named(view, self.args[2])?.ok_or("ERR Library not found")?;
+        libraries::replace(view, &[library], (&[], &[]), "")?;
         reply.ok();
         Ok(())
     }
@@ -144,8 +145,7 @@ impl ScriptRequest<'_> {
             return Err("ERR FUNCTION FLUSH only supports SYNC|ASYNC option".into());
         }
         self.require_write()?;
-        view.declare_name(FUNCTIONS)?;
-        view.clear_members(FUNCTIONS);
+        libraries::flush(view)?;
         reply.ok();
         Ok(())
     }

@@ -7,11 +7,12 @@
 mod functions;
 mod host;
 mod libraries;
+mod loaded;
 mod running;
 mod scripts;
+mod table;
 
-use std::cell::{Cell, OnceCell};
-use std::sync::Arc;
+use std::cell::Cell;
 
 use abreast_commands::{Args, Command, Permission, ScriptCommand, keyword};
 use abreast_resp::{Reply, parse_integer};
@@ -21,29 +22,18 @@ use abreast_view::Interrupted;
 
 pub(crate) use self::functions::write_libraries;
 use self::running::Running;
+pub(crate) use self::scripts::CacheChanges;
 use crate::client::Client;
 use crate::errors;
 use crate::exec::Job;
 
 type Outcome<T = ()> = Result<T, Failure>;
 
-/// Copies an object of a system table, [without locking the table](Versioned::peek).
-fn peek(
-    view: &mut dyn Versioned,
-    table: &[u8],
-    field: &[u8],
-    out: &mut Vec<u8>,
-) -> Result<bool, Interrupted> {
-    let exists = view.peek(table, field, &mut |value| value.clone_into(out))?;
-    abreast_budget::admit(out.len())?;
-    Ok(exists)
-}
-
 /// What a node keeps of scripts, outside the store.
 #[derive(Default)]
 pub(crate) struct Scripting {
     scripts: Cache,
-    /// Copies of those in the store.
+    /// Copies of those in the store. The table says which are current, so all have generation 0.
     libraries: Cache,
     pub(crate) running: Running,
 }
@@ -65,8 +55,6 @@ pub(crate) struct ScriptRequest<'a> {
     node_state: NodeState,
     /// Whether its job is being run as a write.
     writes: Cell<bool>,
-    /// The script that it is to run, once that has been found.
-    script: OnceCell<Arc<Script>>,
 }
 
 impl<'a> ScriptRequest<'a> {
@@ -78,23 +66,36 @@ impl<'a> ScriptRequest<'a> {
         node_state: NodeState,
     ) -> Self {
         let id = command.script().expect("other commands have other jobs");
-        let (writes, script) = Default::default();
-        let request = Self { id, command, args, client, node_state, writes, script };
+        let request = Self { id, command, args, client, node_state, writes: false.into() };
         // This is the usual way to run a script, so it is spared a first attempt as a read.
         if id == (ScriptCommand::EvalSha { read_only: false })
             && let Some(script) =
-                Sha::parse(args[1]).and_then(|sha| request.node().scripts.get(sha))
+                Sha::parse(args[1]).and_then(|sha| request.node().scripts.get(sha, 0))
         {
             request.writes.set(request.expects_write(&script));
-            request.script.get_or_init(|| script);
         }
         request
     }
 
-    /// Makes it part of a block, which is being run as a write or not.
-    pub(crate) fn in_block(self, writes: bool) -> Self {
+    /// Runs it as part of a block, which is being run as a write or not.
+    pub(crate) fn run_in_block(
+        &self,
+        writes: bool,
+        view: &mut dyn Versioned,
+        changes: &mut CacheChanges,
+        reply: &mut Reply<'_>,
+    ) -> Result<(), Interrupted> {
         self.writes.set(writes);
-        self
+        let start = reply.mark();
+        match self.answer(view, changes, reply) {
+            Ok(()) => {}
+            Err(Failure::Interrupted(why)) => return Err(why),
+            Err(Failure::Error(text)) => {
+                reply.rewind(start);
+                reply.error(text);
+            }
+        }
+        Ok(abreast_budget::long_step()?)
     }
 
     fn node(&self) -> &'a Scripting {
@@ -133,11 +134,16 @@ impl<'a> ScriptRequest<'a> {
         }
     }
 
-    fn answer(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Outcome {
+    fn answer(
+        &self,
+        view: &mut dyn Versioned,
+        changes: &mut CacheChanges,
+        reply: &mut Reply<'_>,
+    ) -> Outcome {
         match self.id {
             ScriptCommand::Eval { read_only } | ScriptCommand::EvalSha { read_only } => {
                 let arguments = self.arguments(errors::NOT_AN_INTEGER)?;
-                self.eval(arguments, read_only, view, reply)
+                self.eval(arguments, read_only, view, changes, reply)
             }
             ScriptCommand::Call { read_only } => self.call_function(read_only, view, reply),
             ScriptCommand::FunctionDelete => self.delete_library(view, reply),
@@ -147,15 +153,15 @@ impl<'a> ScriptRequest<'a> {
             ScriptCommand::FunctionLoad => self.load_library(view, reply),
             ScriptCommand::FunctionRestore => self.restore_libraries(view, reply),
             ScriptCommand::FunctionStats => self.function_stats(view, reply),
-            ScriptCommand::ScriptExists => self.scripts_exist(view, reply),
-            ScriptCommand::ScriptFlush => self.flush_scripts(view, reply),
-            ScriptCommand::ScriptLoad => self.load_script(view, reply),
+            ScriptCommand::ScriptExists => self.scripts_exist(view, changes, reply),
+            ScriptCommand::ScriptFlush => self.flush_scripts(view, changes, reply),
+            ScriptCommand::ScriptLoad => self.load_script(view, changes, reply),
         }
     }
 }
 
 impl Job for ScriptRequest<'_> {
-    type Effect = ();
+    type Effect = CacheChanges;
 
     fn writes(&self) -> bool {
         self.writes.get()
@@ -180,16 +186,13 @@ impl Job for ScriptRequest<'_> {
         self.command.stored_keys(&self.args, visit);
     }
 
-    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
-        let start = reply.mark();
-        match self.answer(view, reply) {
-            Ok(()) => {}
-            Err(Failure::Interrupted(why)) => return Err(why),
-            Err(Failure::Error(text)) => {
-                reply.rewind(start);
-                reply.error(text);
-            }
-        }
-        Ok(abreast_budget::long_step()?)
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Result<CacheChanges, Interrupted> {
+        let mut changes = CacheChanges::default();
+        self.run_in_block(self.writes(), view, &mut changes, reply)?;
+        Ok(changes)
     }
 }

@@ -252,8 +252,9 @@ impl Session {
         let (node_state, context) = (self.node_state(), self.client.context());
         let (runner, client) = self.runner_and_client();
         let job = ScriptRequest::new(command, request.args(args, &context), client, node_state);
-        let ran = runner.run_unless_repeat(&job, load_of(request), flags)?;
-        self.note_data_command(ran.map(|(done, ())| done));
+        let (done, changes) = runner.run_unless_repeat(&job, load_of(request), flags)?.unzip();
+        changes.unwrap_or_default().apply(&self.client.server.scripting);
+        self.note_data_command(done);
         Ok(())
     }
 

@@ -166,8 +166,10 @@ impl Session {
         let (output, admission) = (&mut self.output, &mut self.admission);
         let runner =
             Runner { service, output, protocol, account, held_back, admission, max_cpu, prefixes };
-        let (done, settings) = runner.run_unless_repeat(&job, load, flags)?.unzip();
-        if let Some(settings) = settings.flatten() {
+        let (done, effect) = runner.run_unless_repeat(&job, load, flags)?.unzip();
+        let effect = effect.unwrap_or_default();
+        effect.scripts.apply(&self.client.server.scripting);
+        if let Some(settings) = effect.settings {
             self.client.adopt(*settings);
         }
         self.note_data_command(done);

@@ -8,6 +8,7 @@ mod indexed_record;
 mod live_keys;
 pub(crate) mod lock_set;
 mod overlay;
+pub(crate) mod pins;
 pub(crate) mod reservations;
 pub(crate) mod snapshot;
 mod table;

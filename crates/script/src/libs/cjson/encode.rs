@@ -83,7 +83,8 @@ impl Encoder {
         let is_sparse =
             sparse_ratio > 0 && highest > (i64::from(count) * sparse_ratio).max(sparse_safe) as f64;
         match highest {
-            f64::INFINITY => Ok(0),
+            // In Redis such a key overflows the length, which is an `int`.
+            _ if highest > f64::from(i32::MAX) => Ok(0),
             _ if is_sparse && sparse_convert == 1 => Ok(0),
             _ if is_sparse => refuse(Value::Table, "excessively sparse array"),
             _ => Ok(highest as usize),

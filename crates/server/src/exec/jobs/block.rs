@@ -16,7 +16,7 @@ use crate::client::request::Request;
 use crate::client::{Client, Settings, changed};
 use crate::commands::sentinel;
 use crate::exec::Job;
-use crate::scripting::{NodeState, ScriptRequest};
+use crate::scripting::{CacheChanges, NodeState, ScriptRequest};
 use crate::stats::attempt::{Caller, note_call};
 
 /// `EXEC`: all the block's commands, as one record or on one prefix.
@@ -30,9 +30,16 @@ pub(crate) struct Block<'a> {
     pub(crate) node_state: NodeState,
 }
 
-impl Job for Block<'_> {
+/// What a block changes outside the store.
+#[derive(Default)]
+pub(crate) struct BlockEffect {
     /// The client's new settings, if the block has set any.
-    type Effect = Option<Box<Settings>>;
+    pub(crate) settings: Option<Box<Settings>>,
+    pub(crate) scripts: CacheChanges,
+}
+
+impl Job for Block<'_> {
+    type Effect = BlockEffect;
 
     fn writes(&self) -> bool {
         self.queue.writes()
@@ -70,7 +77,7 @@ impl Job for Block<'_> {
                 request.with_args(|args| self.client.answer_on(&mut draft, command, args, reply));
             }
         });
-        Some(changed(draft).map(Box::new))
+        Some(BlockEffect { settings: changed(draft).map(Box::new), ..BlockEffect::default() })
     }
 
     fn lock_set(&self, store: &Store) -> LockSet {
@@ -222,13 +229,14 @@ impl Block<'_> {
         early_places: &[Option<Range<usize>>],
         early_replies: &[u8],
         reply: &mut Reply<'_>,
-    ) -> Result<Option<Box<Settings>>, Interrupted> {
+    ) -> Result<BlockEffect, Interrupted> {
         if self.watched.has_changed(view, self.context)? {
             reply.null_array();
-            return Ok(None);
+            return Ok(BlockEffect::default());
         }
         reply.array(self.plan.steps.len() + self.queue.packed_count());
         let (mut draft, mut places) = (self.client.draft(), early_places.iter());
+        let mut scripts = CacheChanges::default();
         self.try_each(|command, request| {
             let (caller, start) = ((Caller::Block, draft.database), reply.mark());
             if let Some(Some(place)) = places.next() {
@@ -241,11 +249,11 @@ impl Block<'_> {
             request.in_context(context, |args| match command.access {
                 Access::Server if command.script().is_some() => {
                     let script = ScriptRequest::new(command, *args, self.client, self.node_state);
-                    script.in_block(self.writes()).run(view, reply)
+                    script.run_in_block(self.writes(), view, &mut scripts, reply)
                 }
                 Access::Server if command.server() == Some(ServerCommand::Role) => {
                     let Client { server, port, .. } = self.client;
-                    sentinel::role(server, *port, !self.node_state.is_primary, reply);
+                    sentinel::role(server, *port, Some(self.node_state.is_primary), reply);
                     Ok(abreast_budget::step()?)
                 }
                 Access::Server => {
@@ -265,6 +273,6 @@ impl Block<'_> {
             note_call(caller, command, || request.words(), reply.since(start));
             Ok::<_, Interrupted>(())
         })?;
-        Ok(changed(draft).map(Box::new))
+        Ok(BlockEffect { settings: changed(draft).map(Box::new), scripts })
     }
 }

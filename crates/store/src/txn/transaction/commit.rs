@@ -64,7 +64,11 @@ impl Transaction<'_> {
         let draft = Draft { valid_before_ms, clock_offset, ..Draft::tick(self.now_ms) };
         if self.writes.is_empty() {
             let observe = || self.catalog.while_newest(store, || self.sequencer.observe(draft));
-            return if is_due() { observe() } else { Err(Refusal::Outdated) };
+            return if is_due() {
+                self.pins.commit(&store.pin_counts, observe)
+            } else {
+                Err(Refusal::Outdated)
+            };
         }
         self.annotations.encode(&mut self.writes, &self.catalog)?;
         if !is_due() {
@@ -77,12 +81,16 @@ impl Transaction<'_> {
             self.counted_shards = (0..crate::key::SHARDS).collect();
         }
         let record = self.writes.record();
-        let slot = self.catalog.commit(store, locks.is_everything(), || {
-            let append = || self.sequencer.append(Draft { record, change, ..draft });
-            let slot = store.count_cache.commit(&self.counted_shards, self.sequencer, append)?;
-            store.newest_space_totals.commit(&self.counted, self.writes.wiped);
-            Ok(slot)
-        })?;
+        let take_position = || {
+            self.catalog.commit(store, locks.is_everything(), || {
+                let append = || self.sequencer.append(Draft { record, change, ..draft });
+                let slot =
+                    store.count_cache.commit(&self.counted_shards, self.sequencer, append)?;
+                store.newest_space_totals.commit(&self.counted, self.writes.wiped);
+                Ok(slot)
+            })
+        };
+        let slot = self.pins.commit(&store.pin_counts, take_position)?;
 
         // The record may be committed before this is done, but its readers wait for the locks.
         let position = slot.position;

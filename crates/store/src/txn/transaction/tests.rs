@@ -53,3 +53,33 @@ fn a_stage_that_cannot_have_its_shard_lets_go_of_the_others() {
     assert_eq!(waiter.lock_more(), Err(Interrupted::Retry));
     assert!(store.shared.memory.try_read(Key::public(b"cold").shard()).is_some());
 }
+
+#[test]
+fn no_transaction_commits_after_what_it_has_pinned_is_replaced() {
+    use abreast_view::{ByName, FUNCTIONS};
+
+    use crate::Versioned;
+
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
+    let sequencer = Sequencer::new(store.readable(), Epoch(1));
+    let begin = |key: &[u8]| {
+        let mut lock_set = store.lock_set();
+        lock_set.add(key);
+        store.begin(&sequencer, lock_set, 0, IoMode::NonBlocking).unwrap()
+    };
+    for (written, may_commit) in [(Some(&b"f"[..]), false), (None, false), (Some(b"other"), true)] {
+        for writes in [true, false] {
+            let mut caller = begin(b"k");
+            caller.pin(FUNCTIONS, b"f");
+            if writes {
+                caller.put(b"k", b"field", b"value");
+            }
+            let mut writer = begin(FUNCTIONS);
+            writer.unpin(FUNCTIONS, written);
+            writer.put(FUNCTIONS, written.unwrap_or(b"f"), b"new");
+            writer.commit().unwrap();
+            assert_eq!(caller.commit().is_ok(), may_commit);
+        }
+    }
+}

@@ -59,6 +59,14 @@ impl Versioned for Transaction<'_> {
         }
     }
 
+    fn pin(&mut self, table: &'static [u8], field: &[u8]) {
+        self.pins.pin(&self.reader.store.pin_counts, table, field);
+    }
+
+    fn unpin(&mut self, table: &[u8], field: Option<&[u8]>) {
+        self.pins.unpin(table, field);
+    }
+
     fn peek(
         &mut self,
         key: &[u8],
