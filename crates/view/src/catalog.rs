@@ -54,6 +54,14 @@ impl Space {
     /// The keys that have no prefix.
     pub const ZERO: Self = Self(0);
 
+    /// How many [marks](Self::mark) there are.
+    pub const MARKS: u32 = 256;
+
+    /// What a cursor of `SCAN` has room to say of its space. No two databases' spaces share one.
+    pub fn mark(self) -> u32 {
+        self.0 % Self::MARKS
+    }
+
     /// The space of a stored key, and what follows the key's prefix.
     #[inline]
     pub fn of<'k>(secret: &HashSecret, key: &'k [u8]) -> (Self, &'k [u8]) {
@@ -150,8 +158,12 @@ impl Catalog {
         // The spaces that were flushed last lie just below the highest in use, and may be thousands.
         let first = Database::COUNT as u32;
         let highest = self.spaces.iter().fold(first, |highest, space| highest.max(space.0));
-        let others = (highest..=u32::MAX).chain(first..highest).map(Space);
-        let is_spare = |space: &Space| self.database_of(*space).is_none() && !has_keys(*space);
+        let others = (highest..=u32::MAX).chain(first..highest);
+        // Those that their marks tell apart come first, and none may have the mark of a home.
+        let others = (first..Space::MARKS).chain(others).map(Space).filter(|it| it.mark() >= first);
+        let is_spare = |space: &Space| {
+            self.spaces.iter().all(|used| used.mark() != space.mark()) && !has_keys(*space)
+        };
         let spare = [database.home()].into_iter().chain(others).find(is_spare);
         spare.expect("there are more spaces than have keys")
     }

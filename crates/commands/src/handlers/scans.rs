@@ -1,10 +1,14 @@
 //! Walks over the keyspace or a map. A cursor is a hash, so no node remembers anything of a scan.
 //!
 //! Clients keep cursors in signed integers and in doubles, so none that they get has over 32 bits.
+//!
+//! A key's hash depends on its space, so a swap or a flush gives a database another order. `SCAN`
+//! therefore stops only at cursors that end in its space's [mark](Space::mark), and takes one with
+//! any other mark for the start. The scan then repeats keys, and misses none.
 
 use abreast_budget::Charge;
 use abreast_resp::{Aggregate, Double, Reply};
-use abreast_view::View;
+use abreast_view::{Space, View};
 use rand::seq::IndexedRandom;
 use rand::{Rng, rng};
 
@@ -113,10 +117,17 @@ fn cursor(arg: &[u8]) -> Outcome<u64> {
 }
 
 /// The view's cursor for a client's. Only the top half of the view's counts, and clients get that.
-fn keyspace_cursor(arg: &[u8]) -> Outcome<u64> {
+fn keyspace_cursor(arg: &[u8], space: Space) -> Outcome<u64> {
     let cursor = cursor(arg)?;
     // Cursors stay good for ever, and version 0.2 gave out the view's, which are all larger.
-    Ok(if cursor > u32::MAX.into() { cursor } else { cursor << u32::BITS })
+    let cursor = if cursor > u32::MAX.into() { cursor } else { cursor << u32::BITS };
+    Ok(if last_stop(cursor, space) == cursor { cursor } else { 0 })
+}
+
+/// The last of the view's cursors up to `cursor` that has the mark of `space`, or else 0.
+fn last_stop(cursor: u64, space: Space) -> u64 {
+    let [mark, period] = [space.mark(), Space::MARKS].map(|it| u64::from(it) << u32::BITS);
+    cursor.checked_sub(mark).map_or(0, |since_first| cursor - since_first % period)
 }
 
 fn begin_page(reply: &mut Reply, next: u32) {
@@ -125,11 +136,27 @@ fn begin_page(reply: &mut Reply, next: u32) {
 }
 
 pub(crate) fn scan(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-    let cursor = keyspace_cursor(args[1])?;
-    let (keys, next) = Options::parse(&args[2..], None)?.step(view, args.context(), cursor)?;
-    begin_page(reply, (next >> u32::BITS) as u32);
-    reply.array(keys.len());
-    keys.members().for_each(|key| reply.bulk(key));
+    let context = args.context();
+    let start = keyspace_cursor(args[1], context.space)?;
+    let mut options = Options::parse(&args[2..], None)?;
+    // The page ends a little before the step does, which usually costs it one key.
+    options.count += 1;
+    let (mut steps, mut next) = (Vec::new(), start);
+    let end = loop {
+        let keys;
+        (keys, next) = options.step(view, context, next)?;
+        steps.push(keys);
+        match last_stop(next, context.space) {
+            end if next == 0 || end > start => break end,
+            _ => options.count = MAX_SCAN_COUNT.min(2 * options.count),
+        }
+    };
+    let is_in_page = |key: &&[u8]| end == 0 || Key::new(key, context).hashed().hash() < end;
+    begin_page(reply, (end >> u32::BITS) as u32);
+    let array = reply.begin(Aggregate::Array);
+    let page = steps.iter().flat_map(Rows::members).filter(is_in_page);
+    let len = page.inspect(|key| reply.bulk(key)).count();
+    reply.end(array, len);
     Ok(())
 }
 
