@@ -104,7 +104,7 @@ impl Agreement {
             log,
             primary_time: 0,
             peers: BTreeMap::new(),
-            estimate: Estimate::alone(log.time, log.offset),
+            estimate: Estimate::alone(local.monotonic, log.time, log.offset),
             #[cfg(test)]
             mutation: None,
         };
@@ -194,6 +194,8 @@ impl Agreement {
             self.peers.clear();
             self.estimate.check = Check::NONE;
         }
+        let by_wall = local.wall - self.local.wall;
+        self.estimate.leaps.update(local.monotonic, by_wall, self.estimate.check);
         let elapsed = self.elapsed(local);
         (self.local, self.steady) = (local, self.steady + elapsed);
         elapsed
@@ -223,6 +225,7 @@ impl Agreement {
 
         let steadies = self.vote(self.steady, self.voters().map(|peer| peer.steady(now)));
         self.limit_log(steadies);
+        self.estimate.logged = self.time();
         self.check_with_peer();
         if let Some((walls, steadies)) = walls.zip(steadies) {
             self.measure_doubt(walls, steadies);

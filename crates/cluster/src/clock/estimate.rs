@@ -18,6 +18,48 @@ impl Check {
     pub(super) const NONE: Self = Self { asked_at: Micros::MIN, reading: 0, gap: UNBOUNDED };
 }
 
+/// What the monotonic clock has counted in steps of over [`TOLERANCE`] between updates. The node may
+/// have stalled, or the clock may have jumped. Peers' readings run on by that clock too, so only a
+/// check that is asked for afterwards can tell.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Leaps {
+    length: Micros,
+    /// The part of that which the wall clock has not counted, and so was no stall.
+    denied: Micros,
+    /// When the last one ended, by the monotonic clock.
+    ended_at: Micros,
+    updated_at: Micros,
+}
+
+impl Leaps {
+    /// Those that `check` has not ruled on, by `now`.
+    #[inline]
+    fn until(mut self, now: Micros, check: Check) -> Self {
+        if check.asked_at >= self.ended_at || now < self.ended_at {
+            (self.length, self.denied) = (0, 0);
+        }
+        if now - self.updated_at > TOLERANCE {
+            (self.length, self.ended_at) = (self.length + now - self.updated_at, now);
+        }
+        self
+    }
+
+    /// For an update at `now`. Since the last, the wall clock has counted `by_wall`.
+    pub(super) fn update(&mut self, now: Micros, by_wall: Micros, check: Check) {
+        let step = now - self.updated_at;
+        *self = Self { updated_at: now, ..self.until(now, check) };
+        if step > TOLERANCE {
+            self.denied += step - by_wall.clamp(0, step);
+        }
+    }
+}
+
+/// The shortest time to live that may last longer by `error`, which may be the tolerance and 5%.
+#[inline]
+fn shortest_ttl_ms(error: Micros) -> u64 {
+    to_ms((error - TOLERANCE).saturating_mul(DRIFT_DIVISOR + 1))
+}
+
 /// The outcome of the last update. Its methods take `now` by the monotonic clock, and run on from it.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Estimate {
@@ -25,6 +67,8 @@ pub(super) struct Estimate {
     pub(super) origin: Micros,
     /// The log's time stops here until there is another update.
     pub(super) limit: Micros,
+    /// What it may have reached already. It stands still there if the steady clock is put back.
+    pub(super) logged: Micros,
     /// The log's time less the time since 1970.
     pub(super) offset: Micros,
     /// How far the steady clock is ahead of the peers', if they do not bear it out. Usually 0.
@@ -34,21 +78,24 @@ pub(super) struct Estimate {
     /// How far the log's time is ahead of most wall clocks, if that is over [`MAX_SKEW`].
     pub(super) excess: Option<Micros>,
     pub(super) check: Check,
+    pub(super) leaps: Leaps,
     /// While clocks disagree: when requests stop waiting for that to end, by the monotonic clock.
     pub(super) refuses_from: Option<Micros>,
 }
 
 impl Estimate {
     /// For a node that has heard nobody, and whose log has reached `time`.
-    pub(super) fn alone(time: Micros, offset: Micros) -> Self {
+    pub(super) fn alone(now: Micros, time: Micros, offset: Micros) -> Self {
         Self {
             origin: 0,
             limit: time,
+            logged: time,
             offset,
             lead: 0,
             doubt: UNBOUNDED,
             excess: None,
             check: Check::NONE,
+            leaps: Leaps { length: 0, denied: 0, ended_at: now, updated_at: now },
             refuses_from: None,
         }
     }
@@ -73,10 +120,13 @@ impl Estimate {
         let time = if is_primary { self.log_time(now) } else { self.best(now) };
         let latest = self.best(now) + self.doubt;
         let knows_time = self.doubt <= MAX_SKEW;
-        // Times to live count from the later clock and end by the earlier, so they last longer by
-        // the gap. That may be the tolerance and 5%.
+        let leaps = self.leaps.until(now, self.check);
+        let shortest_sure_ttl_ms = shortest_ttl_ms(leaps.denied.max(self.logged - steady));
+        // Rule 3 takes any reading since the request came, so leaps since then can be left out.
+        let own = (now - leaps.length).max(arrival.min(now)) + self.origin;
+        // Times to live count from the later clock and end by the earlier, so they last longer by the gap.
         let (count_from, shortest_ttl_ms) = match gap <= MAX_SKEW {
-            true => (steady.max(reading - JITTER), to_ms((gap - TOLERANCE) * (DRIFT_DIVISOR + 1))),
+            true => (own.max(reading - JITTER), shortest_ttl_ms(gap)),
             false => (0, u64::MAX),
         };
         let awaited = steady.min(latest);
@@ -86,6 +136,7 @@ impl Estimate {
             is_checked: arrival < asked_at && asked_at <= now,
             is_patient: self.refuses_from.is_none_or(|moment| now < moment),
             shortest_ttl_ms,
+            shortest_sure_ttl_ms,
             doubtful_until_ms: if knows_time { 0 } else { to_ms(latest) },
             awaited_ms: if is_primary && awaited > time { to_ms(awaited) } else { 0 },
             count_from_ms: to_ms(count_from),
@@ -117,6 +168,8 @@ pub struct ClockTrust {
     /// No disagreement has lasted for long.
     is_patient: bool,
     shortest_ttl_ms: u64,
+    /// A shorter one has to wait until a [jump](Leaps::denied) has been checked, and the clock has caught up with the log.
+    shortest_sure_ttl_ms: u64,
     /// While the time is not known: a deadline up to this may have passed.
     doubtful_until_ms: u64,
     /// A deadline up to this has passed by the primary's clock, but no peer has borne that out yet.
@@ -170,6 +223,7 @@ impl ClockTrust {
         match used.shortest_ttl_ms {
             Some(_) if !self.is_checked => Err(ClockDoubt::Unchecked),
             Some(ttl_ms) if ttl_ms.get() < self.shortest_ttl_ms => Err(disagreement),
+            Some(ttl_ms) if ttl_ms.get() < self.shortest_sure_ttl_ms => Err(ClockDoubt::Brief),
             _ if relies_on(self.awaited_ms) => Err(ClockDoubt::Brief),
             _ => Ok(()),
         }

@@ -290,6 +290,28 @@ fn no_time_to_live_starts_early_after_every_monotonic_clock_has_missed_a_pause()
     assert!(world.now + late >= sent - JITTER, "it starts {} early", sent - world.now - late);
 }
 
+/// As for a pipeline, all of which is served by one check.
+#[test]
+fn a_check_from_before_a_jump_lengthens_no_time_to_live() {
+    for (size, with_wall) in [(2, 0), (3, 0), (3, 1)] {
+        let mut world = World::right(size);
+        let (arrival, jump) = (world.local(0).monotonic, 400 * MILLISECOND);
+        world.run(3 * HEARTBEAT);
+        world.jump(0, jump, jump * with_wall);
+        for tick in 0..SECOND / TICK {
+            // What looks like a stall may still put the log's time `MAX_LEAD` ahead.
+            let length = if tick == 0 || with_wall == 1 { SECOND } else { TICK };
+            let trust = world.trust(0, arrival);
+            let logged = world.nodes[0].log.time.max(world.log_time(0));
+            let late = logged.max(trust.count_from_ms() as Micros * MILLISECOND) - world.now;
+            let is_taken = trust.admit(ttl(length), None).is_ok();
+            assert!(!is_taken || late <= TOLERANCE + length / 20, "it starts {late} late");
+            world.run(TICK);
+        }
+        assert_eq!(world.trust(0, arrival).admit(ttl(SECOND), None), Ok(()));
+    }
+}
+
 #[test]
 fn jumps_of_the_primarys_clocks_are_taken_back_however_small_and_many() {
     let patterns = [(420, 500), (490, 10), (190, 100), (40, 20), (4, 10), (5000, 300), (-900, 500)];
