@@ -2,7 +2,7 @@
 """A nearly full disk took blocks that read and delete, though under ONCE their replies were saved.
 Those filled it to the last byte. With that much saved, FLUSHALL then left the keys to be deleted one by one,
 or was refused, and nothing gave the room back.
-Should: such blocks are refused, FLUSHALL frees the disk at once, and no write runs twice. Needs root, for unshare -m.
+Should: such blocks are refused, FLUSHALL frees the disk at once, and no reply is lost. Needs root, for unshare -m.
 usage: saved_replies_block_flushall.py ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 import os
@@ -41,7 +41,7 @@ def main() -> int:
     is_flushed = eventually(lambda: bool(client("FLUSHALL") == "OK"))
     old, latest = (client("ONCE", "c", number, "DEL", "n") for number in (1, 9))
     print(f"the block: {str(block)[:60]}; flushed: {is_flushed}; repeats: {old}, {latest}")
-    return 0 if isinstance(block, Err) and is_flushed and "TOOOLD" in str(old) and latest == 9 else 1
+    return 0 if isinstance(block, Err) and is_flushed and old == 1 and latest == 9 else 1
 
 
 if "OWN_MOUNTS" not in os.environ:
