@@ -243,7 +243,13 @@ impl Service {
     /// Whether only deletions are taken, by the last measurement of the disks.
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.allowance.load(SeqCst) != UNLIMITED
+        self.room_to_delete().is_some()
+    }
+
+    /// How many bytes of deletions may be logged just now, if the disks are [full](Self::is_full).
+    #[inline]
+    pub fn room_to_delete(&self) -> Option<u64> {
+        Some(self.allowance.load(SeqCst)).filter(|bytes| *bytes != UNLIMITED)
     }
 
     pub(crate) fn set_allowance(&self, bytes: u64) {

@@ -30,6 +30,16 @@ pub struct Tracked {
     pub signs_writes: bool,
 }
 
+/// What a flush has to know while a disk is nearly full.
+#[derive(Clone, Copy, Debug)]
+pub struct FullDisk {
+    /// How many bytes of deletions the log has room for at a time.
+    pub room_bytes: u32,
+    /// Which clients of `ONCE` [are idle](abreast_view::OnceHead::is_idle). There may have been no room
+    /// to delete them.
+    pub once_idle_before: u64,
+}
+
 /// What a request knows besides its words. It reaches jobs and handlers inside
 /// [`Args`](crate::Args), so a new field, such as a retry token, changes no signature.
 #[derive(Clone, Copy, Debug)]
@@ -47,8 +57,8 @@ pub struct Context {
     pub attempt: Attempt,
     /// What client tracking needs of it, if its client has that on.
     pub tracked: Option<Tracked>,
-    /// Whether the disks are so full that only deletions are taken.
-    pub is_disk_full: bool,
+    /// If the disks are so full that only deletions are taken.
+    pub full_disk: Option<FullDisk>,
     /// The node's other clients. None outside a node.
     pub audience: Option<&'static dyn Audience>,
 }
@@ -62,7 +72,7 @@ impl Context {
         permission: Permission::Admin,
         attempt: Attempt::Only,
         tracked: None,
-        is_disk_full: false,
+        full_disk: None,
         audience: None,
     };
 

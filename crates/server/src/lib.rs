@@ -116,6 +116,8 @@ struct Server {
     connection_moves: AtomicU64,
     scripting: scripting::Scripting,
     spaces: databases::SpaceGuesses,
+    /// `ONCE` may forget the clients whose stored time of last use is before this.
+    once_idle_before: AtomicU64,
 }
 
 impl Server {
@@ -199,6 +201,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         connection_moves: AtomicU64::new(0),
         scripting: scripting::Scripting::default(),
         spaces: databases::SpaceGuesses::new(),
+        once_idle_before: 0.into(),
     });
     let workers = net::worker::start(&server, options.threads.max(1))?;
     let ports = [

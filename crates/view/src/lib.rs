@@ -25,7 +25,7 @@ pub use annotations::{Annotation, DATABASE_MAP_EVENT, DatabaseMap, LONG_NAME_EVE
 pub use author::{Author, author_of, sign};
 pub use by_name::ByName;
 pub use catalog::{Catalog, Database, SPACE_MARKER, Space, SpaceTotals};
-pub use clock::ClockUse;
+pub use clock::{ClockUse, STREAM_OFFSET, keep_stream_offset, stream_offset_ms};
 pub use hash::{HashSecret, HashedKey};
 pub use map::MapView;
 pub use once::{ONCE_IN_USE, OnceHead, OnceTable};
@@ -165,7 +165,8 @@ pub trait View {
     /// What to add to a time since 1970 to get the log's time. It is usually 0.
     fn clock_offset_ms(&self) -> u64;
 
-    /// Notes that a deadline is being set, or a time to live told, which takes a trusted clock.
+    /// Notes a use that takes a trusted clock. Whatever tells, stores or compares the time must call
+    /// this, so that its request is held or refused while the time is in doubt.
     fn require_clock(&mut self, _used: ClockUse) {}
 
     /// Whether the log has reached `deadline_ms`. Judge a key's expiry only by this: a transaction
@@ -199,6 +200,17 @@ pub trait View {
         field: &[u8],
         take: &mut Borrower<'_>,
     ) -> Result<bool, Interrupted>;
+
+    /// Reads an object without declaring its key. A transaction sees the newest version, which may be
+    /// replaced before it commits. So many can read one object without waiting for each other.
+    fn peek(
+        &mut self,
+        key: &[u8],
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<bool, Interrupted> {
+        self.read(HashedKey::new(self.hash_secret(), key), field, take)
+    }
 
     /// Visits the members of `key` within `range`, in order. The header is not a member.
     fn read_members(

@@ -77,6 +77,11 @@ impl OnceHead {
         }
     }
 
+    /// Whether its client may be forgotten, if those may that were last used before `idle_before`.
+    pub fn is_idle(self, idle_before: u64) -> bool {
+        self.used_at_seconds < idle_before
+    }
+
     /// The varints that it is stored as.
     #[inline]
     pub fn numbers(self) -> [u64; 3] {

@@ -95,7 +95,7 @@ impl Skewed {
         }
     }
 
-    /// Whatever would set a deadline is refused whole, and other writes go on.
+    /// Whatever would set a deadline or read the time is refused whole, and other writes go on.
     #[track_caller]
     fn check_refusals(&self) {
         let mut primary = self.0.connect_primary();
@@ -110,6 +110,26 @@ impl Skewed {
         assert_eq!(primary.ask("GET plain"), "old");
         assert_eq!(primary.ask("TTL plain").int(), -1);
         assert_eq!(primary.ask("EXISTS lock"), "0");
+
+        let fill = ["DEL jobs", "XADD jobs 1-1 a b", "XGROUP CREATE jobs g 0"];
+        assert_eq!(primary.pipeline(&fill).list()[2], "OK");
+        for request in [
+            "XADD jobs * a b",
+            "XREADGROUP GROUP g c STREAMS jobs >",
+            "XREADGROUP GROUP g c STREAMS jobs 0",
+            "XGROUP CREATECONSUMER jobs g c",
+            "XCLAIM jobs g c 0 1-1 FORCE",
+            "XAUTOCLAIM jobs g c 1000 0",
+            "XPENDING jobs g - + 1",
+            "XINFO CONSUMERS jobs g",
+            "EVAL return(redis.call('time')) 0",
+        ] {
+            let refusal = primary.ask(request).to_string();
+            assert!(
+                refusal.contains("TRYAGAIN the nodes' clocks disagree"),
+                "{request}: {refusal}"
+            );
+        }
     }
 
     #[track_caller]
@@ -385,4 +405,43 @@ fn reset_the_clock(is_sweeper_idle: bool) {
     cluster.0.admin("verify", &[]).success();
     cluster.restart_all();
     check(&cluster);
+}
+
+#[test]
+fn pending_entries_go_on_ageing_through_a_reset() {
+    let cluster = Skewed::start(&[0, 0, 0]);
+    let mut primary = cluster.0.connect_primary();
+    (0..3).for_each(|node| cluster.set(node, DAY));
+    wait_until("the cluster follows", || {
+        let id = crate::write(&mut primary, &["XADD", "other", "*", "a", "b"]).to_string();
+        id.split('-').next().unwrap().parse::<i64>().is_ok_and(|ms| ms / 1000 > true_time() + HOUR)
+    });
+    (0..3).for_each(|node| cluster.set(node, 0));
+    cluster.await_skews(&[-DAY; 3]);
+    let mut ask = |request: &str| crate::write(&mut primary, &Vec::from_iter(request.split(' ')));
+    ask("XGROUP CREATE jobs g 0 MKSTREAM");
+    (1..=3).for_each(|id| _ = ask(&format!("XADD jobs {id} a b")));
+    ask(&format!("XCLAIM jobs g c 0 1 FORCE IDLE {}", HOUR * 1000));
+
+    assert!(cluster.0.admin("reset-clock", &[]).success().contains("is back"));
+    cluster.await_skews(&[0; 3]);
+    ask(&format!("XCLAIM jobs g c 0 2 FORCE TIME {}", (true_time() - 2 * HOUR) * 1000));
+    ask("XCLAIM jobs g c 0 3 FORCE");
+    let dump = ask("DUMP jobs");
+    crate::write(&mut cluster.0.connect_primary(), &[b"RESTORE", &b"copy"[..], b"0", dump.bytes()]);
+    for key in ["jobs", "copy"] {
+        let (idle, full) =
+            (ask(&format!("XPENDING {key} g - + 3")), ask(&format!("XINFO STREAM {key} FULL")));
+        let group = full.list().last().unwrap().list()[0].list();
+        let dated = group.iter().skip_while(|field| **field != "pending").nth(1).unwrap();
+        for (nth, age) in [HOUR, 2 * HOUR, 0].into_iter().enumerate() {
+            assert_near(idle.list()[nth].list()[2].int() / 1000, age);
+            assert_near(dated.list()[nth].list()[2].int() / 1000, true_time() - age);
+        }
+    }
+    assert_eq!(
+        ask(&format!("XAUTOCLAIM jobs g d {} 0 JUSTID", SLACK * 1000)),
+        "[0-0 [1-0 2-0] []]"
+    );
+    cluster.0.admin("verify", &[]).success();
 }

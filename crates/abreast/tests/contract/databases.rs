@@ -1,5 +1,7 @@
 //! Sixteen databases, on every node and through restarts.
 
+use std::collections::HashSet;
+
 use crate::after;
 use crate::common::{Cluster, Connection, wait_until};
 
@@ -198,5 +200,45 @@ fn writes_that_race_with_flushes_and_swaps_take_effect_in_the_order_of_their_pos
                 assert_eq!(reply, counter.to_string(), "{request} in {database} at {position}");
             }
         }
+    }
+}
+
+#[test]
+fn a_scan_lists_every_name_that_stays_through_a_reload_of_its_database() {
+    let cluster = Cluster::start(2);
+    let (client, load) = (&mut cluster.connect_primary(), mset("k", 500));
+    last(client, &format!("SELECT 1; {load}; SELECT 0; {load}"));
+    let [flush, wipe] = ["FLUSHDB", "FLUSHALL"].map(|it| format!("MULTI; {it}; {load}; EXEC"));
+    for reload in ["SWAPDB 0 1", &flush, &flush, &wipe] {
+        let (mut cursor, mut seen) = ("0".to_owned(), HashSet::new());
+        for step in 0.. {
+            let page = client.ask(&format!("SCAN {cursor} COUNT 50"));
+            cursor = page.list()[0].to_string();
+            seen.extend(page.list()[1].list().iter().map(ToString::to_string));
+            match step {
+                _ if cursor == "0" => break,
+                4 => assert!(last(client, reload).contains("OK")),
+                _ => {}
+            }
+        }
+        assert_eq!(seen.len(), 500, "{reload:.20}");
+    }
+}
+
+#[test]
+fn info_counts_the_keys_that_its_connection_has_written() {
+    let cluster = Cluster::start(2);
+    let client = &mut cluster.connect_primary();
+    for (requests, counts) in [
+        ("SET a 1; INFO", "db0:keys=1,"),
+        ("SET b 1; INFO keyspace", "db0:keys=2,"),
+        ("MULTI; SET c 1; INFO; DEL c; EXEC", "db0:keys=3,"),
+        ("EVAL redis.call('del','b');return(redis.call('info','keyspace')) 0", "db0:keys=1,"),
+        ("SELECT 5; SET a 1; INFO keyspace", "db5:keys=1,"),
+        ("MULTI; SET b 1; DBSIZE; INFO keyspace; EXEC", "db5:keys=2,"),
+        ("SET c 1; MULTI; INFO keyspace; EXEC", "db5:keys=3,"),
+    ] {
+        let reply = last(client, requests);
+        assert!(reply.contains(counts), "{requests}: {reply}");
     }
 }

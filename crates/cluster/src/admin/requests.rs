@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use abreast_log::Point;
 use abreast_replication::{Command, CommandError, LogId, Name, StoreHealth};
+use abreast_store::IoMode;
+use abreast_view::{STREAM_OFFSET, keep_stream_offset};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -176,7 +178,24 @@ async fn mark_point(shared: &Arc<Shared>) -> Reply {
     await_commit(shared, &service, point).await
 }
 
+/// Logs what keeps the idle times in streams running through a reset of the clock.
+fn prepare_clock_reset(service: &Service) -> Result<(), CommandError> {
+    let (store, now_ms) = (&service.store, service.now_ms());
+    let sequencer = service.sequencer.as_ref().ok_or(CommandError::NotPrimary)?;
+    let log = || {
+        let mut lock_set = store.lock_set();
+        lock_set.add(STREAM_OFFSET);
+        let mut transaction = store.begin(sequencer, lock_set, now_ms, IoMode::Blocking).ok()?;
+        keep_stream_offset(&mut transaction).ok()?;
+        transaction.commit().ok()
+    };
+    log().map(drop).ok_or(CommandError::Unfinished)
+}
+
 async fn reset_clock(shared: &Arc<Shared>) -> Reply {
+    let service = shared.events.services.current.load_full().ok_or(CommandError::NotPrimary)?;
+    let prepared = tokio::task::spawn_blocking(move || prepare_clock_reset(&service)).await;
+    prepared.map_err(|_| CommandError::Unfinished)??;
     let (service, record) = with_turn(shared, |shared, turn| {
         let (service, draft) = shared.drive(|driver| driver.plan_clock_reset(shared))?;
         let Some(draft) = draft else { return Some((service, None)) };

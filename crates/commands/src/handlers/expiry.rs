@@ -72,7 +72,7 @@ impl Clock {
     fn read(self, view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
         let head = Head::load(view, args.key(1))?;
         if self.from_now && head.deadline().is_some() {
-            view.require_clock(ClockUse { tells_ttl: true, ..ClockUse::NONE });
+            view.require_clock(ClockUse::READS_TIME);
         }
         let (origin, unit) = (self.origin_ms(view) as u64, self.unit_ms as u64);
         reply.integer(match head.deadline() {

@@ -4,10 +4,13 @@
 //! of `ONCE` may be too large for that. Each database then moves to an empty space instead, and the
 //! primary deletes the old keys in the background.
 //!
-//! A full disk may have no room for those deletions. So there it deletes everything after all, and keeps
-//! only each client's [head](OnceHead). That is enough to refuse every number that may have been used.
+//! Those deletions take room before they give any, so on a nearly full disk much more is written again.
+//! If another program has also taken the reserve, they may have no room at all. Then, and only if the
+//! tables have none either, it keeps just each client's [head](OnceHead). That is enough to refuse every
+//! number that may have been used.
 
-use std::ops::Bound::{self, Excluded, Unbounded};
+use std::borrow::Cow;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::ControlFlow;
 
 use abreast_budget::Charge;
@@ -16,33 +19,46 @@ use abreast_view::{
 };
 
 use super::import;
-use crate::context::Context;
+use crate::context::{Context, FullDisk};
 use crate::failure::Outcome;
 
-/// The most of `ONCE`'s tables that is written again. A nearly full disk must have room for it.
+/// The most of `ONCE`'s tables that is written again while the disks have room. All writers wait for that.
 const MAX_ONCE_BYTES: usize = 256 << 10;
-/// The same for the heads alone, which take about 40 bytes each.
-const MAX_HEAD_BYTES: usize = 2 << 20;
+/// The same on a nearly full disk, where the log's share of the reserve has to hold it twice: in the
+/// log and in the store. A head takes about 30 bytes.
+const MAX_ONCE_BYTES_IF_FULL: usize = 5 << 20;
+/// And once that share is so nearly used up that no deletion is taken.
+const MAX_ONCE_BYTES_AT_LAST: usize = 2 << 20;
+/// With less room for deletions than this, the reserve is not whole.
+const LEAST_ROOM_TO_DELETE: u32 = 1 << 20;
 
 pub(super) fn delete_all_keys(view: &mut dyn View, context: &Context) -> Outcome {
-    let (mut kept, mut once, mut uses_once) = (Kept::default(), Some(Kept::default()), false);
+    let (mut kept, mut uses_once) = (Kept::default(), false);
     for table in SYSTEM_TABLES {
-        uses_once |= kept.copy(view, table, Unbounded, usize::MAX)? > 0 && table == ONCE_IN_USE;
+        uses_once |= kept.copy(view, table, Keep::All, usize::MAX)? > 0 && table == ONCE_IN_USE;
     }
-    if uses_once {
-        once = Kept::of_once(view, Unbounded, MAX_ONCE_BYTES)?;
-    }
-    if once.is_none() && context.is_disk_full {
-        once = Kept::of_once(view, Excluded(&[OnceHead::KIND + 1]), MAX_HEAD_BYTES)?;
-        let heads = once.iter_mut().flat_map(|once| &mut once.members);
-        heads.for_each(|[.., value]| *value = OnceHead::trim(value));
-    }
+    let once = match context.full_disk {
+        _ if !uses_once => Some(Kept::default()),
+        None => Kept::of_once(view, Keep::All, MAX_ONCE_BYTES)?,
+        Some(disk) => once_on_full_disk(view, disk)?,
+    };
     let Some(once) = once else { return move_every_database(view) };
     view.clear_all();
     for [table, field, value] in kept.members.iter().chain(&once.members) {
         view.put(table, field, value);
     }
     Ok(())
+}
+
+fn once_on_full_disk(view: &mut dyn View, disk: FullDisk) -> Result<Option<Kept>, Interrupted> {
+    let max_bytes =
+        if disk.room_bytes > 1 { MAX_ONCE_BYTES_IF_FULL } else { MAX_ONCE_BYTES_AT_LAST };
+    match Kept::of_once(view, Keep::All, max_bytes)? {
+        None if disk.room_bytes < LEAST_ROOM_TO_DELETE => {
+            Kept::of_once(view, Keep::Heads { idle_before: disk.once_idle_before }, max_bytes)
+        }
+        whole => Ok(whole),
+    }
 }
 
 fn move_every_database(view: &mut dyn View) -> Outcome {
@@ -56,6 +72,16 @@ fn move_every_database(view: &mut dyn View) -> Outcome {
     Ok(view.set_catalog(catalog)?)
 }
 
+/// Which of a table's members are written again.
+#[derive(Clone, Copy)]
+enum Keep {
+    All,
+    /// The [trimmed](OnceHead::trim) heads of the clients that are not [idle](OnceHead::is_idle).
+    Heads {
+        idle_before: u64,
+    },
+}
+
 /// Copies of members, each as its key, field and value.
 #[derive(Default)]
 struct Kept {
@@ -64,15 +90,15 @@ struct Kept {
 }
 
 impl Kept {
-    /// The members before `end` of all of `ONCE`'s tables, unless they take over `max_bytes`.
+    /// Members of all of `ONCE`'s tables, unless they take over `max_bytes`.
     fn of_once(
         view: &mut dyn View,
-        end: Bound<&[u8]>,
+        keep: Keep,
         max_bytes: usize,
     ) -> Result<Option<Self>, Interrupted> {
         let (mut kept, mut bytes) = (Self::default(), 0);
         for table in OnceTable::all() {
-            bytes += kept.copy(view, table.key(), end, max_bytes - bytes)?;
+            bytes += kept.copy(view, table.key(), keep, max_bytes - bytes)?;
             if bytes > max_bytes {
                 return Ok(None);
             }
@@ -80,22 +106,35 @@ impl Kept {
         Ok(Some(kept))
     }
 
-    /// Adds a table's members before `end`, and returns their size. It stops once that is over `max_bytes`.
+    /// Adds a table's members, and returns their size. It stops once that is over `max_bytes`.
     fn copy(
         &mut self,
         view: &mut dyn View,
         table: &[u8],
-        end: Bound<&[u8]>,
+        keep: Keep,
         max_bytes: usize,
     ) -> Result<usize, Interrupted> {
         let mut bytes = 0;
+        let end = match keep {
+            Keep::All => Unbounded,
+            Keep::Heads { .. } => Excluded(&[OnceHead::KIND + 1][..]),
+        };
         view.declare_name(table)?;
         view.scan(table, (Unbounded, end), Direction::Forward, &mut |field, value| {
+            let value = match keep {
+                Keep::All => Cow::Borrowed(value),
+                Keep::Heads { idle_before }
+                    if OnceHead::take(&mut { value }).is_idle(idle_before) =>
+                {
+                    return ControlFlow::Continue(());
+                }
+                Keep::Heads { .. } => OnceHead::trim(value).into(),
+            };
             bytes += field.len() + value.len();
             if bytes > max_bytes || self.charge.add(field.len() + value.len()).is_err() {
                 return ControlFlow::Break(());
             }
-            self.members.push([table, field, value].map(<[u8]>::to_vec));
+            self.members.push([table.to_vec(), field.to_vec(), value.into_owned()]);
             ControlFlow::Continue(())
         })?;
         Ok(bytes)

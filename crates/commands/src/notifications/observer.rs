@@ -80,6 +80,7 @@ impl View for Observer<'_> {
         fn require_clock(self: &mut Self, used: ClockUse);
         fn has_passed(self: &mut Self, deadline_ms: u64) -> bool;
         fn expiry_time_ms(self: &Self) -> u64;
+        fn peek(self: &mut Self, key: &[u8], field: &[u8], take: &mut Borrower<'_>) -> Result<bool, Interrupted>;
         fn read_members(self: &mut Self, key: HashedKey<'_>, range: FieldRange<'_>, direction: Direction, visit: &mut Visitor<'_>) -> Result<(), Interrupted>;
         fn keys(self: &mut Self, cursor: u64, count: usize, keys: &mut Vec<Vec<u8>>) -> Result<u64, Interrupted>;
         fn hold_deadlines(self: &mut Self);

@@ -150,7 +150,7 @@ impl Client {
             attempt: Attempt::Only,
             permission: self.permission(),
             tracked: self.tracker.as_ref().map(|tracker| tracker.next_request()),
-            is_disk_full: false,
+            full_disk: None,
             audience: Some(self.server.audience),
         }
     }

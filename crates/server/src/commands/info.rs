@@ -5,13 +5,15 @@ use std::cell::LazyCell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use abreast_cluster::{Cause, Status, bottleneck_label};
+use abreast_cluster::{Cause, Service, Status, bottleneck_label};
 use abreast_commands::Subscription;
-use abreast_store::{IoMode, Stats, Store};
-use abreast_view::{Database, View};
+use abreast_resp::Reply;
+use abreast_store::{IoMode, LockSet, Stats, Store, Versioned};
+use abreast_view::{Catalog, Database, Interrupted, SpaceTotals, View};
 
 use crate::Server;
 use crate::commands::sentinel::{self, Port};
+use crate::exec::Job;
 use crate::gauges::Gauges;
 use crate::stats::counters::{CommandTotals, Event, Totals};
 use crate::stats::process::installed_memory;
@@ -20,6 +22,7 @@ use crate::stats::process::installed_memory;
 const REDIS_VERSION: &str = "7.0.15";
 /// As in Redis, these are given only if they are asked for.
 const LONG_SECTIONS: [&str; 2] = ["Commandstats", "Latencystats"];
+const KEYSPACE: &str = "Keyspace";
 
 /// Makes one line of a section for each `name = value`.
 macro_rules! lines {
@@ -28,8 +31,34 @@ macro_rules! lines {
     };
 }
 
-/// The sections that are `wanted`, or the usual ones. Only those are worked out.
-pub(crate) fn text(server: &Server, port: Port, wanted: &[&[u8]]) -> String {
+/// Whether the section `name` is among those that are `wanted`, or else among the usual ones.
+fn has_section(wanted: &[&[u8]], name: &str) -> bool {
+    let asked = |name: &str| wanted.iter().any(|want| want.eq_ignore_ascii_case(name.as_bytes()));
+    let (all, usual) = (asked("all") || asked("everything"), wanted.is_empty() || asked("default"));
+    all || usual && !LONG_SECTIONS.contains(&name) || asked(name)
+}
+
+pub(crate) fn has_keyspace(wanted: &[&[u8]]) -> bool {
+    has_section(wanted, KEYSPACE)
+}
+
+/// Whether nothing else is wanted, so that a reply without it would say that there are no keys.
+pub(crate) fn is_only_keyspace(wanted: &[&[u8]]) -> bool {
+    matches!(wanted, [name] if name.eq_ignore_ascii_case(KEYSPACE.as_bytes()))
+}
+
+fn section(name: &str, lines: &str) -> String {
+    format!("# {name}\r\n{lines}")
+}
+
+/// The sections that are `wanted`. Only those are worked out. With no lines for the `keyspace`, that
+/// one is left out.
+pub(super) fn text(
+    server: &Server,
+    port: Port,
+    wanted: &[&[u8]],
+    keyspace: Option<String>,
+) -> String {
     let status = LazyCell::new(|| server.node.status());
     let stats = LazyCell::new(|| server.store_stats());
     let gauges = LazyCell::new(|| server.gauges());
@@ -47,15 +76,14 @@ pub(crate) fn text(server: &Server, port: Port, wanted: &[&[u8]]) -> String {
         ("Errorstats", &|| totals.errors.iter().map(error_count).collect()),
         ("Latencystats", &|| totals.commands.iter().filter_map(percentiles).collect()),
         ("Cluster", &|| lines!(cluster_enabled = u8::from(port == Port::Cluster))),
-        ("Keyspace", &|| server.node.service().map_or_else(String::new, |it| keyspace(&it.store))),
+        (KEYSPACE, &|| keyspace.clone().unwrap_or_default()),
         ("Sentinel", &|| sentinel::info(&server.sentinel_name, &status)),
     ];
-    let asked = |name: &str| wanted.iter().any(|want| want.eq_ignore_ascii_case(name.as_bytes()));
-    let (all, usual) = (asked("all") || asked("everything"), wanted.is_empty() || asked("default"));
     let sections = (sections.iter())
         .filter(|(name, _)| *name != "Sentinel" || port == Port::Sentinel)
-        .filter(|(name, _)| all || usual && !LONG_SECTIONS.contains(name) || asked(name));
-    Vec::from_iter(sections.map(|(name, lines)| format!("# {name}\r\n{}", lines()))).join("\r\n")
+        .filter(|(name, _)| *name != KEYSPACE || keyspace.is_some())
+        .filter(|(name, _)| has_section(wanted, name));
+    Vec::from_iter(sections.map(|(name, lines)| section(name, &lines()))).join("\r\n")
 }
 
 /// A size as Redis writes it, such as `1.50M`.
@@ -217,12 +245,43 @@ fn percentiles((name, totals): (&&str, &CommandTotals)) -> Option<String> {
     Some(format!("latency_percentiles_usec_{name}:p50={p50:.3},p99={p99:.3},p99.9={p999:.3}\r\n"))
 }
 
-/// A line for each database that has keys. Counting several takes a thread, so their figures may be
+/// `INFO keyspace`, which is a read like `DBSIZE`.
+pub(crate) struct Keyspace;
+
+impl Job for Keyspace {
+    type Effect = ();
+
+    fn writes(&self) -> bool {
+        false
+    }
+
+    fn lock_set(&self, store: &Store) -> LockSet {
+        let mut lock_set = store.lock_set();
+        lock_set.add_everything();
+        lock_set
+    }
+
+    fn keys(&self, _: &mut dyn FnMut(&[u8])) {}
+
+    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+        let totals = view.space_totals()?;
+        reply.verbatim(&section(KEYSPACE, &keyspace(view.catalog()?, &totals)));
+        Ok(abreast_budget::step()?)
+    }
+}
+
+/// The [`keyspace`] for a reply with other sections, which must come whatever state the node is in.
+/// None if the node refuses reads. Counting several databases takes a thread, so their figures may be
 /// those that [the background thread](crate::databases) found up to a second ago.
-fn keyspace(store: &Store) -> String {
-    let mut snapshot = store.snapshot(IoMode::NonBlocking);
-    let totals = snapshot.space_totals().unwrap_or_else(|_| store.last_space_totals());
-    let Ok(catalog) = snapshot.catalog() else { return String::new() };
+pub(super) fn recent_keyspace(service: &Service) -> Option<String> {
+    service.may_read().ok()?;
+    let mut snapshot = service.store.snapshot(IoMode::NonBlocking);
+    let totals = snapshot.space_totals().unwrap_or_else(|_| service.store.last_space_totals());
+    Some(keyspace(snapshot.catalog().ok()?, &totals))
+}
+
+/// A line for each database that has keys.
+pub(super) fn keyspace(catalog: &Catalog, totals: &SpaceTotals) -> String {
     let line = |database: Database| {
         let abreast_view::Totals { keys, expiring } = totals.get(&catalog.space(database))?;
         Some(format!("db{}:keys={keys},expires={expiring},avg_ttl=0\r\n", database.number()))

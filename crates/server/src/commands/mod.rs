@@ -20,6 +20,8 @@ use abreast_commands::{
     Command, ServerCommand, Subscription, describe, help, keyword, parse_database, wrong_arity,
 };
 use abreast_resp::{Protocol, Reply, parse_integer};
+use abreast_store::Versioned;
+use abreast_view::{ClockUse, Interrupted};
 
 use crate::client::{Client, Draft, changed};
 use crate::commands::sentinel::Port;
@@ -48,6 +50,29 @@ impl Client {
                 }
             }
         }
+    }
+
+    /// Runs one in a block or a script, where the time and the keys are those of its `view`.
+    pub(crate) fn answer_in(
+        &self,
+        view: &mut dyn Versioned,
+        draft: &mut Draft<'_>,
+        (command, args): (&Command, &[&[u8]]),
+        reply: &mut Reply<'_>,
+    ) -> Result<(), Interrupted> {
+        match command.server() {
+            Some(ServerCommand::Time) => {
+                time(time_in(view, self.server.node.clock().time_of_day()), reply);
+            }
+            Some(ServerCommand::Info) if info::has_keyspace(&args[1..]) => {
+                view.declare_everything()?;
+                let totals = view.space_totals()?;
+                let keyspace = info::keyspace(view.catalog()?, &totals);
+                reply.verbatim(&info::text(&self.server, self.port, &args[1..], Some(keyspace)));
+            }
+            _ => self.answer_on(draft, command, args, reply),
+        }
+        Ok(())
     }
 
     /// Runs one of those commands that a block may have. They change nothing but `draft`.
@@ -111,7 +136,9 @@ impl Client {
             }
             (ServerCommand::Report(id), _) => self.report(id, args, reply),
             (ServerCommand::Info, sections) => {
-                reply.verbatim(&info::text(&self.server, self.port, sections))
+                let service = self.server.node.service().filter(|_| info::has_keyspace(sections));
+                let keyspace = service.and_then(|service| info::recent_keyspace(&service));
+                reply.verbatim(&info::text(&self.server, self.port, sections, keyspace))
             }
             (ServerCommand::Role, _) => sentinel::role(&self.server, self.port, None, reply),
             (ServerCommand::Sentinel, _) => sentinel::answer(&self.server, self.port, args, reply),
@@ -181,9 +208,35 @@ impl Client {
     }
 }
 
+/// The time of day for a request that runs on `view`. A slow write may judge deadlines by a time that
+/// the `clock` has yet to reach, and no key may end before `TIME` says that it does.
+fn time_in(view: &mut dyn Versioned, clock: Duration) -> Duration {
+    view.require_clock(ClockUse::READS_TIME);
+    clock.max(Duration::from_millis(view.expiry_time_ms().saturating_sub(view.clock_offset_ms())))
+}
+
 /// `TIME` goes by the cluster clock, so that a deadline worked out from it means what it should.
 fn time(now: Duration, reply: &mut Reply<'_>) {
     reply.array(2);
     reply.bulk(now.as_secs().to_string());
     reply.bulk(now.subsec_micros().to_string());
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_log::{Epoch, Sequencer};
+    use abreast_store::{IoMode, Options, Store};
+
+    use super::*;
+
+    #[test]
+    fn time_is_never_before_that_by_which_its_transaction_judges_deadlines() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+        let (sequencer, ms) = (Sequencer::new(store.readable(), Epoch(1)), Duration::from_millis);
+        let transaction = &mut store.dry_run(&sequencer, 1000, IoMode::Blocking).unwrap();
+        assert_eq!(time_in(transaction, ms(1001)), ms(1001));
+        transaction.postpone(4000);
+        assert_eq!(time_in(transaction, ms(1002)), ms(4000));
+    }
 }

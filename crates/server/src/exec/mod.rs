@@ -330,9 +330,9 @@ fn closed<J: Job>(job: &J) -> Outcome<J::Effect> {
     Outcome::Refused(if job.writes() { errors::READ_ONLY } else { errors::ROLE_CHANGED })
 }
 
-/// A wipe writes the system tables again. So much of that needs no room beyond the log's reserve,
-/// or a full disk could refuse the one command that frees it.
-const FREE_WIPE_BYTES: usize = 4 << 20;
+/// A wipe writes the system tables again, and those of `ONCE`. So much of that needs no room beyond
+/// the log's reserve, or a full disk could refuse the one command that frees it.
+const FREE_WIPE_BYTES: usize = 8 << 20;
 
 /// Commits a transaction that has run and has its locks, if `is_due` agrees at the last moment.
 #[inline]

@@ -12,10 +12,12 @@
 //! and [`RESP3`]. The entry of a long reply has the length 0.
 //!
 //! So the usual write reads and writes only the head. Slots of the rings are overwritten without being
-//! read, so a busy client needs no disk, deletes nothing, and has a bounded number of objects.
+//! read, so a busy client needs no disk, and has a bounded number of objects. A long reply is deleted
+//! when its number leaves the window, since the next in its slot may be short, or never come.
 
 use std::ops::Bound::{Excluded, Unbounded};
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
+use std::time::Duration;
 
 use abreast_log::varint;
 use abreast_resp::{Protocol, Reply};
@@ -35,9 +37,9 @@ pub(super) const MAX_SHORT_REPLY: usize = 48;
 const RESP3: u8 = 0x80;
 
 /// A repeat writes the time of last use again only if the stored one is this old.
-const RENEW_SECONDS: u64 = 30;
-/// Ten minutes, and the most by which the stored time lags behind the last use.
-const KEEP_SECONDS: u64 = 600 + RENEW_SECONDS;
+pub(super) const RENEW_SECONDS: u64 = 30;
+/// How long a client is remembered after its last use.
+pub(super) const KEEP: Duration = Duration::from_secs(600);
 
 /// The first byte of each kind's fields.
 const HEAD: u8 = OnceHead::KIND;
@@ -119,10 +121,6 @@ impl Entries {
     }
 }
 
-fn is_idle(head: OnceHead, now_ms: u64) -> bool {
-    now_ms / 1000 > head.used_at_seconds + KEEP_SECONDS
-}
-
 /// Whether a number has been used.
 pub(super) enum Seen {
     Never,
@@ -163,13 +161,60 @@ impl<'a> History<'a> {
         })?;
         let index = self.number() / GROUP;
         if index < self.head.highest / GROUP && !self.is_too_old() {
-            let earlier = self.earlier.get_or_insert_default();
-            view.read(table, &client.group_field(index), &mut |mut value| {
+            self.earlier = Some(self.read_earlier(view, index)?.into());
+        }
+        Ok(())
+    }
+
+    fn read_earlier(
+        &self,
+        view: &mut (impl View + ?Sized),
+        index: u64,
+    ) -> Result<Entries, Interrupted> {
+        let mut entries = Entries::default();
+        view.read(
+            self.ticket.table(),
+            &self.ticket.client.group_field(index),
+            &mut |mut value| {
                 // Otherwise the slot still has a group that has left the window.
                 if varint::take(&mut value) == Some(index) {
-                    earlier.set(value);
+                    entries.set(value);
                 }
-            })?;
+            },
+        )?;
+        Ok(entries)
+    }
+
+    /// Deletes the long replies that the ticket's number moves the window past.
+    fn drop_long_replies(&self, view: &mut (impl View + ?Sized)) -> Result<(), Interrupted> {
+        let first = self.head.lowest.max((self.head.highest + 1).saturating_sub(WINDOW));
+        match self.number().checked_sub(WINDOW) {
+            // The usual step needs no read.
+            Some(last) if last == first => {
+                view.erase(self.ticket.table(), &self.ticket.client.reply_field(last));
+                Ok(())
+            }
+            Some(last) if last > first => {
+                self.drop_among(view, first..=last.min(self.head.highest))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn drop_among(
+        &self,
+        view: &mut (impl View + ?Sized),
+        numbers: RangeInclusive<u64>,
+    ) -> Result<(), Interrupted> {
+        for index in numbers.start() / GROUP..=numbers.end() / GROUP {
+            let is_earlier = index < self.head.highest / GROUP;
+            let earlier = is_earlier.then(|| self.read_earlier(view, index)).transpose()?;
+            let entries = earlier.as_ref().unwrap_or(&self.newest);
+            for number in index * GROUP..(index + 1) * GROUP {
+                if numbers.contains(&number) && matches!(entries.find(number), Some((_, []))) {
+                    view.erase(self.ticket.table(), &self.ticket.client.reply_field(number));
+                }
+            }
         }
         Ok(())
     }
@@ -225,6 +270,9 @@ impl<'a> History<'a> {
         if self.head.highest == 0 {
             note_use(view)?;
             (self.head.lowest, self.head.highest) = (number, number);
+        }
+        if self.head.has_long_replies {
+            self.drop_long_replies(view)?;
         }
         if reply.len() > MAX_SHORT_REPLY {
             view.write(table, &client.reply_field(number), &[std::mem::take(&mut reply)]);
@@ -282,14 +330,14 @@ pub(super) fn idle_clients(
     view: &mut impl View,
     (table, after): (OnceTable, Option<ClientId>),
     mut count: usize,
-    now_ms: u64,
+    idle_before: u64,
 ) -> Result<(Vec<ClientId>, Option<ClientId>), Interrupted> {
     let (mut idle, mut last, start) = (Vec::new(), None, after.map(ClientId::head_field));
     let start = start.as_ref().map_or(Unbounded, |field| Excluded(&field[..]));
     let heads = (start, Excluded(&[HEAD + 1][..]));
     view.scan(table.key(), heads, Direction::Forward, &mut |field, mut value| {
         let client = ClientId(field[1..].try_into().expect(WHOLE));
-        idle.extend(is_idle(OnceHead::take(&mut value), now_ms).then_some(client));
+        idle.extend(OnceHead::take(&mut value).is_idle(idle_before).then_some(client));
         count -= 1;
         last = (count == 0).then_some(client);
         if count == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -302,12 +350,13 @@ pub(super) fn forget_if_idle(
     view: &mut dyn Versioned,
     table: HashedKey<'_>,
     client: ClientId,
+    idle_before: u64,
 ) -> Result<usize, Interrupted> {
     let mut head = None;
     view.read(table, &client.head_field(), &mut |mut value| {
         head = Some(OnceHead::take(&mut value))
     })?;
-    let Some(head) = head.filter(|head| is_idle(*head, view.now_ms())) else { return Ok(0) };
+    let Some(head) = head.filter(|head| head.is_idle(idle_before)) else { return Ok(0) };
     let groups = (head.lowest / GROUP..head.highest / GROUP).take((WINDOW / GROUP) as usize);
     let long_replies = if head.has_long_replies { WINDOW as usize } else { 0 };
     let numbers = (head.lowest..=head.highest).take(long_replies);

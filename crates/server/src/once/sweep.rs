@@ -1,7 +1,12 @@
 //! Forgets idle clients. Once a minute the primary reads every client's head, and deletes the objects
 //! of those that are idle. Backups replay the deletions, and compaction frees the disk.
+//!
+//! The log's time may jump ahead, as when a late clock is outvoted. So a client is idle only if its
+//! time has also passed [for this process](Readings).
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use abreast_cluster::{Moment, Service};
@@ -9,25 +14,48 @@ use abreast_resp::{Protocol, Reply};
 use abreast_store::{IoMode, LockSet, Store, Versioned};
 use abreast_view::{HashedKey, Interrupted, OnceTable};
 
-use super::history;
+use super::history::{self, KEEP, RENEW_SECONDS};
 use super::ticket::ClientId;
 use crate::Server;
 use crate::exec::admission::Admission;
 use crate::exec::expiry::wait_for_admission;
 use crate::exec::{Job, Outcome, execute};
 
-/// The pause between laps.
-const PAUSE: Duration = Duration::from_secs(60);
+/// The pause between readings of the clock.
+pub(super) const PAUSE: Duration = Duration::from_secs(5);
+const PAUSES_A_LAP: usize = 12;
 /// How many heads are read from one snapshot.
 const CLIENTS_A_STEP: usize = 4096;
 /// A record ends with the client that brings it to this many deletions.
 const DELETIONS_A_RECORD: usize = 256;
 
+/// The log's time after each of the last pauses. Pauses are counted and not timed, so a jump of the
+/// monotonic clock cuts only one short.
+#[derive(Default)]
+pub(super) struct Readings(VecDeque<u64>);
+
+impl Readings {
+    /// Adds the reading after a [`PAUSE`]. Returns the stored time of last use, in seconds, before which
+    /// a client has been idle for [`KEEP`], both by the pauses and by the log's time.
+    pub(super) fn add(&mut self, now_ms: u64) -> u64 {
+        self.0.push_back(now_ms / 1000);
+        let is_due = PAUSE * self.0.len() as u32 > KEEP;
+        let then = if is_due { self.0.pop_front() } else { None };
+        let by_log = (now_ms / 1000).saturating_sub(KEEP.as_secs());
+        then.unwrap_or(0).min(by_log).saturating_sub(RENEW_SECONDS)
+    }
+}
+
 /// Runs on every node, for as long as the process.
 pub(crate) fn run(server: &Arc<Server>) {
+    let mut readings = Readings::default();
     loop {
         let earlier = server.node.service().as_ref().map(Arc::downgrade);
-        std::thread::sleep(PAUSE);
+        for _ in 0..PAUSES_A_LAP {
+            std::thread::sleep(PAUSE);
+            server.once_idle_before.store(readings.add(server.node.clock().now_ms()), Relaxed);
+        }
+        let idle_before = server.once_idle_before.load(Relaxed);
         // Only a primary that has served for the whole pause sweeps. So clients that have been
         // retrying through a long outage get their answers first.
         if let Some(service) = earlier.and_then(|service| service.upgrade())
@@ -35,13 +63,13 @@ pub(crate) fn run(server: &Arc<Server>) {
             && history::is_in_use(&mut service.store.snapshot(IoMode::Blocking)) == Ok(true)
         {
             // A table that cannot be finished now is left to the next lap.
-            OnceTable::all().for_each(|table| _ = sweep_table(&service, table));
+            OnceTable::all().for_each(|table| _ = sweep_table(&service, table, idle_before));
         }
     }
 }
 
-fn sweep_table(service: &Service, table: OnceTable) -> Option<()> {
-    sweep(&service.store, table, service.clock.now_ms(), |job| {
+fn sweep_table(service: &Service, table: OnceTable, idle_before: u64) -> Option<()> {
+    sweep(&service.store, table, idle_before, |job| {
         let mut unused = Vec::new();
         let reply = &mut Reply::new(&mut unused, Protocol::Resp2);
         [IoMode::NonBlocking, IoMode::Blocking].into_iter().find_map(|io_mode| {
@@ -59,18 +87,19 @@ fn sweep_table(service: &Service, table: OnceTable) -> Option<()> {
 pub(super) fn sweep(
     store: &Store,
     table: OnceTable,
-    now_ms: u64,
+    idle_before: u64,
     mut execute: impl FnMut(&Forget<'_>) -> Option<usize>,
 ) -> Option<()> {
     let mut after = None;
     loop {
         let mut snapshot = store.snapshot(IoMode::Blocking);
         let (idle, last) =
-            history::idle_clients(&mut snapshot, (table, after), CLIENTS_A_STEP, now_ms).ok()?;
+            history::idle_clients(&mut snapshot, (table, after), CLIENTS_A_STEP, idle_before)
+                .ok()?;
         drop(snapshot);
         let mut clients = &idle[..];
         while !clients.is_empty() {
-            clients = &clients[execute(&Forget { table, clients })?..];
+            clients = &clients[execute(&Forget { table, clients, idle_before })?..];
         }
         if last.is_none() {
             return Some(());
@@ -83,6 +112,7 @@ pub(super) fn sweep(
 pub(super) struct Forget<'a> {
     table: OnceTable,
     clients: &'a [ClientId],
+    idle_before: u64,
 }
 
 impl Job for Forget<'_> {
@@ -111,7 +141,8 @@ impl Job for Forget<'_> {
         let table = HashedKey::new(view.hash_secret(), self.table.key());
         let (mut count, mut deletions) = (0, 0);
         while count < self.clients.len() && deletions < DELETIONS_A_RECORD {
-            deletions += history::forget_if_idle(view, table, self.clients[count])?;
+            deletions +=
+                history::forget_if_idle(view, table, self.clients[count], self.idle_before)?;
             count += 1;
         }
         Ok(count)

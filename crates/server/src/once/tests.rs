@@ -5,7 +5,7 @@ use std::ops::Bound::Unbounded;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use abreast_commands::{Args, Attempt, Context};
+use abreast_commands::{Args, Attempt, Context, FullDisk};
 use abreast_log::{Epoch, Point, Position, Sequencer};
 use abreast_resp::Protocol;
 use abreast_store::Options;
@@ -24,6 +24,8 @@ struct Primary {
     store: Arc<Store>,
     sequencer: Sequencer,
     now_ms: u64,
+    readings: sweep::Readings,
+    idle_before: u64,
     _dir: tempfile::TempDir,
 }
 
@@ -36,7 +38,17 @@ impl Primary {
         let _dir = tempfile::tempdir().unwrap();
         let store = Store::open(_dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
         let sequencer = Sequencer::new(store.readable(), Epoch(1));
-        Self { store, sequencer, now_ms: 1_000_999, _dir }
+        let (readings, idle_before) = Default::default();
+        Self { store, sequencer, now_ms: 1_000_999, readings, idle_before, _dir }
+    }
+
+    fn wait(&mut self, ms: u64) {
+        let pause_ms = sweep::PAUSE.as_millis() as u64;
+        for _ in 0..ms / pause_ms {
+            self.now_ms += pause_ms;
+            self.idle_before = self.readings.add(self.now_ms);
+        }
+        self.now_ms += ms % pause_ms;
     }
 
     /// Logs a job's record, and does not commit it.
@@ -71,20 +83,32 @@ impl Primary {
 
     fn sweep(&self) {
         for table in OnceTable::all() {
-            sweep::sweep(&self.store, table, self.now_ms, |job| Some(self.log(job).1)).unwrap();
+            sweep::sweep(&self.store, table, self.idle_before, |job| Some(self.log(job).1))
+                .unwrap();
         }
         self.commit();
     }
 
+    fn flush_full_disk(&self, room_bytes: u32) {
+        let full_disk = Some(FullDisk { room_bytes, once_idle_before: self.idle_before });
+        let (words, context) = ([&b"FLUSHALL"[..]], Context { full_disk, ..Context::PUBLIC });
+        let flush = Single { args: Args::new(&words, &context), ..Single::of(&words) };
+        self.log_in(IoMode::Blocking, &Once::new(&flush, &ticket("flusher", 10)));
+        self.commit();
+    }
+
     fn objects(&self) -> usize {
+        OnceTable::all().map(|table| self.objects_of(table, 0)).sum()
+    }
+
+    /// How many objects of `table` have at least `least_bytes`.
+    fn objects_of(&self, table: OnceTable, least_bytes: usize) -> usize {
         let (mut snapshot, mut count) = (self.store.snapshot(IoMode::Blocking), 0);
-        for table in OnceTable::all() {
-            let visit = &mut |_: &[u8], _: &[u8]| {
-                count += 1;
-                ControlFlow::Continue(())
-            };
-            snapshot.scan(table.key(), (Unbounded, Unbounded), Direction::Forward, visit).unwrap();
-        }
+        let visit = &mut |_: &[u8], value: &[u8]| {
+            count += usize::from(value.len() >= least_bytes);
+            ControlFlow::Continue(())
+        };
+        snapshot.scan(table.key(), (Unbounded, Unbounded), Direction::Forward, visit).unwrap();
         count
     }
 }
@@ -115,7 +139,7 @@ fn numbers_in_any_order_get_what_a_plain_map_would_give_and_are_all_forgotten() 
             highest = highest.max(number);
         }
         assert!(primary.objects() < 1400);
-        primary.now_ms += 11 * MINUTE_MS;
+        primary.wait(11 * MINUTE_MS);
         primary.sweep();
         assert_eq!(primary.objects(), 0);
     }
@@ -134,11 +158,11 @@ fn a_client_is_remembered_for_ten_minutes_after_a_write_or_a_repeat() {
     let mut primary = Primary::new();
     assert_eq!(primary.once("c", 1, "INCR n"), ":1");
     for pause_ms in [29_000, 10 * MINUTE_MS, 10 * MINUTE_MS] {
-        primary.now_ms += pause_ms;
+        primary.wait(pause_ms);
         primary.sweep();
         assert_eq!(primary.once("c", 1, "INCR n"), ":1");
     }
-    primary.now_ms += 11 * MINUTE_MS;
+    primary.wait(11 * MINUTE_MS);
     primary.sweep();
     assert_eq!(primary.once("c", 1, "INCR n"), ":2");
 }
@@ -147,22 +171,38 @@ fn a_client_is_remembered_for_ten_minutes_after_a_write_or_a_repeat() {
 fn a_command_that_has_to_wait_counts_as_a_use() {
     let mut primary = Primary::new();
     primary.once("c", 1, "INCR n");
-    primary.now_ms += 9 * MINUTE_MS;
+    primary.wait(9 * MINUTE_MS);
     let words = [&b"BLPOP"[..], b"q", b"0"];
     let context = Context { attempt: Attempt::First, ..Context::PUBLIC };
     let pop = BlockingJob(Single { args: Args::new(&words, &context), ..Single::of(&words) });
     assert!(primary.log(&Once::new(&pop, &ticket("c", 2))).1.is_some());
-    primary.now_ms += 9 * MINUTE_MS;
+    primary.wait(9 * MINUTE_MS);
     primary.sweep();
     assert_eq!(primary.once("c", 1, "INCR n"), ":1");
+}
+
+#[test]
+fn a_jump_of_the_logs_time_does_not_count_as_idleness() {
+    let mut primary = Primary::new();
+    for uptime_ms in [0, 20 * MINUTE_MS] {
+        primary.wait(uptime_ms);
+        let first = primary.once("c", 1, "INCR n");
+        primary.now_ms += 15 * MINUTE_MS;
+        primary.wait(10 * MINUTE_MS);
+        primary.sweep();
+        assert_eq!(primary.once("c", 1, "INCR n"), first);
+        primary.wait(11 * MINUTE_MS);
+        primary.sweep();
+        assert_eq!(primary.objects(), 0);
+    }
 }
 
 #[test]
 fn a_sweep_spares_a_client_that_comes_back_meanwhile() {
     let mut primary = Primary::new();
     primary.once("c", 1, "INCR n");
-    primary.now_ms += 11 * MINUTE_MS;
-    sweep::sweep(&primary.store, ticket("c", 1).table, primary.now_ms, |job| {
+    primary.wait(11 * MINUTE_MS);
+    sweep::sweep(&primary.store, ticket("c", 1).table, primary.idle_before, |job| {
         primary.log_once(&ticket("c", 2), "INCR n");
         Some(primary.log(job).1)
     });
@@ -175,7 +215,7 @@ fn a_sweep_reaches_every_idle_client_of_a_crowded_table() {
     for n in 0..10_000 {
         let mut in_same_table = first;
         in_same_table.client = ticket(&n.to_string(), 1).client;
-        primary.now_ms += if n == 9000 { 11 * MINUTE_MS } else { 0 };
+        primary.wait(if n == 9000 { 11 * MINUTE_MS } else { 0 });
         primary.log_once(&in_same_table, "INCR n");
     }
     primary.commit();
@@ -184,18 +224,59 @@ fn a_sweep_reaches_every_idle_client_of_a_crowded_table() {
 }
 
 #[test]
-fn a_flush_on_a_full_disk_drops_older_replies_and_lets_no_write_run_twice() {
+fn a_long_reply_is_deleted_as_soon_as_it_leaves_the_window() {
+    for step in [1, 2, 7, 1023, 1024, 5000] {
+        let primary = Primary::new();
+        primary.once("c", 1, &format!("SET k {}", "x".repeat(1000)));
+        (2..=50).for_each(|number| drop(primary.once("c", number, "GET k")));
+        for highest in (50..=1100 + step).step_by(step as usize) {
+            primary.once("c", highest, "INCR n");
+            let in_window = (2..=50).filter(|number| number + 1024 > highest).count();
+            assert_eq!(primary.objects_of(ticket("c", 1).table, 1000), in_window, "{highest}");
+        }
+    }
+}
+
+#[test]
+fn a_flush_on_a_full_disk_forgets_nothing_that_it_can_write_again_or_leave_in_place() {
+    for (reply_bytes, room_bytes, is_wipe) in
+        [(10_000, 1, true), (100_000, 100_000, true), (200_000, 4 << 20, false)]
+    {
+        let primary = Primary::new();
+        primary.once("c", 1, &format!("SET k {}", "x".repeat(reply_bytes)));
+        let replies = || Vec::from_iter((2..=40).map(|number| primary.once("c", number, "GET k")));
+        let first = replies();
+        primary.flush_full_disk(room_bytes);
+        assert!(replies() == first);
+        assert_eq!(primary.once("c", 41, "GET k"), "$-1");
+        assert_eq!(primary.store.readable().totals.keys == 0, is_wipe);
+    }
+}
+
+#[test]
+fn a_flush_with_no_room_to_delete_is_a_wipe_among_very_many_clients() {
+    let mut primary = Primary::new();
+    for (name, pause_ms) in [("idle", 11 * MINUTE_MS), ("live", 0)] {
+        (0..150_000)
+            .for_each(|n| drop(primary.log_once(&ticket(&format!("{name}{n}"), 1), "INCR n")));
+        primary.commit();
+        primary.wait(pause_ms);
+    }
+    primary.flush_full_disk(100_000);
+    assert_eq!((primary.store.readable().totals.keys, primary.objects()), (0, 150_001));
+    assert_eq!(primary.once("live0", 1, "INCR n"), ":150001");
+}
+
+#[test]
+fn a_flush_with_no_room_at_all_drops_older_replies_and_lets_no_write_run_twice() {
     let mut primary = Primary::new();
     for client in ["other", "flusher"] {
         (1..=9).for_each(|number| drop(primary.once(client, number, "INCR n")));
     }
-    primary.once("long", 1, &format!("SET k {}", "x".repeat(10_000)));
+    primary.once("long", 1, &format!("SET k {}", "x".repeat(100_000)));
     (2..=40).for_each(|number| drop(primary.once("long", number, "GET k")));
 
-    let (words, context) = ([&b"FLUSHALL"[..]], Context { is_disk_full: true, ..Context::PUBLIC });
-    let flush = Single { args: Args::new(&words, &context), ..Single::of(&words) };
-    primary.log_in(IoMode::Blocking, &Once::new(&flush, &ticket("flusher", 10)));
-    primary.commit();
+    primary.flush_full_disk(1);
     assert_eq!(primary.objects(), 3);
 
     assert_eq!(primary.once("other", 20, "INCR n"), ":1");
@@ -207,7 +288,7 @@ fn a_flush_on_a_full_disk_drops_older_replies_and_lets_no_write_run_twice() {
         [":8", ":9", ":2"]
     );
     assert_eq!(primary.once("flusher", 10, "INCR n"), "+OK");
-    primary.now_ms += 11 * MINUTE_MS;
+    primary.wait(11 * MINUTE_MS);
     primary.sweep();
     assert_eq!(primary.objects(), 0);
 }

@@ -69,7 +69,7 @@ impl<'a> Calls<'a> {
     ) -> Result<(), Interrupted> {
         if command.access == Access::Server {
             let mut draft = self.request.client.draft();
-            self.request.client.answer_on(&mut draft, command, args, reply);
+            self.request.client.answer_in(self.view, &mut draft, (command, args), reply)?;
             if let (Some(ServerCommand::Select), Some(settings)) =
                 (command.server(), changed(draft))
             {

@@ -3,8 +3,8 @@
 
 use abreast_budget::OverBudget;
 use abreast_commands::{
-    ClientCommand, Command, Context, Flags, KeyMiss, ServerCommand, TrackingCommand,
-    unknown_command, unknown_subcommand, wrong_arity,
+    ClientCommand, Command, Flags, KeyMiss, ServerCommand, TrackingCommand, unknown_command,
+    unknown_subcommand, wrong_arity,
 };
 use abreast_store::IoMode;
 
@@ -13,7 +13,7 @@ use crate::client::Client;
 use crate::client::memory;
 use crate::client::monitor::Monitor;
 use crate::client::request::Request;
-use crate::commands::{admin, auth, config, sentinel};
+use crate::commands::{admin, auth, config, info, sentinel};
 use crate::exec::jobs::Single;
 use crate::exec::runner::{
     Done, Load, Pause, QUICK_CPU, RequestFlags, Runner, limit_work, wait_or_refuse,
@@ -104,6 +104,17 @@ impl Session {
             ServerCommand::At => self.at(request, args, flags),
             ServerCommand::Once => self.once(request, args, flags),
             ServerCommand::Changes => self.changes(&args[1..], flags),
+            ServerCommand::Info if info::is_only_keyspace(&args[1..]) => {
+                self.runner().run(&info::Keyspace, load_of(request), flags)?;
+                self.note_data_command(None);
+                Ok(())
+            }
+            ServerCommand::Info if info::has_keyspace(&args[1..]) => {
+                match self.output.last_held() {
+                    Some(own_writes) => Err(Pause::Position(own_writes, None)),
+                    None => self.answer_locally(command, request, args, flags),
+                }
+            }
             ServerCommand::Wait => self.wait(&args[1..]),
             ServerCommand::Reset => {
                 self.end_block();
@@ -235,7 +246,7 @@ impl Session {
         args: &[&[u8]],
         flags: RequestFlags,
     ) -> Handled {
-        let context = Context { is_disk_full: self.node_state().is_full, ..self.client.context() };
+        let context = self.context();
         let job = Single { command, args: request.args(args, &context) };
         let ran = self.runner().run_unless_repeat(&job, load_of(request), flags)?;
         self.note_data_command(ran.map(|(done, ())| done));

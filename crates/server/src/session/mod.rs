@@ -23,11 +23,12 @@ mod subscribing;
 mod sync;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use abreast_budget::Account;
 use abreast_cluster::{Moment, Service};
-use abreast_commands::{Command, ServerCommand, Subscription};
+use abreast_commands::{Command, Context, FullDisk, ServerCommand, Subscription};
 use abreast_log::Position;
 use abreast_resp::Reply;
 use abreast_store::{IoMode, OwnReports};
@@ -312,6 +313,17 @@ impl Session {
     pub(crate) fn has_lost_primary(&self) -> bool {
         self.used_primary
             && (!self.is_on_primary() || self.client.server.primary_watch.is_stranded())
+    }
+
+    /// The client's context, and what only the service knows.
+    #[inline]
+    fn context(&self) -> Context {
+        let room = self.service.as_deref().and_then(Service::room_to_delete);
+        let full_disk = room.map(|bytes| FullDisk {
+            room_bytes: bytes.try_into().unwrap_or(u32::MAX),
+            once_idle_before: self.client.server.once_idle_before.load(Relaxed),
+        });
+        Context { full_disk, ..self.client.context() }
     }
 
     fn node_state(&self) -> NodeState {

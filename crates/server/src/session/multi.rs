@@ -157,8 +157,7 @@ impl Session {
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let (max_cpu, prefixes) = (self.client.server.max_cpu, &self.prefixes);
         let (client, node_state) = (&self.client, self.node_state());
-        let context =
-            &abreast_commands::Context { is_disk_full: node_state.is_full, ..client.context() };
+        let context = &self.context();
         let (queue, watched) = (&self.queue, &self.watched);
         let plan = whole.unwrap_or_else(|| queue.plan());
         let job = Block { plan, queue, watched, client, context, node_state };

@@ -6,10 +6,10 @@ use abreast_view::Direction::Forward;
 use abreast_view::View;
 
 use super::ids::{self, reply_id};
-use super::{find_entry, open_group, quoted, time_of_day_ms};
+use super::{find_entry, open_group, quoted};
 use crate::args::{Rest, keyword, value};
 use crate::failure::{Outcome, SYNTAX, error, formatted};
-use crate::layout::stream::{ConsumerId, Delivery, Group, Id, Stream};
+use crate::layout::stream::{ConsumerId, Delivery, Group, Id, Lead, Now, Stream};
 use crate::request::Args;
 
 /// `XAUTOCLAIM` looks at this many pending entries for each that it may claim.
@@ -24,7 +24,7 @@ struct Claim<'a> {
     name: &'a [u8],
     /// A consumer is added only once it gets an entry.
     consumer: Option<ConsumerId>,
-    now_ms: u64,
+    now: Now,
     min_idle_ms: u64,
     options: Options,
 }
@@ -40,9 +40,9 @@ struct Options {
 }
 
 impl Options {
-    fn parse(mut rest: Rest, now_ms: u64) -> Outcome<Self> {
+    fn parse(mut rest: Rest, now_ms: u64, lead: Lead) -> Outcome<Self> {
         let mut options = Self::default();
-        let past = |time: i64| u64::try_from(time).ok().filter(|time| *time <= now_ms);
+        let is_past = |time_ms: &u64| (lead.stored_ms(0)..=now_ms).contains(time_ms);
         while let Some(option) = rest.split_off_first() {
             let has_value = !rest.is_empty();
             let mut take = |what| number(value(&mut rest)?, what, "XCLAIM");
@@ -50,9 +50,13 @@ impl Options {
                 (b"force", _) => options.force = true,
                 (b"justid", _) => options.just_id = true,
                 (b"idle", true) => {
-                    options.time_ms = past((now_ms as i64).wrapping_sub(take("IDLE option")?));
+                    let time_ms = u64::try_from((now_ms as i64).wrapping_sub(take("IDLE option")?));
+                    options.time_ms = time_ms.ok().filter(is_past);
                 }
-                (b"time", true) => options.time_ms = past(take("TIME option")?),
+                (b"time", true) => {
+                    let time_ms = u64::try_from(take("TIME option")?).map(|ms| lead.stored_ms(ms));
+                    options.time_ms = time_ms.ok().filter(is_past);
+                }
                 (b"retrycount", true) => {
                     options.retry_count = take("RETRYCOUNT option")?.try_into().ok();
                 }
@@ -84,9 +88,9 @@ impl<'a> Claim<'a> {
     fn open(view: &mut dyn View, args: &Args<'a>) -> Outcome<Self> {
         let (stream, group) = open_group(view, args)?;
         Group::check_name(args[3])?;
-        let (now_ms, options) = (time_of_day_ms(view), Options::default());
+        let (now, options) = (Now::read(view)?, Options::default());
         let min_idle_ms = number(args[4], "min-idle-time", "XCLAIM")?.max(0) as u64;
-        Ok(Self { stream, group, name: args[3], consumer: None, now_ms, min_idle_ms, options })
+        Ok(Self { stream, group, name: args[3], consumer: None, now, min_idle_ms, options })
     }
 
     fn try_entry(&mut self, view: &mut dyn View, id: Id) -> Outcome<Verdict> {
@@ -95,17 +99,19 @@ impl<'a> Claim<'a> {
             return Ok(Verdict::Deleted);
         }
         let deliveries = match self.group.pending(view, id)? {
-            Some(old) if self.now_ms.saturating_sub(old.time_ms) >= self.min_idle_ms => old.count,
+            Some(old) if self.now.idle_ms(old.time_ms) >= self.min_idle_ms => old.count,
             None if self.options.force => 1,
             _ => return Ok(Verdict::Left),
         };
         let consumer = match self.consumer {
             Some(consumer) => consumer,
-            None => *self.consumer.insert(self.group.see_consumer(view, self.name, self.now_ms)?.0),
+            None => *self
+                .consumer
+                .insert(self.group.see_consumer(view, self.name, self.now.stamp_ms)?.0),
         };
         let Options { just_id, time_ms, retry_count, .. } = self.options;
         let count = retry_count.unwrap_or(deliveries.wrapping_add((!just_id).into()));
-        let time_ms = time_ms.unwrap_or(self.now_ms);
+        let time_ms = time_ms.unwrap_or(self.now.stamp_ms);
         self.group.set_pending(view, id, Delivery { consumer, time_ms, count })?;
         Ok(Verdict::Claimed)
     }
@@ -122,7 +128,8 @@ impl<'a> Claim<'a> {
 pub(crate) fn xclaim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let mut claim = Claim::open(view, args)?;
     let ids = args[5..].iter().map_while(|word| ids::exact(word).ok());
-    claim.options = Options::parse(&args[5 + ids.clone().count()..], claim.now_ms)?;
+    claim.options =
+        Options::parse(&args[5 + ids.clone().count()..], claim.now.stamp_ms, Lead::read(view)?)?;
     if claim.options.last_id > claim.group.last_id() {
         claim.group.move_to(claim.options.last_id, claim.group.entries_read());
     }

@@ -2,10 +2,10 @@
 
 use abreast_resp::Reply;
 use abreast_view::Direction::{self, Backward, Forward};
-use abreast_view::View;
+use abreast_view::{ClockUse, View};
 
 use super::ids::{self, reply_id};
-use super::{ALL_IDS, first_entry, or_unlimited, reply_range, time_of_day_ms};
+use super::{ALL_IDS, first_entry, or_unlimited, reply_range};
 use crate::args::{Rest, integer, keyword, value};
 use crate::failure::{NO_SUCH_KEY, Outcome, SYNTAX, arity, error};
 use crate::handlers::answer;
@@ -102,12 +102,15 @@ impl NewId {
         }
     }
 
-    fn after(self, last: Id, view: &dyn View) -> Outcome<Id> {
+    fn after(self, last: Id, view: &mut dyn View) -> Outcome<Id> {
         let least = last.next().ok_or(error(
             "ERR The stream has exhausted the last possible ID, unable to add more items",
         ))?;
         let id = match self {
-            Self::Automatic => least.max(Id { ms: time_of_day_ms(view), seq: 0 }),
+            Self::Automatic => {
+                view.require_clock(ClockUse::READS_TIME);
+                least.max(Id { ms: view.now_ms().saturating_sub(view.clock_offset_ms()), seq: 0 })
+            }
             Self::AtTime(ms) if ms == least.ms => least,
             Self::AtTime(ms) => Id { ms, seq: 0 },
             Self::Exact(id) => id,

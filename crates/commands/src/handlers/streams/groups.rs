@@ -3,11 +3,11 @@
 use abreast_resp::Reply;
 use abreast_view::View;
 
-use super::{ids, subcommand_group, subcommand_syntax, time_of_day_ms};
+use super::{ids, subcommand_group, subcommand_syntax};
 use crate::args::{Rest, integer, keyword, value};
 use crate::failure::{Outcome, error};
 use crate::handlers::answer;
-use crate::layout::stream::Stream;
+use crate::layout::stream::{Now, Stream};
 use crate::request::Args;
 
 /// What follows the ID in `CREATE` and `SETID`.
@@ -81,7 +81,7 @@ pub(crate) fn createconsumer(view: &mut dyn View, args: &Args, reply: &mut Reply
     let mut group = subcommand_group(view, &stream, args)?;
     let is_new = group.find_consumer(view, args[4])?.is_none();
     if is_new {
-        let now = time_of_day_ms(view);
+        let now = Now::read(view)?.stamp_ms;
         group.see_consumer(view, args[4], now)?;
         group.save(view);
     }

@@ -6,7 +6,7 @@ use abreast_view::View;
 use super::{ids, subcommand_group};
 use crate::args::pop_count;
 use crate::failure::{Outcome, SYNTAX};
-use crate::layout::stream::{Delivery, Stream};
+use crate::layout::stream::{Delivery, Lead, Stream};
 use crate::request::Args;
 
 /// `IMPORT CONSUMER key group consumer seen-ms [id time-ms count]…`. Unlike `XCLAIM`, it keeps the times as
@@ -20,9 +20,14 @@ pub(crate) fn consumer(view: &mut dyn View, args: &Args, reply: &mut Reply) -> O
     pending.clone().try_for_each(|entry| entry.map(drop))?;
     let stream = Stream::open(view, args.key(2))?;
     let mut group = subcommand_group(view, &stream, args)?;
-    let (consumer, _) = group.see_consumer(view, args[4], number(args[5])?)?;
+    let lead = Lead::read(view)?;
+    let (consumer, _) = group.see_consumer(view, args[4], lead.stored_ms(number(args[5])?))?;
     for (id, time_ms, count) in pending.flatten() {
-        group.set_pending(view, id, Delivery { consumer, time_ms, count })?;
+        group.set_pending(
+            view,
+            id,
+            Delivery { consumer, time_ms: lead.stored_ms(time_ms), count },
+        )?;
     }
     group.save(view);
     reply.ok();

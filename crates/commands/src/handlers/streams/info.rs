@@ -7,13 +7,10 @@ use abreast_view::View;
 use super::ids::reply_id;
 use super::lag::lag;
 use super::pending::Listing;
-use super::{
-    ALL_IDS, first_entry, or_unlimited, reply_range, subcommand_group, subcommand_syntax,
-    time_of_day_ms,
-};
+use super::{ALL_IDS, first_entry, or_unlimited, reply_range, subcommand_group, subcommand_syntax};
 use crate::args::integer;
 use crate::failure::{NO_SUCH_KEY, Outcome};
-use crate::layout::stream::{ConsumerId, Group, Id, Stream};
+use crate::layout::stream::{ConsumerId, Group, Id, Lead, Now, Stream};
 use crate::request::Args;
 
 /// How many entries of each list `FULL` shows, unless it is told.
@@ -99,7 +96,11 @@ pub(crate) fn stream(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
         group.each_consumer(view, |view, group, id| {
             let consumer = group.consumer(view, id)?;
             named_map(reply, 4, &consumer.name);
-            number_field(reply, "seen-time", Some(consumer.seen_ms));
+            number_field(
+                reply,
+                "seen-time",
+                Some(Lead::read(view)?.time_of_day_ms(consumer.seen_ms)),
+            );
             count_field(reply, "pel-count", consumer.pending_count());
             pending_field(view, group, Some(id), limit, reply)
         })
@@ -115,7 +116,8 @@ fn pending_field(
 ) -> Outcome {
     reply.bulk("pending");
     let listing = Listing { ids: ALL_IDS, owner, limit, names_owners: owner.is_none() };
-    listing.reply(view, group, |delivery| Some(delivery.time_ms), reply)
+    let lead = Lead::read(view)?;
+    listing.reply(view, group, |delivery| Some(lead.time_of_day_ms(delivery.time_ms)), reply)
 }
 
 pub(crate) fn groups(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
@@ -132,13 +134,13 @@ pub(crate) fn groups(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
 
 pub(crate) fn consumers(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let stream = open(view, args)?;
-    let (mut group, now) = (subcommand_group(view, &stream, args)?, time_of_day_ms(view));
+    let (mut group, now) = (subcommand_group(view, &stream, args)?, Now::read(view)?);
     reply.array(group.consumer_count(view)?);
     group.each_consumer(view, |view, group, id| {
         let consumer = group.consumer(view, id)?;
         named_map(reply, 3, &consumer.name);
         count_field(reply, "pending", consumer.pending_count());
-        number_field(reply, "idle", Some(now.saturating_sub(consumer.seen_ms)));
+        number_field(reply, "idle", Some(now.idle_ms(consumer.seen_ms)));
         Ok(())
     })
 }

@@ -27,11 +27,6 @@ use crate::request::Args;
 
 const ALL_IDS: RangeInclusive<Id> = Id::MIN..=Id::MAX;
 
-/// Milliseconds since 1970, which is how IDs and deliveries are dated.
-fn time_of_day_ms(view: &dyn View) -> u64 {
-    view.now_ms().saturating_sub(view.clock_offset_ms())
-}
-
 /// A count for which zero or less means no limit.
 fn or_unlimited(count: i64) -> usize {
     if count > 0 { count as usize } else { usize::MAX }

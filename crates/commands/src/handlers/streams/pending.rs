@@ -7,11 +7,11 @@ use abreast_view::Direction::{Backward, Forward};
 use abreast_view::View;
 
 use super::ids::{self, reply_id};
-use super::{open_group, time_of_day_ms};
+use super::open_group;
 use crate::args::integer;
 use crate::failure::{Outcome, SYNTAX};
 use crate::handlers::answer;
-use crate::layout::stream::{ConsumerId, Delivery, Group, Id, Stream};
+use crate::layout::stream::{ConsumerId, Delivery, Group, Id, Now, Stream};
 use crate::request::Args;
 
 pub(crate) fn xack(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
@@ -86,10 +86,9 @@ pub(crate) fn xpending(view: &mut dyn View, args: &Args, reply: &mut Reply) -> O
         reply.array(0);
         return Ok(());
     }
-    let now = time_of_day_ms(view);
-    let idle = |delivery: Delivery| {
-        Some(now.saturating_sub(delivery.time_ms)).filter(|idle| *idle >= min_idle)
-    };
+    let now = Now::read(view)?;
+    let idle =
+        |delivery: Delivery| Some(now.idle_ms(delivery.time_ms)).filter(|idle| *idle >= min_idle);
     let listing = Listing { ids, owner: owner.flatten(), limit, names_owners: true };
     listing.reply(view, &mut group, idle, reply)
 }

@@ -10,14 +10,12 @@ use abreast_view::Direction::{Backward, Forward};
 use abreast_view::View;
 
 use super::ids::{self, reply_id};
-use super::{
-    find_entry, first_entry, lag, no_key_or_group, or_unlimited, reply_entry, time_of_day_ms,
-};
+use super::{find_entry, first_entry, lag, no_key_or_group, or_unlimited, reply_entry};
 use crate::args::{Rest, integer, keyword, value};
 use crate::blocking::Wait;
 use crate::failure::{Failure, Outcome, SYNTAX, error, formatted};
 use crate::key_spec::KeyPlaces;
-use crate::layout::stream::{ConsumerId, Delivery, Group, Id, Stream};
+use crate::layout::stream::{ConsumerId, Delivery, Group, Id, Now, Stream};
 use crate::layout::{Head, Kind};
 use crate::request::Args;
 
@@ -133,8 +131,8 @@ impl<'a> Read<'a> {
         let Some((mut group, (_, name))) = group.zip(self.member) else {
             return Ok(self.entries_after(view, &mut stream, after, reply, |_| Ok(()))? > 0);
         };
-        let now = time_of_day_ms(view);
         if after != Id::MAX {
+            let now = Now::read(view)?.stamp_ms;
             let (consumer, _) = group.see_consumer(view, name, now)?;
             self.history(view, &mut stream, (&mut group, consumer), after, reply)?;
             group.save(view);
@@ -149,6 +147,7 @@ impl<'a> Read<'a> {
         if ids.is_empty() {
             return Ok(false);
         }
+        let now = Now::read(view)?.stamp_ms;
         let (consumer, _) = group.see_consumer(view, name, now)?;
         for id in ids {
             lag::advance(&stream, &mut group, id);
@@ -189,7 +188,8 @@ impl<'a> Read<'a> {
         mut after: Id,
         reply: &mut Reply,
     ) -> Outcome {
-        let (array, mut shown, time_ms) = (reply.begin(Aggregate::Array), 0, time_of_day_ms(view));
+        let (array, mut shown, time_ms) =
+            (reply.begin(Aggregate::Array), 0, Now::read(view)?.stamp_ms);
         while shown < self.limit
             && let Some(from) = after.next()
             && let Some((id, old)) = group.pending_near(view, from, Forward, Some(consumer))?

@@ -10,7 +10,7 @@ use abreast_view::View;
 use super::ONE_KIND;
 use crate::failure::Outcome;
 use crate::layout::Entry;
-use crate::layout::stream::{ConsumerId, Delivery, Group, Id, Stream};
+use crate::layout::stream::{ConsumerId, Delivery, Group, Id, Lead, Stream};
 
 /// A node takes up to this much for each word besides its bytes, which it may hold three times.
 const NODE_BYTES_A_WORD: usize = 64;
@@ -35,6 +35,7 @@ pub(super) fn dump(view: &mut dyn View, entry: Entry<'_>, out: &mut impl Output)
     }
     out.put_length(stream.entries_added);
     out.put_length(stream.group_count(view)? as u64);
+    let lead = Lead::read(view)?;
     stream.each_group(view, |view, name, group| {
         out.put_string(name);
         out.put_id(pair(group.last_id()));
@@ -42,14 +43,14 @@ pub(super) fn dump(view: &mut dyn View, entry: Entry<'_>, out: &mut impl Output)
         out.put_length(group.pending_count() as u64);
         each_pending(view, group, None, |id, delivery| {
             out.put_pending_id(pair(id));
-            out.put_time(delivery.time_ms);
+            out.put_time(lead.time_of_day_ms(delivery.time_ms));
             out.put_length(delivery.count);
         })?;
         out.put_length(group.consumer_count(view)? as u64);
         group.each_consumer(view, |view, group, number| {
             let consumer = group.consumer(view, number)?;
             out.put_string(&consumer.name);
-            out.put_time(consumer.seen_ms);
+            out.put_time(lead.time_of_day_ms(consumer.seen_ms));
             out.put_length(consumer.pending_count() as u64);
             each_pending(view, group, Some(number), |id, _| out.put_pending_id(pair(id)))
         })
@@ -106,6 +107,7 @@ pub(super) fn check(part: StreamPart<'_>) -> Outcome {
 
 pub(super) fn restore(view: &mut dyn View, entry: Entry<'_>, payload: Payload<'_>) -> Outcome {
     let (mut stream, mut last_group) = (Stream::new(entry), None::<Group>);
+    let lead = Lead::read(view)?;
     payload.read_value(|part| -> Outcome {
         let Part::Stream(part) = part else { unreachable!("{ONE_KIND}") };
         match part {
@@ -125,10 +127,13 @@ pub(super) fn restore(view: &mut dyn View, entry: Entry<'_>, payload: Payload<'_
             }
             StreamPart::Consumer { name, seen_ms, pending } => {
                 let group = last_group.as_mut().expect("a consumer follows its group");
-                let (consumer, _) = group.see_consumer(view, name, seen_ms)?;
+                let (consumer, _) = group.see_consumer(view, name, lead.stored_ms(seen_ms))?;
                 for entry in pending {
-                    let delivery =
-                        Delivery { consumer, time_ms: entry.time_ms, count: entry.count };
+                    let delivery = Delivery {
+                        consumer,
+                        time_ms: lead.stored_ms(entry.time_ms),
+                        count: entry.count,
+                    };
                     group.set_pending(view, id(entry.id), delivery)?;
                 }
             }

@@ -22,6 +22,7 @@
 //! spilled, and goes on existing when it is empty. `journal/decisions/streams.md` has the reasons.
 
 mod chunk;
+mod clock;
 mod entries;
 mod group;
 mod id;
@@ -31,6 +32,7 @@ use abreast_log::varint;
 use abreast_view::View;
 use chunk::Chunk;
 pub(crate) use chunk::Fields;
+pub(crate) use clock::{Lead, Now};
 pub(crate) use entries::{Threshold, Trim};
 pub(crate) use group::{ConsumerId, Delivery, Group};
 pub(crate) use id::Id;

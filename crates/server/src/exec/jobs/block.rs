@@ -257,7 +257,7 @@ impl Block<'_> {
                     Ok(abreast_budget::step()?)
                 }
                 Access::Server => {
-                    self.client.answer_on(&mut draft, command, args, reply);
+                    self.client.answer_in(view, &mut draft, (command, args), reply)?;
                     Ok(abreast_budget::step()?)
                 }
                 Access::Read

@@ -67,19 +67,6 @@ impl Versioned for Transaction<'_> {
         self.pins.unpin(table, field);
     }
 
-    fn peek(
-        &mut self,
-        key: &[u8],
-        field: &[u8],
-        take: &mut Borrower<'_>,
-    ) -> Result<bool, Interrupted> {
-        let key = self.reader.key(key);
-        match self.writes.get(key, field) {
-            None if !self.writes.wiped => self.reader.get_newest(key, field, take),
-            own => Ok(own.flatten().map(take).is_some()),
-        }
-    }
-
     #[inline]
     fn has_cleared_all(&self) -> bool {
         self.writes.wiped
@@ -158,6 +145,19 @@ impl View for Transaction<'_> {
             }
             None if !self.writes.wiped => self.reader.get(key, field, take),
             _ => Ok(false),
+        }
+    }
+
+    fn peek(
+        &mut self,
+        key: &[u8],
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<bool, Interrupted> {
+        let key = self.reader.key(key);
+        match self.writes.get(key, field) {
+            None if !self.writes.wiped => self.reader.get_newest(key, field, take),
+            own => Ok(own.flatten().map(take).is_some()),
         }
     }
 
