@@ -75,9 +75,7 @@ enum Bench {
 
 fn parse_member(text: &str) -> anyhow::Result<(String, String)> {
     let (name, address) = text.split_once('=').context("expected NAME=HOST:PORT")?;
-    let (_, port) = address.rsplit_once(':').context("expected NAME=HOST:PORT")?;
-    port.parse::<u16>().context("the port is not a number")?;
-    Ok((name.to_owned(), address.to_owned()))
+    Ok((name.trim().to_owned(), abreast_resolver::parse_address(address)?))
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {

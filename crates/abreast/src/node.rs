@@ -64,7 +64,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     coordinator: Coordinator,
     /// The address that clients are told [default: --listen]
-    #[arg(long, value_name = "HOST:PORT", env = "ABREAST_ADVERTISE")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = abreast_resolver::parse_address, env = "ABREAST_ADVERTISE")]
     advertise: Option<String>,
     /// Threads that serve clients [default: three quarters of the cores up to 16, or half if that is more; a quarter if --peer-listen is on loopback]
     #[arg(long, value_name = "N", env = "ABREAST_THREADS")]

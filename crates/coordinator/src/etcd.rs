@@ -8,16 +8,20 @@ use std::time::{Duration, Instant};
 
 use abreast_security::{Live, TlsSettings, host_of};
 use etcd_client::{Certificate, Channel, Identity, TlsOptions};
-use etcd_client::{Client, Compare, CompareOp, KeyValue, Txn, TxnOp, TxnOpResponse};
+use etcd_client::{Client, Compare, CompareOp, GetResponse, KeyValue, Txn, TxnOp, TxnOpResponse};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tonic::transport::Endpoint;
 
 use crate::stamp::MIN_LOG_LENGTH;
-use crate::{Failure, Inspection, Stamp, Swap, Version, Versioned, Watermark};
+use crate::{Failure, Final, Inspection, Stamp, Swap, Version, Versioned, Watermark};
 
 /// How long a read waits for an answer before it asks the next endpoint too.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
+/// How long a read waits for a better answer than one that may be another etcd's.
+const SECOND_OPINION: Duration = Duration::from_millis(700);
+/// What etcd answers at its quota.
+const NO_SPACE: &str = "etcdserver: mvcc: database space exceeded";
 /// The code that gRPC has for it.
 const PERMISSION_DENIED: i32 = 7;
 /// The codes with which etcd keeps its status to itself: an invalid argument (no user), a denied
@@ -39,6 +43,8 @@ pub(crate) struct Etcd {
     read_at: Mutex<Option<Instant>>,
     /// How far the Raft log was short of [`MIN_LOG_LENGTH`] at the last status.
     missing_entries: AtomicU64,
+    /// The id of the etcd in which the value was last found, or zero.
+    home: AtomicU64,
 }
 
 impl std::fmt::Debug for Etcd {
@@ -59,12 +65,36 @@ impl Etcd {
             working,
             read_at,
             missing_entries,
+            home: AtomicU64::default(),
         }
     }
 
     /// A hedged read: it asks one endpoint after another, round and round, and takes the first answer.
     /// So neither a silent member nor a request that went to etcd's lost leader holds it up.
+    ///
+    /// A mistyped endpoint may be another etcd's. So an answer with no value, or from another etcd than
+    /// the last, is taken only once the other endpoints have had their chance.
     pub(crate) async fn read(&self) -> Result<Option<Versioned>, Failure> {
+        let (client, turn, found) = self.find_answer().await?;
+        *self.working.lock().await = Some(client);
+        // The next read must go on from this endpoint, to try each of the others.
+        self.turn.store(turn, Ordering::Relaxed);
+        *self.read_at.lock().await = Some(Instant::now());
+        if let Some(header) = found.header().filter(|_| !found.kvs().is_empty()) {
+            self.home.store(header.cluster_id(), Ordering::Relaxed);
+        }
+        Ok(found.kvs().first().map(versioned))
+    }
+
+    fn may_be_foreign(&self, found: &GetResponse) -> bool {
+        match self.home.load(Ordering::Relaxed) {
+            0 => found.kvs().is_empty(),
+            home => found.header().is_some_and(|header| header.cluster_id() != home),
+        }
+    }
+
+    async fn find_answer(&self) -> Result<(Client, usize, GetResponse), Failure> {
+        let mut doubtful: Option<(Instant, _)> = None;
         let (mut clients, mut attempts) = (VecDeque::new(), JoinSet::new());
         let address_count = || self.address_count.load(Ordering::Relaxed);
         loop {
@@ -81,19 +111,19 @@ impl Etcd {
             while let Ok(Some(outcome)) =
                 tokio::time::timeout_at(next_at, attempts.join_next()).await
             {
+                let is_last = attempts.is_empty() && clients.len() >= address_count();
                 match outcome? {
-                    Ok((client, turn, found)) => {
-                        *self.working.lock().await = Some(client);
-                        // The next read must go on from this endpoint, to try each of the others.
-                        self.turn.store(turn, Ordering::Relaxed);
-                        *self.read_at.lock().await = Some(Instant::now());
-                        return Ok(found.kvs().first().map(versioned));
-                    }
-                    Err(error) if attempts.is_empty() && clients.len() >= address_count() => {
-                        return Err(error.into());
-                    }
+                    Ok(answer) if !self.may_be_foreign(&answer.2) => return Ok(answer),
+                    Ok(answer) => _ = doubtful.get_or_insert((Instant::now(), answer)),
+                    Err(error) if is_last && doubtful.is_none() => return Err(error.into()),
                     Err(_) => {}
                 }
+                if let Some((_, answer)) = doubtful.take_if(|_| is_last) {
+                    return Ok(answer);
+                }
+            }
+            if let Some((_, answer)) = doubtful.take_if(|(at, _)| at.elapsed() >= SECOND_OPINION) {
+                return Ok(answer);
             }
         }
     }
@@ -110,14 +140,17 @@ impl Etcd {
 
     /// Is sent once only: a second try that found the first one's value would report a conflict.
     pub(crate) async fn swap(&self, expected: Version, value: Vec<u8>) -> Result<Swap, Failure> {
-        self.find_endpoint().await?;
+        self.find_endpoint().await.map_err(Final)?;
         let key = &*self.key;
         let txn = Txn::new()
             .when([Compare::mod_revision(key, CompareOp::Equal, expected.0.try_into()?)])
             .and_then([TxnOp::put(key, value, None)])
             .or_else([TxnOp::get(key, None)]);
         let mut client = self.take_client().await?;
-        let response = client.txn(txn).await?;
+        let response = match client.txn(txn).await {
+            Err(error) if is_out_of_space(&error) => return Err(Final(error.into()).into()),
+            response => response?,
+        };
         *self.working.lock().await = Some(client);
         match (response.op_responses().first(), response.header()) {
             (Some(TxnOpResponse::Put(_)), Some(header)) => {
@@ -263,6 +296,11 @@ impl Etcd {
         }
         Ok(Channel::Tonic(endpoint.connect_lazy()))
     }
+}
+
+/// etcd says this once it has dealt with a request, which it may have applied all the same.
+fn is_out_of_space(error: &etcd_client::Error) -> bool {
+    matches!(error, etcd_client::Error::GRpcStatus(status) if status.message() == NO_SPACE)
 }
 
 fn versioned(pair: &KeyValue) -> Versioned {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use abreast_vfs::{Open, Vfs};
 use tokio::task::spawn_blocking;
 
-use crate::{Failure, Inspection, Stamp, Swap, Version, Versioned, Watermark};
+use crate::{Failure, Final, Inspection, Stamp, Swap, Version, Versioned, Watermark};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Folder {
@@ -35,7 +35,8 @@ impl Folder {
 
     pub(crate) async fn swap(&self, expected: Version, value: Vec<u8>) -> Result<Swap, Failure> {
         let folder = self.clone();
-        Ok(spawn_blocking(move || folder.replace(expected, &value)).await??)
+        let swap = spawn_blocking(move || folder.replace(expected, &value)).await?;
+        Ok(swap.map_err(|error| Final(error.into()))?)
     }
 
     pub(crate) async fn inspect(

@@ -6,7 +6,8 @@
 //! Beside it lies a [`Watermark`], which changes far more often, and only rises.
 //!
 //! Every call ends within [`TIMEOUT`]. A change that fails has an *unknown* outcome: it may have
-//! happened, and may still happen later, for as long as the version that it expects is current.
+//! happened. Unless the failure [is final](Unreachable::is_final), it may also happen later, for as
+//! long as the version that it expects is current.
 
 mod etcd;
 mod file;
@@ -70,7 +71,20 @@ pub enum Swap {
 pub struct Unreachable {
     url: Url,
     reason: String,
+    is_final: bool,
 }
+
+impl Unreachable {
+    /// Whether the swap is over, so that a read shows whether it took place.
+    pub fn is_final(&self) -> bool {
+        self.is_final
+    }
+}
+
+/// The failure of a swap that was never sent, or that the coordinator has finished with.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Final(Failure);
 
 /// A client of one cluster's value. It connects when first used, and again as needed.
 #[derive(Debug)]
@@ -105,6 +119,16 @@ impl Coordinator {
             Backend::File(file) => self.bounded(file.read()).await,
             Backend::Etcd(etcd) => self.bounded(etcd.read()).await,
         }
+    }
+
+    /// A client for each of etcd's endpoints, which asks no other, with that endpoint.
+    pub fn for_each_endpoint(url: &Url) -> Vec<(String, Self)> {
+        let Url::Etcd { endpoints, cluster, tls } = url else { return Vec::new() };
+        let alone = |endpoint: &String| {
+            let (endpoints, cluster, tls) = (vec![endpoint.clone()], cluster.clone(), tls.clone());
+            (endpoint.clone(), Self::new(Url::Etcd { endpoints, cluster, tls }))
+        };
+        endpoints.iter().map(alone).collect()
     }
 
     /// Creates the value, unless it exists.
@@ -162,6 +186,10 @@ impl Coordinator {
         call: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Unreachable> {
         let outcome = tokio::time::timeout(TIMEOUT, call).await.unwrap_or_else(|e| Err(e.into()));
-        outcome.map_err(|error| Unreachable { url: self.url.clone(), reason: error.to_string() })
+        outcome.map_err(|error| Unreachable {
+            url: self.url.clone(),
+            reason: error.to_string(),
+            is_final: error.is::<Final>(),
+        })
     }
 }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
 
+use abreast_resolver::{AddressError, parse_address};
 use abreast_security::{Live, TlsSettings};
 
 /// `file:///PATH`, or `etcd://HOST:PORT[,HOST:PORT…]/CLUSTER`.
@@ -24,32 +25,56 @@ pub enum Url {
 
 /// The text is not a coordinator's URL.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("expected etcd://HOST:PORT[,HOST:PORT…]/CLUSTER or file:///PATH, not {0:?}")]
-pub struct UrlError(String);
+pub enum UrlError {
+    /// It has neither form.
+    #[error("expected etcd://HOST:PORT[,HOST:PORT…]/CLUSTER or file:///PATH, not {0:?}")]
+    Form(String),
+    /// One of etcd's endpoints is no address.
+    #[error(transparent)]
+    Endpoint(#[from] AddressError),
+    /// One is there twice, so another is probably missing.
+    #[error("{0} is listed twice")]
+    Repeated(String),
+}
 
 impl FromStr for Url {
     type Err = UrlError;
 
     fn from_str(text: &str) -> Result<Self, UrlError> {
-        parse(text).ok_or_else(|| UrlError(text.to_owned()))
+        let is_path = |path: &&str| path.starts_with('/') && !path.ends_with('/');
+        if let Some(path) = text.strip_prefix("file://").filter(is_path) {
+            return Ok(Self::File(path.into()));
+        }
+        let parts = text.strip_prefix("etcd://").and_then(|rest| rest.split_once('/'));
+        let is_whole = |(list, cluster): &(&str, &str)| !cluster.is_empty() && !list.ends_with(':');
+        let (list, cluster) =
+            parts.filter(is_whole).ok_or_else(|| UrlError::Form(text.to_owned()))?;
+        let mut endpoints = Vec::new();
+        for endpoint in list.split(',').map(parse_address) {
+            match endpoint? {
+                endpoint if endpoints.contains(&endpoint) => {
+                    return Err(UrlError::Repeated(endpoint));
+                }
+                endpoint => endpoints.push(endpoint),
+            }
+        }
+        Ok(Self::Etcd { endpoints, cluster: cluster.to_owned(), tls: None })
     }
 }
 
-fn parse(text: &str) -> Option<Url> {
-    if let Some(path) = text.strip_prefix("file://") {
-        return (path.starts_with('/') && !path.ends_with('/')).then(|| Url::File(path.into()));
+impl Url {
+    /// Whether a restore can leave no sign, as it can in etcd: see [`Stamp`](crate::Stamp).
+    pub fn may_hide_a_restore(&self) -> bool {
+        matches!(self, Self::Etcd { .. })
     }
-    let (endpoints, cluster) = text.strip_prefix("etcd://")?.split_once('/')?;
-    let endpoints: Vec<String> = endpoints.split(',').map(str::to_owned).collect();
-    let sound = |endpoint: &String| {
-        let parts = endpoint.rsplit_once(':');
-        parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
-    };
-    (endpoints.iter().all(sound) && !cluster.is_empty()).then(|| Url::Etcd {
-        endpoints,
-        cluster: cluster.to_owned(),
-        tls: None,
-    })
+
+    /// What the cluster is called there: its name in etcd, or its folder.
+    pub fn cluster_name(&self) -> String {
+        match self {
+            Self::File(path) => path.display().to_string(),
+            Self::Etcd { cluster, .. } => cluster.clone(),
+        }
+    }
 }
 
 impl fmt::Display for Url {

@@ -68,9 +68,8 @@ async fn a_file() {
     suite(format!("file://{}/cluster", dir.path().display()).parse().unwrap()).await;
 }
 
-#[tokio::test]
-async fn etcd_behind_a_dead_endpoint() {
-    let dir = tempfile::tempdir().unwrap();
+/// Gives its address too.
+async fn start_etcd(dir: &tempfile::TempDir, options: &[&str]) -> (Etcd, String) {
     let (client, peer) = (free_address(), format!("http://{}", free_address()));
     let etcd = Command::new("etcd")
         .arg("--data-dir")
@@ -79,17 +78,50 @@ async fn etcd_behind_a_dead_endpoint() {
         .args(["--advertise-client-urls", &format!("http://{client}")])
         .args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer])
         .args(["--initial-cluster", &format!("default={peer}")])
+        .args(options)
         .stderr(Stdio::null())
         .spawn();
     let etcd = Etcd(etcd.expect("etcd is installed"));
-    let url: Url = format!("etcd://127.0.0.1:1,{client}/test").parse().unwrap();
-    let coordinator = Coordinator::new(url.clone());
+    let coordinator = coordinator_at(&client);
     let started = async {
         while coordinator.read().await.is_err() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
     tokio::time::timeout(Duration::from_secs(60), started).await.expect("etcd starts");
+    (etcd, client)
+}
+
+fn coordinator_at(endpoints: &str) -> Coordinator {
+    Coordinator::new(format!("etcd://{endpoints}/test").parse().unwrap())
+}
+
+#[tokio::test]
+async fn another_etcd_among_the_endpoints_hides_no_value() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let ((_own, own), (_other, other)) =
+        tokio::join!(start_etcd(&dirs[0], &[]), start_etcd(&dirs[1], &[]));
+    coordinator_at(&own).create(vec![1]).await.unwrap();
+    let coordinator = coordinator_at(&format!("{other},{own}"));
+    for _ in 0..3 {
+        assert_eq!(coordinator.read().await.unwrap().unwrap().value, [1]);
+    }
+}
+
+#[tokio::test]
+async fn a_swap_that_a_full_etcd_refuses_is_over() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_etcd, address) = start_etcd(&dir, &["--quota-backend-bytes", "1"]).await;
+    assert!(coordinator_at(&address).create(vec![1]).await.unwrap_err().is_final());
+}
+
+#[tokio::test]
+async fn etcd_behind_a_dead_endpoint() {
+    let dir = tempfile::tempdir().unwrap();
+    let (etcd, client) = start_etcd(&dir, &[]).await;
+    let url: Url = format!("etcd://127.0.0.1:1,{client}/test").parse().unwrap();
+    let coordinator = Coordinator::new(url.clone());
+    coordinator.read().await.unwrap();
     suite(url).await;
     swap_as_the_endpoint_in_use_falls_silent(client).await;
     drop(etcd);
@@ -140,5 +172,14 @@ fn urls() {
     }
     for bad in ["", "file://a", "file:///a/", "etcd://a:1", "etcd://a:1/", "etcd://a/c", "a:1/c"] {
         assert!(bad.parse::<Url>().is_err(), "{bad}");
+    }
+}
+
+#[test]
+fn a_list_of_endpoints_is_read_as_it_was_meant_or_refused() {
+    let url = |list| format!("etcd://{list}/c").parse::<Url>();
+    assert_eq!(url("a:1, b:2 ,\n\tc:3"), url("a:1,b:2,c:3"));
+    for bad in ["a:1 b:2", "a:1;b:2", "a:1,", "a:1,b:2,a:1", "a:1,http://b:2", "a:1,10.0.2:2"] {
+        assert!(url(bad).is_err(), "{bad}");
     }
 }

@@ -3,6 +3,8 @@
 //! A name's last answer is used whenever a new lookup is slow or fails (serve-stale, RFC 8767).
 //! Its addresses are tried in a staggered race (Happy Eyeballs, RFC 8305).
 
+mod address;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -13,6 +15,8 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
+
+pub use self::address::{AddressError, parse_address};
 
 /// How long a lookup or an address has, before the next best thing is tried.
 const HEAD_START: Duration = Duration::from_millis(100);
