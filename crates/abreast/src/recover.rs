@@ -21,7 +21,7 @@ pub(crate) struct Args {
     // Off by default, since it restarts every node for nothing if the value is sound. It keeps a
     // rollback that no node has noticed from electing a primary that lacks saved writes. Turn it on
     // if etcd is known to have been rolled back. See journal/decisions/coordinator-recovery.md.
-    /// Recover even if the value shows no sign of being out of date. Every node restarts.
+    /// Recover even if the value shows no sign of being out of date, or under another cluster name. Every node restarts.
     #[arg(long)]
     force: bool,
 }

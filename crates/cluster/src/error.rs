@@ -19,8 +19,8 @@ pub enum Error {
     AlreadyExists,
     /// There is none.
     #[error(
-        "there is no cluster at {0}: create one with `abreast init`. If the coordinator has lost its \
-        data, run `abreast recover` instead"
+        "there is no cluster at {0}: create one with `abreast init`. If there was one, check that \
+        address and name. If the coordinator has lost its data, run `abreast recover`"
     )]
     NoCluster(Url),
     /// The list of members makes no sense.
@@ -70,6 +70,20 @@ pub enum Error {
         .1
     )]
     NoConfigCopy(PathBuf, String),
+    /// Or its cluster went by another name, under which it may well be running.
+    #[error(
+        "nothing was changed: {} belongs to the cluster {name:?}, not {given:?}. Correct the \
+        coordinator's URL, or add --force to move the cluster's metadata there",
+        .dir.display()
+    )]
+    OtherName {
+        /// The data folder.
+        dir: PathBuf,
+        /// What it has on record.
+        name: String,
+        /// What the URL says.
+        given: String,
+    },
     /// Something was written by an earlier version of the program.
     #[error(
         "{0} is from an earlier version of Abreast, and has been left as it is. Serve it with that \
@@ -181,4 +195,7 @@ pub enum RequestError {
         over now: run verify, and then trust again"
     )]
     CannotTakeOver(String),
+    /// A new member was given the peer address of this one.
+    #[error("that is the address of {0}: give the new member its own, or remove {0} first")]
+    AddressTaken(String),
 }

@@ -131,6 +131,10 @@ pub struct Config {
     /// Set from a recovery until a leader takes office.
     #[serde(default)]
     pub recovery: Option<Recovery>,
+    /// With `recovery`: the members that the newest copy had neither as leader nor in its sync set.
+    /// They alone can hold no saved write, unless a later copy was lost with another member's disk.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub bystanders: BTreeSet<Name>,
     /// The primary and the backups that may confirm a write. Every committed record is on two of
     /// them that `placement` sets apart. All are members.
     pub sync_set: BTreeSet<Name>,
@@ -168,6 +172,7 @@ impl Config {
             inherited: Vec::new(),
             outdated_by: BTreeMap::new(),
             recovery: None,
+            bystanders: BTreeSet::new(),
             level: FormatLevel::default(),
             sync_set: BTreeSet::new(),
             placement: Placement::default(),
@@ -294,6 +299,7 @@ impl Config {
     /// Notes that the leader whose first record is `first` has taken office.
     pub(crate) fn raise_floor(&mut self, first: LogId) {
         self.recovery = None;
+        self.bystanders.clear();
         let earlier = std::mem::replace(&mut self.floor, first);
         if earlier != LogId::default() {
             self.earlier_floors.push(earlier);

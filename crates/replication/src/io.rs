@@ -104,6 +104,8 @@ pub struct Start {
     pub seen: Seen,
     /// The last [`Output::Configured`] that reached the disk.
     pub config_copy: Option<Config>,
+    /// The coordinator may be restored from a snapshot with no [`Input::ConfigRestored`].
+    pub restores_may_hide: bool,
     /// Drawn at random. It becomes the id of every epoch that this process raises.
     pub epoch_id: EpochId,
     /// Normally the default.
@@ -157,6 +159,8 @@ pub enum Input {
     /// Answers either after an error or a timeout, or if the cluster does not exist. A swap may
     /// have taken place, or may yet.
     CoordinatorFailed,
+    /// As `CoordinatorFailed`, for a swap that has not taken place and never will.
+    SwapVoid,
     /// The coordinator's watermark is at least this. Give it for each [`Output::RaiseWatermark`]
     /// that lands. Also read it **after this process's first swap, and before that is answered**.
     Watermark(LogId),

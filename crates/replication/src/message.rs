@@ -55,7 +55,7 @@ impl Envelope {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// To a peer that knows an older one. Every copy came from the coordinator, so it is as good.
+    /// To a peer that knows an older one. It is as good as the coordinator's, if it names the peer's process.
     Config(#[serde(with = "named")] Box<Config>),
     /// To every peer. Numbered, so that one that was overtaken can be dropped.
     Report(u64, #[serde(with = "named")] Box<Report>, Holdings, Option<Box<Descent>>, Echo),

@@ -149,6 +149,30 @@ pub enum Mutation {
     ElectByRecoveredZones,
     /// Let an election miss only one node, whatever its zone.
     ElectWithoutZones,
+    /// Replace a leader that answers only for a fault that it can name.
+    KeepLapsedLeader,
+    /// Rank a node like any other, though it has just failed to hold a lease, or would.
+    ElectShaky,
+    /// Leave a backup as the only one that counts, however far behind it is.
+    RelyOnLaggard,
+    /// While the zones change, commit without the backup that is to count afterwards.
+    OutrunNextBackup,
+    /// As `OutrunNextBackup`, and count a backup until the tick after the swap that drops it was sent.
+    CountUntilTick,
+    /// Halt for a config that only a peer has shown.
+    HaltOnHearsay,
+    /// Take a recovered value that had no election for proof that an earlier one is old.
+    WitnessUnusedRecovery,
+    /// Count a backup again after a swap that was refused, though an earlier one may yet drop it.
+    ForgetEarlierDoubts,
+    /// Recover a restored value as soon as this node hears no primary.
+    RecoverAtOnce,
+    /// After a recovery, take the empty logs of members outside the old sync set for lost ones.
+    BlameBystanders,
+    /// Never do so, though a lost disk may have had a later sync set.
+    ExcuseAnyBystander,
+    /// Let restarted nodes go on with a lost disk, though a member that is away may know of a later value.
+    ElectWithoutWitnesses,
 }
 
 #[cfg(feature = "weakenings")]
@@ -224,5 +248,17 @@ impl Mutation {
         Self::CountWhileMoving,
         Self::ElectByRecoveredZones,
         Self::ElectWithoutZones,
+        Self::KeepLapsedLeader,
+        Self::ElectShaky,
+        Self::RelyOnLaggard,
+        Self::OutrunNextBackup,
+        Self::CountUntilTick,
+        Self::HaltOnHearsay,
+        Self::WitnessUnusedRecovery,
+        Self::ForgetEarlierDoubts,
+        Self::RecoverAtOnce,
+        Self::BlameBystanders,
+        Self::ExcuseAnyBystander,
+        Self::ElectWithoutWitnesses,
     ];
 }

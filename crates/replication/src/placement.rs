@@ -77,10 +77,10 @@ pub enum ZoneRisk {
          until a backup outside the primary's zone has caught up"
     )]
     NotInForce,
-    /// Without any one of these, the members that are in touch would all be in one domain.
+    /// Without any one of these, the members that are in touch and caught up would all be in one domain.
     #[error(
         "the cluster cannot survive the loss of any of the zones {0:?}, since a write needs two: \
-         start or add a member in another zone"
+         start or add a member in another zone, and let it catch up"
     )]
     Needed(Vec<Zone>),
     /// These members name no zone, though others do.

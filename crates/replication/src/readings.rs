@@ -46,6 +46,9 @@ pub enum Reason {
     /// Every node writes the same checkpoints, so the times of those writes can be compared.
     #[error("this store is far slower than a backup's")]
     SlowStore,
+    /// Another node has replaced it. See [`Report::lapsed`](crate::Report::lapsed).
+    #[error("this node has been unable to serve for seconds")]
+    Lapsed,
     /// See [`Command::Switchover`](crate::Command::Switchover).
     #[error("a switchover was asked for")]
     Ordered,

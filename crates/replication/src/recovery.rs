@@ -8,10 +8,12 @@
 //! that starts with a newer copy [amends](Config::amended) the recovered value. By the time that
 //! every member has started, the newest copy has been taken, whichever the recovery began with.
 
+use std::collections::BTreeSet;
+
 use abreast_log::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, Edition, Incarnation, LogId, Member};
+use crate::{Config, Edition, Incarnation, LogId, Member, Name};
 
 /// How far a recovery skips ahead in epochs and versions, to pass any that it does not know of.
 pub(crate) const GAP: u64 = 1_000_000;
@@ -59,6 +61,7 @@ impl Config {
             inherited: Vec::new(),
             outdated_by: Default::default(),
             recovery: Some(Recovery { basis, floor }),
+            bystanders: newest.uninvolved(),
             level: self.level.max(other.level),
             sync_set: members.iter().map(|member| member.name).collect(),
             members,
@@ -89,6 +92,15 @@ impl Config {
             }
         }
         Some(amended)
+    }
+
+    /// The [bystanders](Self::bystanders) of a recovery from this value.
+    fn uninvolved(&self) -> BTreeSet<Name> {
+        let stood_by = |name: &Name| {
+            (self.bystanders.contains(name) || !self.sync_set.contains(name))
+                && self.leader != Some(*name)
+        };
+        self.members.iter().map(|member| member.name).filter(stood_by).collect()
     }
 
     /// What a recovery from this value alone would be based on.

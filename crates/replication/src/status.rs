@@ -172,6 +172,15 @@ pub struct Report {
     pub bound: bool,
     /// It believes that nobody leads.
     pub leaderless: bool,
+    /// The leader of its epoch, which may be itself, says that it has had no lasting lease for seconds.
+    #[serde(default)]
+    pub lapsed: bool,
+    /// It may well hold no lease as a leader: it was lately replaced for that, or its clock keeps jumping.
+    #[serde(default)]
+    pub shaky: bool,
+    /// Its log may lack records that were committed over a second ago.
+    #[serde(default)]
+    pub trails: bool,
     /// The end of the log that survives a power cut.
     pub durable: LogId,
     /// What it knows to be committed, and holds.
@@ -226,7 +235,7 @@ pub enum Trouble {
          write after position {after}"
     )]
     Waiting {
-        /// The nodes of the sync set that do not answer, or whose disks are stuck.
+        /// The nodes that are needed and do not answer, or whose disks are stuck.
         away: Vec<Name>,
         /// See [`Trouble::loss_after`].
         after: Position,
@@ -383,6 +392,12 @@ pub enum Trouble {
          in one zone, restart a backup without --zone"
     )]
     NoOtherZone,
+    /// A member does not answer, so the cluster can take one failure less.
+    #[error("{0} is down or cut off: start it, check its address and coordinator, or remove it")]
+    Away(Name),
+    /// A swap of unknown outcome may have dropped this backup from the sync set.
+    #[error("{0} can save no write until the coordinator takes changes again")]
+    Uncounted(Name),
 }
 
 impl Trouble {

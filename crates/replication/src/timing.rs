@@ -33,6 +33,11 @@ pub struct Timing {
 impl Timing {
     /// How often the driver gives [`Input::Tick`](crate::Input::Tick).
     pub const TICK: Duration = Duration::from_millis(10);
+
+    /// How long a node that has found the coordinator restored leaves that to a primary that it does not hear.
+    pub fn restore_grace(&self) -> Duration {
+        self.poll * 4
+    }
 }
 
 impl Default for Timing {

@@ -23,6 +23,7 @@ pub(crate) struct Coordinator {
     /// An earlier copy of both.
     snapshot: (Config, LogId),
     pub(crate) has_gone_back: bool,
+    pub(crate) may_hide_restores: bool,
     /// It has gone back in a way that shows, and the value has not been replaced since.
     pub(crate) is_restored: bool,
 }
@@ -48,6 +49,7 @@ impl Coordinator {
             refuses_watermarks: false,
             delay,
             has_gone_back,
+            may_hide_restores: false,
             is_restored: false,
         }
     }
@@ -89,6 +91,14 @@ impl World {
         self.coordinator.down || self.network.coordinator_hidden & 1 << machine != 0
     }
 
+    pub(crate) fn misdirect(&mut self, index: usize, is_wrong: bool) {
+        let machine = &mut self.machines[index];
+        let copy = machine.disk.config.as_ref().filter(|_| is_wrong);
+        machine.stray_value = copy.map(|copy| copy.recovered(None));
+        // So it may seem to that machine.
+        self.coordinator.has_gone_back = true;
+    }
+
     pub(crate) fn raise_watermark(&mut self, machine: usize, to: LogId) {
         let is_refused = self.coordinator.full || self.coordinator.refuses_watermarks;
         if !self.is_cut_off(machine) && !is_refused {
@@ -100,6 +110,14 @@ impl World {
     }
 
     pub(crate) fn ask_coordinator(&mut self, machine: usize, swap: Option<Swap>) {
+        if let Some(value) = &mut self.machines[machine].stray_value {
+            let answer = swap.map_or(Input::ConfigRead(value.clone()), |swap| {
+                *value = swap.config;
+                Input::ConfigSwapped
+            });
+            return self
+                .after(self.settings.coordinator, self.for_process(machine, Step::Input(answer)));
+        }
         let next = swap.as_ref().map(|swap| &swap.config);
         if let Some(next) = next.filter(|next| next.sync_set != self.config().sync_set) {
             self.ambush_backups(next);
@@ -114,15 +132,19 @@ impl World {
             let waiting = Some((machine, self.machines[machine].run));
             return self.within(self.settings.coordinator, Event::Coordinator { waiting, swap });
         }
-        self.within(ms(1000), self.for_process(machine, Step::Input(Input::CoordinatorFailed)));
-        if swap.is_some() && self.rng.random() {
+        let (delay, lands) = (self.up_to(ms(1000)), swap.is_some() && self.rng.random());
+        // Half of those that are lost were never sent.
+        let is_void = swap.is_some() && !lands && delay.as_micros().is_multiple_of(2);
+        let failure = if is_void { Input::SwapVoid } else { Input::CoordinatorFailed };
+        self.after(delay, self.for_process(machine, Step::Input(failure)));
+        if lands {
             self.within(ms(1500), Event::Coordinator { waiting: None, swap });
         }
     }
 
     pub(crate) fn reach_coordinator(&mut self, waiting: Option<(usize, u32)>, swap: Option<Swap>) {
         let answer = match swap {
-            Some(_) if self.coordinator.full => Input::CoordinatorFailed,
+            Some(_) if self.coordinator.full => Input::SwapVoid,
             Some(Swap { expected, config, is_replacement })
                 if expected == self.config().version
                     && (is_replacement || !self.coordinator.is_restored) =>

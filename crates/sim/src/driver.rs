@@ -113,6 +113,7 @@ impl World {
             store: machine.disk.health,
             seen: machine.disk.seen.clone(),
             config_copy: machine.disk.config.clone(),
+            restores_may_hide: self.coordinator.may_hide_restores,
             epoch_id: EpochId((index as u64) << 32 | u64::from(machine.run)),
             timing: Timing::default(),
         };

@@ -89,6 +89,8 @@ pub enum Fault {
     DelaySwaps(Option<Duration>),
     /// The machine has this defect from now on, or none.
     Impair(usize, Option<Defect>),
+    /// Nodes that start from now on know that a restore of the coordinator may not show.
+    HideRestores,
     /// Copies what the coordinator holds.
     CopyValue,
     /// The coordinator goes back to that copy, with no sign of it.
@@ -99,6 +101,9 @@ pub enum Fault {
     Recover(usize),
     /// The same, but the operator makes a value with nothing but the members, as release 0.2 had it.
     RemakeValue,
+    /// The stopped machine is given another coordinator, on which `abreast recover` is run from its
+    /// disk. Or it gets the right one back.
+    Misdirect(usize, bool),
     /// The value is as a build leaves it that keeps no record of losses or earlier floors.
     StripValue,
     /// An operator's command to this machine.
@@ -257,6 +262,7 @@ impl World {
                     self.step(machine, self.machines[machine].run, Step::Replay);
                 }
             }
+            Fault::HideRestores => self.coordinator.may_hide_restores = true,
             Fault::CopyValue => self.coordinator.take_snapshot(),
             Fault::RestoreValue => self.coordinator.restore(),
             Fault::RestoreSnapshot => {
@@ -265,6 +271,7 @@ impl World {
             }
             Fault::Recover(machine) => self.recover_value(machine),
             Fault::RemakeValue => self.coordinator.remake(),
+            Fault::Misdirect(machine, is_wrong) => self.misdirect(machine, is_wrong),
             Fault::StripValue => self.coordinator.strip(),
             Fault::Command(machine, command) => self.command(machine, command),
             Fault::WithdrawDoubt(machine) => {

@@ -34,6 +34,8 @@ pub(crate) struct Machine {
     /// An earlier copy of it.
     pub(crate) backup: Disk,
     pub(crate) process: Option<Process>,
+    /// The value of a coordinator that only this machine uses, by mistake.
+    pub(crate) stray_value: Option<Config>,
     /// Counts its processes, so that what was meant for one never reaches the next.
     pub(crate) run: u32,
     /// Another machine has taken its name, and it will not be started again.
@@ -191,6 +193,7 @@ impl World {
             levels: SupportedLevels::default(),
             backup: Disk::default(),
             process: None,
+            stray_value: None,
             run: 0,
             retired: false,
             rate: if self.rng.random() { 1000 - drift } else { 1000 + drift },

@@ -169,3 +169,16 @@ fn members_come_and_go_while_the_cluster_runs() {
     cluster.admin("switchover", &["--to", "n3"]).success();
     assert_eq!(cluster.connect(3).ask("INCR a"), "2");
 }
+
+#[test]
+fn an_address_that_cannot_be_meant_is_refused() {
+    let cluster = Cluster::start(2);
+    let add = |member: &str| cli(&["member", "add", &cluster.address(0), member]).failure();
+    for member in ["n2=:7100", "n2=http://localhost:7100", "n2=127.0.1:7100", "n2=localhost:0"] {
+        assert!(add(member).contains("is not HOST:PORT"));
+    }
+    assert!(add(&cluster.member(1).replace("n1=", "n2=")).contains("the address of n1"));
+    let refusal =
+        crate::common::run(cluster.node_command(1).args(["--advertise", "localhost"])).failure();
+    assert!(refusal.contains("is not HOST:PORT"));
+}

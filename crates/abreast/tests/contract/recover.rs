@@ -102,3 +102,16 @@ fn another_clusters_value_is_replaced_only_if_no_node_has_used_it() {
     cluster.start_all();
     assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
 }
+
+#[test]
+fn another_name_than_the_clusters_takes_force() {
+    let mut cluster = Cluster::start(2);
+    stop_all(&mut cluster);
+    let (elsewhere, dir) = (tempfile::tempdir().unwrap(), cluster.node_dir(0));
+    let value = elsewhere.path().join("mistyped");
+    let url = format!("file://{}", value.display());
+    let words = ["recover", "--coordinator", &url, "--dir", dir.to_str().unwrap(), "--force"];
+    assert!(cli(&words[..5]).failure().contains("belongs to the cluster"));
+    assert!(!value.exists());
+    assert!(cli(&words).success().contains("Recovered"));
+}

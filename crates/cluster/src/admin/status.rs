@@ -170,6 +170,7 @@ impl Gossip {
             room,
             leaves_log: log_receiver::should_leave_log_to_others(shared),
             has_log_consumers: shared.retention.has_consumers(),
+            useless_endpoints: shared.useless_endpoints.lock().clone(),
             snag,
             copy_error,
             store_bytes: Some(store.disk_bytes()),
@@ -277,6 +278,12 @@ fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Gossip) -
                 .iter()
                 .map(|error| format!("the copy of the data for {name} keeps failing: {error}")),
         );
+        troubles.extend(gossip.useless_endpoints.iter().map(|endpoint| {
+            format!(
+                "{name} cannot read the cluster's metadata from the etcd at {endpoint}, so the loss \
+                 of another may prevent a failover: start that etcd, or correct its address"
+            )
+        }));
         let warnings = gossip.security.expiring.iter().chain(&gossip.security.reload_errors);
         troubles.extend(warnings.map(|warning| format!("on {name}, {warning}")));
     }

@@ -24,6 +24,14 @@ impl Found {
     }
 }
 
+/// Why a call has no answer.
+pub(super) enum Failed {
+    /// It was a swap that has not taken place, and never will.
+    Void(Error),
+    /// If it was a swap, it may have taken place, or may yet.
+    Unknown(Error),
+}
+
 pub(super) struct Client {
     coordinator: Coordinator,
     url: Url,
@@ -72,30 +80,43 @@ impl Client {
         expected: u64,
         new: Config,
         is_replacement: bool,
-    ) -> Result<Input, Error> {
+    ) -> Result<Input, Failed> {
         let precedes = |found: &Found| {
             (found.stored.config.cluster, found.stored.config.version) == (new.cluster, expected)
                 && (is_replacement || !found.inspection.is_restored)
         };
         // A restore keeps the value's revision, so the swap alone would not notice one.
         let seen = match self.seen.take().filter(precedes) {
-            Some(seen) => Some(self.inspect(seen.version, seen.stored).await?),
+            Some(seen) => {
+                Some(self.inspect(seen.version, seen.stored).await.map_err(Failed::Void)?)
+            }
             None => None,
         };
         let old = match seen.filter(precedes) {
             Some(seen) => seen,
-            None => self.read().await?,
+            None => self.read().await.map_err(Failed::Void)?,
         };
         if !precedes(&old) {
             return Ok(old.into_input());
         }
         let stored = Stored { config: new, stamp: old.inspection.stamp, ..old.stored };
-        match self.coordinator.swap(old.version, stored.encode()).await? {
-            Swap::Done(version) => {
+        match self.coordinator.swap(old.version, stored.encode()).await {
+            Ok(Swap::Done(version)) => {
                 self.seen = Some(Found { version, stored, inspection: Inspection::default() });
                 Ok(Input::ConfigSwapped)
             }
-            Swap::Conflict(_) => self.read().await.map(Found::into_input),
+            Ok(Swap::Conflict(_)) => {
+                self.read().await.map(Found::into_input).map_err(Failed::Unknown)
+            }
+            Err(error) => {
+                let is_void =
+                    error.is_final() && self.read().await.is_ok_and(|it| it.version == old.version);
+                Err(if is_void {
+                    Failed::Void(error.into())
+                } else {
+                    Failed::Unknown(error.into())
+                })
+            }
         }
     }
 }

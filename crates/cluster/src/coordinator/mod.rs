@@ -1,20 +1,21 @@
 //! The cluster's [`Config`] and its [`HashSecret`] in the coordinator, as JSON that a person can read.
 
 mod client;
+pub(crate) mod endpoints;
 pub(crate) mod evidence;
 pub(crate) mod recover;
 pub(crate) mod watermark;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use abreast_coordinator::{Coordinator, Stamp, Swap, Version, Versioned};
-use abreast_replication::{Config, Input, Member, SupportedLevels};
+use abreast_replication::{Config, Input, Member, SupportedLevels, Timing};
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use self::client::{Client, Found};
+use self::client::{Client, Failed, Found};
 use crate::data_dir::{DataDir, format};
 use crate::runtime::worker::block_on;
 use crate::{Error, Url};
@@ -101,12 +102,19 @@ pub(crate) fn read_at_start(
     Ok((amended.unwrap_or(stored.config), stored.hash_secret, copy))
 }
 
-/// Reads the value, for as long as it takes the coordinator to answer.
+/// Reads the value, for as long as it takes the coordinator to answer. If it was restored, a primary
+/// gets the time to write its own back, since to start on that value would stop every node.
 pub(crate) async fn first_read(url: &Url) -> Result<Found, Error> {
-    let mut client = Client::new(url);
+    let (mut client, mut restored_at) = (Client::new(url), None);
+    let mut is_left_to_primary = |found: &Found| {
+        found.inspection.is_restored
+            && restored_at.get_or_insert_with(Instant::now).elapsed()
+                < Timing::default().restore_grace()
+    };
     loop {
         match client.read().await {
             Err(Error::Coordinator(error)) => tracing::warn!("{error}; trying again"),
+            Ok(found) if is_left_to_primary(&found) => {}
             found => return found,
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
@@ -123,7 +131,7 @@ pub(crate) async fn serve(
     let (mut failing, mut is_starting) = (false, true);
     while let Some(call) = calls.recv().await {
         let mut answer = match call {
-            Call::Read => client.read().await.map(Found::into_input),
+            Call::Read => client.read().await.map(Found::into_input).map_err(Failed::Unknown),
             Call::Swap(config) => client.swap(config.version - 1, *config, false).await,
             Call::Replace(expected, config) => client.swap(expected, *config, true).await,
         };
@@ -131,17 +139,21 @@ pub(crate) async fn serve(
         if is_starting && answer.is_ok() {
             match client.watermark().await {
                 Ok(watermark) => tell(Input::Watermark(watermark)),
-                Err(error) => answer = Err(error),
+                Err(error) => answer = Err(Failed::Unknown(error)),
             }
             is_starting = !matches!(answer, Ok(Input::ConfigSwapped));
         }
-        if let Err(error) = &answer
+        if let Err(Failed::Void(error) | Failed::Unknown(error)) = &answer
             && !failing
         {
             tracing::warn!("{error}");
         }
         failing = answer.is_err();
-        tell(answer.unwrap_or(Input::CoordinatorFailed));
+        tell(match answer {
+            Ok(answer) => answer,
+            Err(Failed::Void(_)) => Input::SwapVoid,
+            Err(Failed::Unknown(_)) => Input::CoordinatorFailed,
+        });
     }
 }
 

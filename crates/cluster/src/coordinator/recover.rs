@@ -65,6 +65,12 @@ async fn attempt(
     if other.iter().any(|found| is_used(&found.stored.config)) {
         return Err(Error::WrongCluster(dir.to_owned()));
     }
+    if let Some(name) = remains.cluster_name.clone().filter(|name| *name != url.cluster_name())
+        && own.is_empty()
+        && !force
+    {
+        return Err(Error::OtherName { dir: dir.to_owned(), name, given: url.cluster_name() });
+    }
     let mut config = match own.first() {
         Some(found) => {
             let config = &found.stored.config;
@@ -104,6 +110,7 @@ fn listed(remains: &Remains, dir: &Path, members: &[(String, String)]) -> Result
     };
     // Any of them may have started, and so may hold data.
     config.members.iter_mut().for_each(|it| it.incarnation = Some(Incarnation::DISMISSED));
+    config.sync_set = config.members.iter().map(|member| member.name).collect();
     Ok(config)
 }
 

@@ -77,7 +77,7 @@ fn remember(shared: &Shared, seen: Seen) -> std::io::Result<()> {
     let config = shared.evidence.config.lock().clone();
     let mut saved = shared.evidence.saved_config.lock();
     if let Some(config) = config.filter(|config| saved.as_ref() != Some(config)) {
-        shared.folder.set_config_copy(vfs, &config)?;
+        shared.folder.set_config_copy(vfs, &config, &shared.options.coordinator)?;
         *saved = Some(config);
     }
     Ok(())

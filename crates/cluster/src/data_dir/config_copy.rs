@@ -14,13 +14,15 @@ use super::json::{checksum_of, read_json, write_json};
 use super::label::Label;
 use super::seen::SeenFile;
 use super::{CONFIG_COPY, DataDir, OWNER};
-use crate::Error;
+use crate::{Error, Url};
 
 #[derive(Serialize, Deserialize)]
 struct ConfigFile {
     /// Untyped, so that the checksum holds when a later release adds fields to [`Config`].
     config: serde_json::Value,
     checksum: u64,
+    /// See [`Url::cluster_name`]. It only guards against a typo, and the checksum leaves it out.
+    cluster_name: Option<String>,
 }
 
 /// What a data folder knows of its cluster.
@@ -31,6 +33,8 @@ pub(crate) struct Remains {
     pub(crate) hash_secret: HashSecret,
     pub(crate) seen: Seen,
     pub(crate) config: Option<Config>,
+    /// What the coordinator called the cluster when that copy was made.
+    pub(crate) cluster_name: Option<String>,
 }
 
 impl Remains {
@@ -42,26 +46,45 @@ impl Remains {
         // The folders of 0.2 are from before the first level.
         let level = FormatLevel(owner.format).max(FormatLevel::default());
         let seen = SeenFile::read(vfs, dir, cluster).map(|file| file.seen).unwrap_or_default();
-        Ok(Self { cluster, name, level, hash_secret, seen, config: read_copy(vfs, dir, cluster) })
+        let (config, cluster_name) = read_copy(vfs, dir, cluster).unzip();
+        Ok(Self {
+            cluster,
+            name,
+            level,
+            hash_secret,
+            seen,
+            config,
+            cluster_name: cluster_name.flatten(),
+        })
     }
 }
 
 impl DataDir {
     /// None if the file is missing, unreadable, damaged or another cluster's.
     pub(crate) fn config_copy(&self, cluster: u64) -> Option<Config> {
-        read_copy(&self.vfs, &self.dir, cluster)
+        read_copy(&self.vfs, &self.dir, cluster).map(|(config, _)| config)
     }
 
     /// It writes through `vfs`, since the folder's own waits for room on a full disk.
-    pub(crate) fn set_config_copy(&self, vfs: &Arc<dyn Vfs>, config: &Config) -> io::Result<()> {
+    pub(crate) fn set_config_copy(
+        &self,
+        vfs: &Arc<dyn Vfs>,
+        config: &Config,
+        url: &Url,
+    ) -> io::Result<()> {
         let config = serde_json::to_value(config)?;
-        let file = ConfigFile { checksum: checksum_of(&config), config };
+        let file = ConfigFile {
+            checksum: checksum_of(&config),
+            config,
+            cluster_name: Some(url.cluster_name()),
+        };
         write_json(vfs, &self.dir.join(CONFIG_COPY), &file)
     }
 }
 
-fn read_copy(vfs: &Arc<dyn Vfs>, dir: &Path, cluster: u64) -> Option<Config> {
+fn read_copy(vfs: &Arc<dyn Vfs>, dir: &Path, cluster: u64) -> Option<(Config, Option<String>)> {
     let file = read_json::<ConfigFile>(vfs, &dir.join(CONFIG_COPY)).ok()??;
     let config = (file.checksum == checksum_of(&file.config)).then_some(file.config)?;
-    serde_json::from_value(config).ok().filter(|config: &Config| config.cluster == cluster)
+    let config: Config = serde_json::from_value(config).ok()?;
+    (config.cluster == cluster).then_some((config, file.cluster_name))
 }

@@ -111,6 +111,7 @@ impl Node {
             store: folder.health()?,
             seen,
             config_copy,
+            restores_may_hide: options.coordinator.may_hide_a_restore(),
             epoch_id: EpochId(rand::random()),
             timing: options.tuning.timing,
         };
@@ -155,6 +156,7 @@ impl Node {
             failed_copies: Mutex::default(),
             security: Mutex::default(),
             evidence: Default::default(),
+            useless_endpoints: Default::default(),
             stopping: false.into(),
             options,
         });
@@ -287,7 +289,14 @@ impl Node {
 
     /// Lets a new node join. Start it afterwards.
     pub async fn add_member(&self, name: String, peer_address: String) -> Result<(), RequestError> {
-        let command = Command::AddMember { name: parse(name)?, peer_address };
+        let name = parse(name)?;
+        let members = self.shared.machine(|machine| machine.config().members.clone());
+        if let Some(other) =
+            members.iter().find(|it| it.peer_address == peer_address && it.name != name)
+        {
+            return Err(RequestError::AddressTaken(other.name.to_string()));
+        }
+        let command = Command::AddMember { name, peer_address };
         requests::ask(&self.shared, self.shared.name, Request::Command(command)).await.map(drop)
     }
 
@@ -411,6 +420,7 @@ fn start_threads(
                 sensors::keep_probing(shared),
                 store_retry::keep_looking(shared),
                 audit::keep_clearing_doubts(shared),
+                coordinator::endpoints::keep_checking(shared),
             );
         }),
     ]
@@ -422,7 +432,7 @@ async fn tick_and_coordinate(
 ) {
     let url = shared.options.coordinator.clone();
     let coordinate = coordinator::serve(url, calls, |answer| {
-        if matches!(answer, Input::CoordinatorFailed) {
+        if matches!(answer, Input::CoordinatorFailed | Input::SwapVoid) {
             // It may be a folder on this disk.
             shared.ballast.ask_for_slice();
         }

@@ -59,6 +59,8 @@ pub(crate) struct Gossip {
     pub(crate) leaves_log: bool,
     /// See [`crate::wal::retention`].
     pub(crate) has_log_consumers: bool,
+    /// See [`crate::coordinator::endpoints`].
+    pub(crate) useless_endpoints: Vec<String>,
     pub(crate) snag: Option<RebuildBlocker>,
     /// See [`crate::transfer::FailedCopies::lasting_error`].
     pub(crate) copy_error: Option<String>,

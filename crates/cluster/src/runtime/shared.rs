@@ -56,6 +56,8 @@ pub(crate) struct Shared {
     pub(crate) failed_copies: Mutex<FailedCopies>,
     pub(crate) security: Mutex<abreast_security::SecurityHealth>,
     pub(crate) evidence: Evidence,
+    /// See [`endpoints`](crate::coordinator::endpoints).
+    pub(crate) useless_endpoints: Mutex<Vec<String>>,
     pub(crate) stopping: AtomicBool,
 }
 

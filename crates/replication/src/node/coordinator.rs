@@ -11,14 +11,21 @@
 //! that no later epoch has served, and only it changes the sync set, so it writes its own config
 //! back. Failing that, the value is [recovered](crate::Recovery).
 
+use std::collections::BTreeSet;
+
+use super::peers::Peer;
 use super::{Node, Phase, State};
 use crate::mutation::Mutation;
 use crate::recovery::GAP;
-use crate::{Config, Halt, Incarnation, LevelError, Output, Time};
+use crate::{Config, Halt, Incarnation, LevelError, Name, Output, Time};
 
 #[derive(Debug, Default)]
 pub(super) struct Coordinator {
     request: Option<Request>,
+    /// The backups that are in doubt only because of that request.
+    pub(super) doubts: BTreeSet<Name>,
+    /// Since when every answer has been that the value was restored.
+    restored_since: Option<Time>,
     /// The last request failed. No swap is tried until a read succeeds, because each that fails
     /// leaves a doubt.
     pub(super) failing: bool,
@@ -30,6 +37,8 @@ pub(super) struct Coordinator {
     refused: (u32, Time),
     /// The version that this process's last swap made.
     pub(super) swapped: u64,
+    /// The latest version that a peer has sent, and that has no place for this process.
+    rumoured: u64,
     read_at: Time,
 }
 
@@ -96,7 +105,9 @@ impl Node {
 
     fn take_request(&mut self, failed: bool) -> Request {
         let pause = if failed { self.timing.heartbeat * 2 } else { self.timing.poll };
+        self.coordinator.doubts.clear();
         self.coordinator.failing = failed;
+        self.coordinator.restored_since = None;
         self.coordinator.failing_since =
             failed.then(|| self.coordinator.failing_since.unwrap_or(self.now));
         self.coordinator.read_at = self.now + pause;
@@ -108,6 +119,13 @@ impl Node {
         if let Request::Swap(..) = self.take_request(true) {
             self.coordinator.refused = (self.coordinator.refused.0 + 1, self.now);
         }
+    }
+
+    pub(super) fn on_swap_void(&mut self) {
+        if let State::Leader(leader) = &mut self.state {
+            leader.doubted.retain(|name| !self.coordinator.doubts.contains(name));
+        }
+        self.on_coordinator_failed();
     }
 
     /// A swap is tried again only after a read has succeeded, so several failures show this.
@@ -144,9 +162,11 @@ impl Node {
             return self.on_config_read(restored);
         }
         let vouches = self.has_lease() || self.is_weakened(Mutation::VouchForRestoredValue);
-        if self.primary().is_some() && !vouches {
+        let since = self.coordinator.restored_since.unwrap_or(self.now);
+        if !vouches && self.may_have_a_primary(since) {
             // It is left to the primary, which need not stop anybody for it.
-            return self.on_coordinator_failed();
+            self.on_coordinator_failed();
+            return self.coordinator.restored_since = Some(since);
         }
         self.take_request(false);
         if self.phase == Phase::Starting {
@@ -157,6 +177,30 @@ impl Node {
             self.request_replacement(restored.version, config);
         } else {
             self.request_replacement(restored.version, restored.recovered(Some(&self.config)));
+        }
+    }
+
+    /// Whether a primary may yet replace a value that this node has known to be restored `since` then.
+    fn may_have_a_primary(&self, since: Time) -> bool {
+        let is_led = |peer: &Peer| {
+            self.live_report(peer)
+                .and_then(|it| it.lag)
+                .is_some_and(|lag| lag < self.timing.silence)
+        };
+        let is_early = self.is_within(self.timing.restore_grace(), since);
+        self.primary().is_some()
+            || self.peers.iter().any(|peer| is_early || is_led(peer))
+                && !self.is_weakened(Mutation::RecoverAtOnce)
+    }
+
+    /// A peer may have been given the wrong coordinator, so only this node's own can end the process.
+    pub(super) fn on_config_heard(&mut self, config: Config) {
+        let incarnation = config.member(self.name).and_then(|member| member.incarnation);
+        if incarnation == Some(self.incarnation) || self.is_weakened(Mutation::HaltOnHearsay) {
+            self.adopt(config);
+        } else if config.version > self.config.version.max(self.coordinator.rumoured) {
+            self.coordinator.rumoured = config.version;
+            self.read_config();
         }
     }
 
@@ -211,6 +255,10 @@ impl Node {
         member.zone = self.zone;
         member.start_id = Some(self.epoch_id);
         member.client_address = Some(self.client_address.clone());
+        // This disk has seen a later value than the newest copy, and has kept no copy of it.
+        if config.recovery.is_some_and(|it| self.has_seen_later_than(it.basis)) {
+            config.bystanders.clear();
+        }
         // The epoch was given to an earlier process, whose records this disk may have forgotten.
         config.leader.take_if(|leader| *leader == self.name);
         self.request_first_swap(replaces, config);
@@ -269,7 +317,7 @@ impl Node {
         }
         let raised = config.epoch > self.config.epoch;
         if raised {
-            self.leave_epoch();
+            self.leave_epoch(config.leader);
             self.step_down();
             self.watch.failures += u32::from(self.config.leader.is_some());
         }

@@ -179,7 +179,8 @@ impl Node {
         voices.retain(|(_, report)| is_fit(report));
         voices.sort_by_key(|&(name, report)| {
             let merit = (report.readable, report.durable, self.config.sync_set.contains(&name));
-            (report.reach == Reach::Far, report.ailment.is_some(), Reverse(merit), name)
+            let faults = (report.reach == Reach::Far, report.ailment.is_some(), report.shaky);
+            (faults, Reverse(merit), name)
         });
         voices
     }
@@ -191,7 +192,7 @@ impl Node {
     }
 
     /// How many nodes should try to lead before this one. None if it should not at all.
-    fn rank_among(&self, voices: Vec<Voice>) -> Option<u32> {
+    pub(super) fn rank_among(&self, voices: Vec<Voice>) -> Option<u32> {
         let voices = self.ranked(voices);
         let place = voices.iter().position(|(name, _)| *name == self.name)?;
         // The fittest may keep failing for a reason that it cannot see, so each gets two tries.
@@ -321,7 +322,13 @@ impl Node {
         // Every disk has been seen, so what is committed is here unless two of them lost it.
         let best = self.best(present());
         let lost = present().filter(|(name, report)| self.has_lost_data(*name, report));
-        let lost: Vec<Name> = lost.map(|(name, _)| *name).collect();
+        let mut lost: Vec<Name> = lost.map(|(name, _)| *name).collect();
+        let is_bystander = |name: &Name| self.config.bystanders.contains(name);
+        if lost.iter().all(is_bystander) && !self.is_weakened(Mutation::BlameBystanders) {
+            lost.clear();
+        } else if self.is_weakened(Mutation::ExcuseAnyBystander) {
+            lost.retain(|name| !is_bystander(name));
+        }
         // A second disk may have lost its last write unnoticed, since that looks like a torn one.
         let may_grow = |(_, report): &&Voice| {
             report.searching > Some(best.1) && !self.is_weakened(Mutation::ElectBeforeSearch)
@@ -347,7 +354,12 @@ impl Node {
                 present().filter(|(_, it)| !it.trusted).map(|(name, _)| *name).collect();
             return Err(Trouble::DisksOld { restarted, saved: saved.position, after });
         }
-        Ok(best)
+        let away = self.absent_witnesses(voices);
+        if lost.is_empty() || away.is_empty() {
+            Ok(best)
+        } else {
+            Err(Trouble::Waiting { away, after })
+        }
     }
 
     /// Whether a node whose disk is stuck counts in a quorum whose other logs reach `best`. Its promise

@@ -15,7 +15,7 @@
 //! A value that was [recovered](crate::Recovery) has no record of either, and the logs may be of two histories. Its
 //! first election hears every member, and so compares the logs themselves, by their [`Descent`].
 
-use abreast_log::Position;
+use abreast_log::{EpochId, Position};
 
 use super::elect::Voice;
 use super::{Node, State};
@@ -37,11 +37,13 @@ pub(super) struct Evidence {
     seen: Seen,
     /// It is not given another before this, unless the config changes.
     remember_at: Time,
+    /// See [`Start::restores_may_hide`](crate::Start::restores_may_hide).
+    restores_may_hide: bool,
 }
 
 impl Evidence {
-    pub(super) fn new(seen: Seen) -> Self {
-        Self { seen, ..Self::default() }
+    pub(super) fn new(seen: Seen, restores_may_hide: bool) -> Self {
+        Self { seen, restores_may_hide, ..Self::default() }
     }
 }
 
@@ -55,8 +57,7 @@ impl Node {
     /// What it should leave on its disk. None before it has joined the cluster.
     pub fn seen(&self) -> Option<Seen> {
         self.config.member(self.name)?;
-        let epoch_id = self.config.epoch_ids.get(&self.config.epoch).copied();
-        let (edition, holdings) = (self.config.edition(), self.holdings.clone());
+        let ((edition, epoch_id), holdings) = (self.witnessed(), self.holdings.clone());
         let mut starts = self.evidence.seen.starts.clone();
         if starts.last() != Some(&self.epoch_id) {
             starts.push(self.epoch_id);
@@ -81,6 +82,19 @@ impl Node {
             stopped,
             may_be_old,
         })
+    }
+
+    /// The newest edition that shows an older value to be out of date, and the id of its epoch.
+    ///
+    /// Nothing has happened under a recovered value that has had no election. It may have been made
+    /// by mistake, beside a coordinator that is sound.
+    fn witnessed(&self) -> (Edition, Option<EpochId>) {
+        let is_unused = self.config.recovery.is_some() && self.config.epoch_ids.is_empty();
+        if is_unused && !self.is_weakened(Mutation::WitnessUnusedRecovery) {
+            (self.evidence.seen.edition, self.evidence.seen.epoch_id)
+        } else {
+            (self.config.edition(), self.config.epoch_ids.get(&self.config.epoch).copied())
+        }
     }
 
     /// Takes up what an earlier process knew of the members' disks, if that was in this history.
@@ -201,6 +215,10 @@ impl Node {
         dissenting.chain(parted.filter(|_| self.config.accepted_loss.is_none())).collect()
     }
 
+    pub(super) fn has_seen_later_than(&self, edition: Edition) -> bool {
+        self.evidence.seen.edition > edition
+    }
+
     /// The edition that this disk has seen, if `config` is older.
     pub(super) fn later_edition_than(&self, config: &Config) -> Option<Edition> {
         let seen = &self.evidence.seen;
@@ -210,6 +228,17 @@ impl Node {
         }
         let has_said_so = config.outdated_by.get(&self.name) == Some(&written);
         (written > config.edition() || has_said_so).then_some(written)
+    }
+
+    /// The members that must be heard because a disk of the sync set is lost, and are not among `voices`.
+    ///
+    /// That disk may have been the only one of the set to show that the config is old. The members
+    /// that it went on with would then be outside the set.
+    pub(super) fn absent_witnesses(&self, voices: &[Voice]) -> Vec<Name> {
+        let is_needed =
+            self.evidence.restores_may_hide && !self.is_weakened(Mutation::ElectWithoutWitnesses);
+        let names = self.config.members.iter().map(|member| member.name);
+        names.filter(|name| is_needed && voices.iter().all(|(heard, _)| heard != name)).collect()
     }
 
     /// Whether a member has said that the config is old. Then nobody leads, trusted or not.
@@ -248,7 +277,7 @@ impl Node {
             self.outbox.push_back(Output::RaiseWatermark(watermark));
         }
 
-        let is_due = self.config.edition() != self.evidence.seen.edition
+        let is_due = self.witnessed().0 != self.evidence.seen.edition
             || self.now >= self.evidence.remember_at;
         if is_due && let Some(seen) = self.seen().filter(|seen| *seen != self.evidence.seen) {
             self.evidence.seen = seen.clone();

@@ -178,8 +178,8 @@ impl Node {
         for index in 0..self.peers.len() {
             self.stop_feed(index);
             self.stop_copy_feed(index);
-            self.peers[index].counts = false;
-            self.peers[index].pace = Default::default();
+            let peer = &mut self.peers[index];
+            (peer.counts, peer.will_count, peer.pace, peer.trail) = Default::default();
         }
     }
 

@@ -127,6 +127,7 @@ impl Node {
             return self.take_office(first);
         }
         self.judge_paces();
+        self.judge_backups_trails(first.position);
         self.decide_who_counts();
         self.advance_lease(opened);
         self.advance_commit();
@@ -162,15 +163,16 @@ impl Node {
         }
     }
 
-    /// The backups whose confirmations count. With the `mutation`, so do those in this node's zone.
-    fn counted(&self, mutation: Mutation) -> impl Iterator<Item = &Peer> {
+    /// The most that a backup which counts `gives`. With the `mutation`, those in this node's zone count.
+    fn backed<T: Ord>(&self, mutation: Mutation, gives: impl Fn(&Peer) -> T) -> Option<T> {
         let is_beside = |name| {
             self.config.sync_set.contains(&name)
                 && !self.config.placement.are_apart(self.name, name)
         };
-        self.peers
-            .iter()
-            .filter(move |it| it.counts || self.is_weakened(mutation) && is_beside(it.name))
+        let counts = |it: &&Peer| it.counts || self.is_weakened(mutation) && is_beside(it.name);
+        let now = self.peers.iter().filter(counts).map(&gives).max()?;
+        let later = self.peers.iter().filter(|peer| peer.will_count).map(&gives).max();
+        later.into_iter().chain([now]).min()
     }
 
     /// Commits what is durable here and on a backup that counts; on a backup, what the primary has.
@@ -179,12 +181,9 @@ impl Node {
             // A primary that wakes from a pause may find confirmations from before it was fenced.
             // Those writes are safe, but a client should not hear so from a node that was replaced.
             State::Leader(leader) if leader.lease != Time::ZERO && !self.has_lease() => None,
-            State::Leader(leader) => {
-                let confirmed =
-                    self.counted(Mutation::CommitInOwnZone).map(|peer| peer.confirmed()).max();
-                confirmed
-                    .filter(|confirmed| *confirmed.min(&self.log.durable) >= leader.first.position)
-            }
+            State::Leader(leader) => self
+                .backed(Mutation::CommitInOwnZone, Peer::confirmed)
+                .filter(|confirmed| *confirmed.min(&self.log.durable) >= leader.first.position),
             _ => self.committed_by_source(),
         };
         let through = elsewhere.unwrap_or(Position::ZERO).min(self.log.durable);
@@ -206,8 +205,8 @@ impl Node {
         if self.log.committed.min(self.log.readable) < opened {
             return;
         }
-        let counted = self.counted(Mutation::LeaseFromOwnZone);
-        let until = counted.map(|peer| peer.backs_lease_until()).max().unwrap_or_default();
+        let until =
+            self.backed(Mutation::LeaseFromOwnZone, Peer::backs_lease_until).unwrap_or_default();
         if until > self.leader_mut().lease && self.is_lease_valid(until) {
             self.leader_mut().lease = until;
             self.outbox.push_back(Output::Lease(until));

@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use super::Node;
+use super::elect::Voice;
 use super::peers::Peer;
 use super::progress::FORGIVENESS;
 use super::reception::faded;
@@ -111,9 +112,14 @@ impl Node {
         }
     }
 
-    /// Whether the peer has lately echoed one of this node's reports.
-    pub(super) fn is_heard_by(&self, peer: &Peer) -> bool {
-        peer.link.returned.is_some() && self.is_within(self.timing.silence, peer.link.returned_at)
+    /// The live reports, but for those of peers that have not lately echoed one of this node's.
+    pub(super) fn mutual_reports(&self) -> Vec<Voice> {
+        let hears = |Peer { link, .. }: &Peer| {
+            link.returned.is_some() && self.is_within(self.timing.silence, link.returned_at)
+        };
+        let mut voices = self.live_reports();
+        voices.retain(|(name, _)| self.peer(*name).is_none_or(hears));
+        voices
     }
 
     /// The last round trip to `name`, if there has been one.

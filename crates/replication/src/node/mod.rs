@@ -16,8 +16,10 @@
 //! | `search` | when to look for what damage has cost the log |
 //! | `lead` | taking office, commit, the lease, stepping down |
 //! | `progress`, `reception` | what keeps this node from making progress |
+//! | `lapse` | replacing a leader that does not serve, whatever the cause |
 //! | `handover` | giving the role to a node that would do better |
 //! | `sync_set` | which backups count, and changing the sync set and the zones |
+//! | `trail` | which logs are close behind what is committed |
 //! | `feed`, `follow` | the two ends of a stream; trust |
 //! | `copy` | a new store, which travels beside the log |
 //! | `fresh` | when reads may be served |
@@ -31,6 +33,7 @@ mod feed;
 mod follow;
 mod fresh;
 mod handover;
+mod lapse;
 mod lead;
 mod links;
 mod log;
@@ -41,6 +44,7 @@ mod progress;
 mod reception;
 mod search;
 mod sync_set;
+mod trail;
 
 use std::collections::VecDeque;
 
@@ -53,6 +57,7 @@ use self::evidence::Evidence;
 use self::follow::Follow;
 use self::fresh::Freshness;
 use self::handover::Grounds;
+use self::lapse::Lapse;
 use self::lead::Leader;
 use self::log::Log;
 use self::loss::Acceptance;
@@ -60,6 +65,7 @@ use self::operate::Operation;
 use self::peers::Peer;
 use self::progress::Progress;
 use self::search::Searched;
+use self::trail::Trail;
 use crate::message::{Holdings, Message};
 use crate::mutation::Mutation;
 use crate::{
@@ -101,6 +107,7 @@ pub struct Node {
     last_primary: Option<(Epoch, Name)>,
     watch: Watch,
     progress: Progress,
+    lapse: Lapse,
     grounds: Grounds,
     /// Where records come from. None on a leader.
     follow: Option<Follow>,
@@ -115,6 +122,7 @@ pub struct Node {
     stirred: Time,
 
     log: Log,
+    trail: Trail,
     store: StoreHealth,
     /// The store was sound until a [doubt](crate::Member::doubt) made it suspect.
     is_only_doubted: bool,
@@ -191,12 +199,13 @@ impl Node {
             coordinator: Coordinator::default(),
             peers: Vec::new(),
             holdings: Holdings::new(),
-            evidence: Evidence::new(start.seen),
+            evidence: Evidence::new(start.seen, start.restores_may_hide),
             state: State::Backup,
             resigned: Epoch::default(),
             last_primary: None,
             watch: Watch::default(),
             progress: Progress::default(),
+            lapse: Lapse::default(),
             grounds: Grounds::default(),
             follow: None,
             follow_at: now,
@@ -206,6 +215,7 @@ impl Node {
             acceptance: None,
             stirred: now,
             log: Log::new(now, start.history, start.checkpoint),
+            trail: Trail::default(),
             store,
             footing,
             trusted: false,
@@ -255,6 +265,7 @@ impl Node {
             Input::ConfigRestored(config) => self.on_config_restored(config),
             Input::ConfigSwapped => self.on_config_swapped(),
             Input::CoordinatorFailed => self.on_coordinator_failed(),
+            Input::SwapVoid => self.on_swap_void(),
             Input::Watermark(watermark) => self.note_watermark(watermark),
             Input::Appended(end) => self.log.append(self.now, end),
             Input::Closed => self.log.closed(),
@@ -324,6 +335,9 @@ impl Node {
     /// Bonds are left alone: a pause only makes them last longer.
     fn on_paused(&mut self) {
         if !self.is_weakened(Mutation::IgnorePause) {
+            if !self.has_just_woken() {
+                self.lapse.first_jump = self.now;
+            }
             self.woke = self.now;
         }
     }

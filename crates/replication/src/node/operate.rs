@@ -95,8 +95,11 @@ impl Node {
     fn can_spare(&self, name: Name) -> bool {
         let placement = self.config.named_placement(Some(name));
         let mut others = self.peers.iter().filter(|peer| peer.name != name);
-        others.any(|peer| placement.are_apart(self.name, peer.name) && self.could_take_over(peer))
-            || self.peer(name).is_some_and(|peer| peer.incarnation.is_none())
+        others.any(|peer| {
+            placement.are_apart(self.name, peer.name)
+                && self.could_take_over(peer)
+                && self.is_close(peer)
+        }) || self.peer(name).is_some_and(|peer| peer.incarnation.is_none())
     }
 
     pub(super) fn member_being_removed(&self) -> Option<Name> {
@@ -305,13 +308,17 @@ impl Node {
         };
         let mut usable = live.clone();
         usable.retain(|(_, report)| !report.stalled && !report.rebuilding);
+        let saves_writes = |(name, report): &&Voice| {
+            self.config.sync_set.contains(name) && report.trusted && !report.trails
+        };
+        let savers: Vec<Name> = usable.iter().filter(saves_writes).map(|(name, _)| *name).collect();
         Status {
             name: self.name,
             config: self.config.member(self.name).map(|_| self.config.clone()),
             primary: self.primary(),
             members: self.config.members.iter().map(member_status).collect(),
             troubles: self.troubles(&live, &usable),
-            zone_risk: self.config.zone_risk(&Vec::from_iter(usable.iter().map(|it| it.0))),
+            zone_risk: self.config.zone_risk(&savers),
         }
     }
 
@@ -348,6 +355,11 @@ impl Node {
             troubles.push(Trouble::NoCoordinator);
         }
         troubles.extend(self.is_watermark_refused().then_some(Trouble::NoWatermark));
+        if !matches!(troubles.first(), Some(Trouble::Waiting { .. })) {
+            let away = self.peers.iter().filter(|peer| self.live_report(peer).is_none());
+            troubles.extend(away.map(|peer| Trouble::Away(peer.name)));
+        }
+        troubles.extend(self.uncounted().map(Trouble::Uncounted));
         for &(name, report) in live {
             troubles.extend(match (report.footing, report.store) {
                 (Footing::LogOnly(_), _) => Some(Trouble::NoStore(name)),

@@ -8,6 +8,7 @@ use super::links::Link;
 use super::log::Work;
 use super::search::Searched;
 use super::sync_set::Pace;
+use super::trail::Trail;
 use super::{Node, Phase, State};
 use crate::message::{Descent, Message};
 use crate::mutation::Mutation;
@@ -38,7 +39,10 @@ pub(super) struct Peer {
     pub(super) needs: Position,
     /// On a primary: its confirmations count, for commit and for the lease.
     pub(super) counts: bool,
+    /// On a primary: it counts once the zones have changed, so neither commit nor lease may leave it behind.
+    pub(super) will_count: bool,
     pub(super) pace: Pace,
+    pub(super) trail: Trail,
     pub(super) searched: Searched,
 }
 
@@ -59,7 +63,9 @@ impl Peer {
             pinged: Time::ZERO,
             needs: Position::MAX,
             counts: false,
+            will_count: false,
             pace: Pace::default(),
+            trail: Trail::default(),
             searched: Searched::NotYet,
         }
     }
@@ -158,11 +164,14 @@ impl Node {
         }
         if let Message::Config(config) = message {
             // From anyone: this is how a node learns of the sender.
-            return self.adopt(*config);
+            return self.on_config_heard(*config);
         }
         let Some(index) = self.peers.iter().position(|peer| peer.name == from) else { return };
         let peer = &mut self.peers[index];
-        if peer.incarnation != Some(incarnation) {
+        if peer.incarnation == Some(Incarnation::DISMISSED) {
+            // It runs on, and may be serving under another coordinator.
+            return self.on_opening(from);
+        } else if peer.incarnation != Some(incarnation) {
             return;
         }
         (peer.heard, peer.unreachable) = (self.now, false);
@@ -246,6 +255,9 @@ impl Node {
             copying: self.copy.is_some(),
             bound: self.is_bound(),
             leaderless: self.is_leaderless(),
+            lapsed: self.has_leader_lapsed(),
+            shaky: self.is_shaky(),
+            trails: !self.trail.is_close(self.now),
             durable: self.log.durable_id(),
             committed: self.log.committed,
             watermark: self.evidence.watermark,
@@ -260,10 +272,29 @@ impl Node {
         self.last_primary = self.last_primary.max(self.primary().map(|it| (self.config.epoch, it)));
         let report = self.report();
         let is_news = |last: Report| {
-            let Report { durable, committed, watermark, readable, lag, reach, reception, .. } =
-                report;
+            let Report {
+                durable,
+                committed,
+                watermark,
+                readable,
+                lag,
+                reach,
+                reception,
+                trails,
+                ..
+            } = report;
             report
-                != Report { durable, committed, watermark, readable, lag, reach, reception, ..last }
+                != Report {
+                    durable,
+                    committed,
+                    watermark,
+                    readable,
+                    lag,
+                    reach,
+                    reception,
+                    trails,
+                    ..last
+                }
         };
         if self.reported.is_some_and(|(last, due)| self.now < due && !is_news(last)) {
             return;

@@ -12,7 +12,7 @@ use super::log::Work;
 use super::peers::Peer;
 use super::reception::Losses;
 use crate::mutation::Mutation;
-use crate::{Degradation, LogId, Output, Reach, Reason, Report, Role, StorePace, Time};
+use crate::{Degradation, LogId, Name, Output, Reach, Reason, Report, Role, StorePace, Time};
 
 /// Lost time is forgiven at this fraction of the rate at which it is lost.
 pub(super) const FORGIVENESS: u32 = 4;
@@ -76,7 +76,8 @@ impl Node {
     }
 
     /// Follows the adoption of a higher epoch, before the node has left the earlier.
-    pub(super) fn leave_epoch(&mut self) {
+    pub(super) fn leave_epoch(&mut self, successor: Option<Name>) {
+        self.end_lapse(successor);
         self.grounds.leave_epoch(self.now);
         (self.progress.starved, self.progress.retracting) = (Duration::ZERO, None);
         self.progress.losses.neglect = Duration::ZERO;
@@ -88,6 +89,8 @@ impl Node {
         let step = gap.min(self.timing.heartbeat * 4);
         self.count_lost_time(step);
         self.judge_losses(gap, step);
+        self.judge_lapse(step);
+        self.judge_own_trail();
         let since = self.progress.far.unwrap_or(self.now);
         self.progress.far = (self.reach() == Reach::Far).then_some(since);
         if self.leader().is_some() {

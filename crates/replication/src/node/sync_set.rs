@@ -6,7 +6,11 @@
 //! that stays backs everything; then it swaps. One that joins counts once the swap is seen.
 //!
 //! Only a backup outside the primary's zone counts at all. A change of zones takes the same steps,
-//! since a backup that moves into the primary's zone is as good as gone.
+//! since a backup that moves into the primary's zone is as good as gone. If no backup counts under
+//! both placements, each write waits for one of either.
+//!
+//! No backup stops counting for the sake of another that is not [close](super::trail), since writes
+//! would wait for that one to catch up.
 
 use std::collections::BTreeSet;
 
@@ -48,6 +52,11 @@ impl Node {
         self.is_sound(peer) && !(peer.link.is_slow() && self.is_outrun(peer))
     }
 
+    /// Whether the peer may be left as the only backup that counts.
+    fn can_carry_writes(&self, peer: &Peer) -> bool {
+        self.is_healthy(peer) && self.is_close(peer)
+    }
+
     /// Whether a peer that is outside the sync set belongs in it. A link that has only just slowed
     /// does not count as slow yet, so one late echo is enough to keep it out.
     fn is_welcome(&self, peer: &Peer) -> bool {
@@ -87,6 +96,16 @@ impl Node {
             && self.leader().is_some_and(|leader| !leader.doubted.contains(&peer.name))
     }
 
+    /// The healthy backups that are in a doubt which the coordinator is in no state to settle.
+    pub(super) fn uncounted(&self) -> impl Iterator<Item = Name> {
+        let is_stuck = self.coordinator.failing || self.are_swaps_refused();
+        let doubted = self.leader().filter(|_| is_stuck).map(|leader| &leader.doubted);
+        let healthy = self.possible_backers().filter(|peer| self.is_healthy(peer));
+        healthy
+            .map(|peer| peer.name)
+            .filter(move |name| doubted.is_some_and(|it| it.contains(name)))
+    }
+
     /// The peers on which this node could save a write as leader: those outside its zone.
     pub(super) fn possible_backers(&self) -> impl Iterator<Item = &Peer> {
         let placement = self.config.required_placement();
@@ -99,7 +118,7 @@ impl Node {
         let makes_it_possible = |peer: &Peer| {
             self.config.sync_set.contains(&peer.name)
                 && named.are_apart(self.name, peer.name)
-                && self.is_healthy(peer)
+                && self.can_carry_writes(peer)
         };
         let is_due = !self.config.placement.is_empty() || self.peers.iter().any(makes_it_possible);
         if is_due { named } else { Placement::default() }
@@ -112,8 +131,17 @@ impl Node {
             self.is_surely_in(peer)
                 && placements.iter().all(|it| it.are_apart(self.name, peer.name))
         };
-        // With no healthy backup, nobody can leave, and an unhealthy one is better than none.
-        let any_stays = self.peers.iter().any(|peer| may_count(peer) && self.is_healthy(peer));
+        // With no such backup, nobody can leave, and an unhealthy one is better than none.
+        let any_stays =
+            self.peers.iter().any(|peer| may_count(peer) && self.can_carry_writes(peer));
+        let will_count = |peer: &Peer| {
+            !any_stays
+                && self.is_surely_in(peer)
+                && wanted.are_apart(self.name, peer.name)
+                && self.can_carry_writes(peer)
+                && !self.is_weakened(Mutation::OutrunNextBackup)
+                && !self.is_weakened(Mutation::CountUntilTick)
+        };
         let counts = |peer: &Peer| {
             let in_set = self.config.sync_set.contains(&peer.name);
             let is_apart = self.config.placement.are_apart(self.name, peer.name);
@@ -123,8 +151,10 @@ impl Node {
                 || (in_set && is_moving && self.is_weakened(Mutation::CountWhileMoving))
                 || (!in_set && self.is_weakened(Mutation::CountOutsiders))
         };
-        let counts: Vec<bool> = self.peers.iter().map(counts).collect();
-        self.peers.iter_mut().zip(counts).for_each(|(peer, counts)| peer.counts = counts);
+        let verdicts: Vec<_> = self.peers.iter().map(|it| (counts(it), will_count(it))).collect();
+        for (peer, verdict) in self.peers.iter_mut().zip(verdicts) {
+            (peer.counts, peer.will_count) = verdict;
+        }
     }
 
     pub(super) fn advance_sync_set(&mut self) {
@@ -167,8 +197,17 @@ impl Node {
         leaving.retain(|&name| {
             name != self.name && !(next.contains(&name) && placement.are_apart(self.name, name))
         });
+        let doubts = &leaving - &leader.doubted;
         if self.swap(|config| (config.sync_set, config.placement) = (next, placement)) {
+            self.coordinator.doubts = match self.is_weakened(Mutation::ForgetEarlierDoubts) {
+                false => doubts,
+                true => leaving.clone(),
+            };
             self.leader_mut().doubted.extend(leaving);
+            // A confirmation may come before the next tick.
+            if !self.is_weakened(Mutation::CountUntilTick) {
+                self.decide_who_counts();
+            }
         }
     }
 }

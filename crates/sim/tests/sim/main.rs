@@ -2,9 +2,12 @@
 //!
 //! These tests are one program, since each program is linked and optimized by itself.
 
+mod coordinator;
 mod defects;
 mod handovers;
+mod laggards;
 mod last_copies;
+mod lasting;
 mod losses;
 mod rebuilds;
 mod seeds;

@@ -11,7 +11,7 @@ use crate::handovers::longest_gap;
 /// Each digit is the zone of a machine.
 const LAYOUTS: [&str; 4] = ["1123", "1223", "11223", "112233"];
 
-fn run(
+pub(crate) fn run(
     seed: u64,
     zones: &'static str,
     weakening: Option<Mutation>,
@@ -26,14 +26,14 @@ fn run(
 }
 
 /// Tells the story to ten clusters, each whole and under load, with machine 0 as its primary.
-fn story(zones: &'static str, tell: impl Fn(&mut World) -> Outcome) {
+pub(crate) fn story(zones: &'static str, tell: impl Fn(&mut World) -> Outcome) {
     for seed in 0..10 {
         run(seed, zones, None, &tell).unwrap_or_else(|why| panic!("{zones}, seed {seed}: {why}"));
     }
 }
 
 /// The story ends well, and with the mutation it always breaks the promise.
-fn needs(
+pub(crate) fn needs(
     mutation: Mutation,
     promise: Promise,
     zones: &'static str,
@@ -54,13 +54,17 @@ fn burn(machine: usize) -> Fault {
     LoseDisk(machine, Loss::Empty)
 }
 
-fn command(world: &mut World, machine: usize, command: Command) -> Result<(), CommandError> {
+pub(crate) fn command(
+    world: &mut World,
+    machine: usize,
+    command: Command,
+) -> Result<(), CommandError> {
     world.inject(Command(machine, command));
     world.run_until(|world| world.outcome.is_some()).unwrap();
     world.outcome.take().unwrap()
 }
 
-fn add_member(world: &mut World, through: usize, machine: usize, zone: u8) {
+pub(crate) fn add_member(world: &mut World, through: usize, machine: usize, zone: u8) {
     let name = name_of(machine);
     command(world, through, Command::AddMember { name, peer_address: String::new() }).unwrap();
     assert_eq!(world.add_machine(name), machine);
@@ -71,7 +75,7 @@ fn restart_in(world: &mut World, machine: usize, zone: Option<u8>) {
     inject(world, [Kill(machine), Place(machine, zone), Start(machine)]);
 }
 
-fn risk(world: &World, machine: usize) -> Option<ZoneRisk> {
+pub(crate) fn risk(world: &World, machine: usize) -> Option<ZoneRisk> {
     world.status(machine).unwrap().zone_risk
 }
 

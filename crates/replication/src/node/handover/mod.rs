@@ -171,6 +171,7 @@ impl Node {
         };
         if let Some(&(name, report)) = ready {
             if report.readable >= handover.committed
+                && self.peer(name).is_some_and(|peer| self.is_close(peer))
                 && (self.has_lease() || self.is_waking())
                 && self.log.work == Work::Appending
             {
@@ -289,11 +290,11 @@ impl Node {
         let is_named =
             self.leaders_report().is_some_and(|it| it.successor == Some(self.incarnation));
         let is_ready = |nomination: &Nomination| {
-            let mut voices = self.live_reports();
-            voices.retain(|(name, _)| self.peer(*name).is_none_or(|peer| self.is_heard_by(peer)));
+            let voices = self.mutual_reports();
             self.has_swapped_for(*nomination)
                 && (is_named || !self.coordinator.failing)
                 && !self.are_swaps_refused()
+                && !self.is_clock_jumping()
                 && self.can_save_writes(&voices)
                 && (self.quorum(&voices).is_ok() || self.is_weakened(Mutation::SkipQuorumCheck))
         };

@@ -151,9 +151,7 @@ impl Node {
                 matches!(self.ailment(), Some(Degradation::Log | Degradation::Store))
             }
             Reason::LostPackets => self.loses_packets() && !self.has_moved_for_losses(),
-            Reason::ClockJumps => {
-                self.woke != Time::ZERO && self.is_within(self.timing.heartbeat * 6, self.woke)
-            }
+            Reason::ClockJumps => self.has_just_woken(),
             Reason::CannotCall => readings.are_calls_failing,
             Reason::DiskFull => any_backup(&|it| it.has_more_room),
             Reason::SlowLog => any_backup(&|it| readings.times.has_slower_log_than(&it.times)),
@@ -162,7 +160,7 @@ impl Node {
                 readings.is_store_pressed
                     && any_backup(&|it| readings.times.has_slower_store_than(&it.times))
             }
-            Reason::Ordered => false,
+            Reason::Lapsed | Reason::Ordered => false,
         }
     }
 
@@ -182,7 +180,8 @@ impl Node {
             }),
             Reason::Stopped => self.could_go_on_alone(|_| true),
             Reason::Hanging | Reason::LostPackets => self.could_go_on_alone(|it| it.steady),
-            Reason::ClockJumps | Reason::CannotCall | Reason::Ordered => self.roomy(|_| true),
+            Reason::ClockJumps | Reason::CannotCall => self.roomy(|_| true),
+            Reason::Lapsed | Reason::Ordered => Vec::new(),
             Reason::DiskFull => {
                 let roomier = self.roomy(|it| it.has_more_room);
                 if self.can_save_writes(&roomier) { roomier } else { Vec::new() }

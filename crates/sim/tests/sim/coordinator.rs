@@ -1,0 +1,155 @@
+//! A fault of the coordinator, or a mistake about it, stops no more than it must.
+
+use abreast_log::Epoch;
+use abreast_replication::{Command, Mutation, Trouble};
+use abreast_sim::Fault::*;
+use abreast_sim::{Loss, Promise, World, name_of};
+
+use crate::defects::{Outcome, expect, inject, ms, needs, recovers_within, says, story};
+use crate::handovers::longest_gap;
+use crate::zones::command;
+
+#[test]
+fn a_node_that_was_recovered_on_the_wrong_coordinator_stops_nobody_and_comes_back() {
+    for mutation in [Mutation::HaltOnHearsay, Mutation::WitnessUnusedRecovery] {
+        needs((mutation, Promise::Recovers), 3, |world| {
+            for is_wrong in [true, false] {
+                inject(world, [Stop(2), Misdirect(2, is_wrong), Start(2)]);
+                let gap = longest_gap(world, ms(5000))?;
+                expect(gap < ms(250), "writes stopped")?;
+            }
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_member_on_the_wrong_coordinator_is_trouble() {
+    story(4, |world| {
+        inject(world, [Stop(3), Misdirect(3, true), Start(3)]);
+        world.run_for(ms(8000))?;
+        assert!(says(world, 0, &Trouble::Away(name_of(3))));
+        Ok(())
+    });
+}
+
+fn pause_backup(world: &mut World) -> Outcome {
+    world.inject(Pause(1));
+    world.run_for(ms(2500))?;
+    world.inject(Resume(1));
+    world.run_for(ms(1000))
+}
+
+#[test]
+fn a_backup_counts_again_if_the_swap_that_was_to_drop_it_was_refused() {
+    story(3, |world| {
+        world.inject(CoordinatorFull(true));
+        pause_backup(world)?;
+        world.inject(Kill(2));
+        recovers_within(world, 0)
+    });
+}
+
+#[test]
+fn it_does_not_if_an_earlier_swap_may_still_drop_it() {
+    needs((Mutation::ForgetEarlierDoubts, Promise::Saved), 3, |world| {
+        inject(world, [DelaySwaps(Some(ms(6000))), Pause(1)]);
+        world.run_for(ms(1500))?;
+        inject(world, [DelaySwaps(None), CoordinatorFull(true)]);
+        pause_backup(world)?;
+        let is_told = says(world, 0, &Trouble::Uncounted(name_of(1)));
+        world.inject(Isolate(0b100));
+        world.run_for(ms(1000))?;
+        inject(world, [LoseDisk(0, Loss::Empty), PowerCut(1), BreakConnections(2)]);
+        world.inject(CoordinatorFull(false));
+        world.run_for(ms(2000))?;
+        inject(world, [Heal, Start(0)]);
+        recovers_within(world, 5000)?;
+        expect(is_told, "the status did not name the backup")
+    });
+}
+
+#[test]
+fn a_backup_that_is_cut_off_leaves_a_restored_value_to_the_primary() {
+    needs((Mutation::RecoverAtOnce, Promise::Recovers), 4, |world| {
+        inject(world, [CopyValue, Isolate(0b1000)]);
+        world.run_for(ms(2000))?;
+        inject(world, [HideCoordinator(1), RestoreSnapshot]);
+        world.run_for(ms(2000))?;
+        inject(world, [Heal, Isolate(0b1000)]);
+        recovers_within(world, 0)?;
+        expect(world.config().epoch == Epoch(1), "the value was recovered")
+    });
+}
+
+fn add_members(world: &mut World, machines: [usize; 2]) {
+    for name in machines.map(name_of) {
+        command(world, 0, Command::AddMember { name, peer_address: String::new() }).unwrap();
+    }
+}
+
+#[test]
+fn members_that_never_had_data_have_lost_none_when_the_value_is_recovered() {
+    for have_started in [false, true] {
+        needs((Mutation::BlameBystanders, Promise::Recovers), 3, |world| {
+            add_members(world, [3, 4]);
+            if !have_started {
+                world.inject(Recover(1));
+            }
+            for machine in [3, 4] {
+                world.add_machine(name_of(machine));
+                world.inject(HoldStreams(machine, ms(2500)));
+            }
+            world.run_for(ms(1000))?;
+            if have_started {
+                world.inject(Recover(1));
+            }
+            world.run_until(|world| world.config().recovery.is_none())?;
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+#[test]
+fn they_may_have_if_the_only_disk_that_knew_better_is_lost_too() {
+    needs((Mutation::ExcuseAnyBystander, Promise::Saved), 2, |world| {
+        add_members(world, [2, 3]);
+        world.run_for(ms(200))?;
+        world.inject(Kill(1));
+        (2..4).for_each(|machine| _ = world.add_machine(name_of(machine)));
+        world.run_for(ms(5000))?;
+        inject(world, [0, 2, 3].map(|machine| LoseDisk(machine, Loss::Empty)));
+        world.inject(Recover(1));
+        inject(world, (0..4).map(Start));
+        world.run_for(ms(8000))?;
+        expect(world.primary().is_none(), "somebody leads")
+    });
+}
+
+#[test]
+fn a_restore_that_does_not_show_and_a_lost_disk_cost_no_write() {
+    needs((Mutation::ElectWithoutWitnesses, Promise::Saved), 3, |world| {
+        inject(world, [HideRestores, Kill(2)]);
+        world.run_for(ms(2000))?;
+        inject(world, [CopyValue, Kill(1), Start(2)]);
+        world.run_for(ms(4000))?;
+        inject(world, [LoseDisk(0, Loss::Empty), PowerCut(2), RestoreValue, Start(0), Start(1)]);
+        world.run_for(ms(8000))?;
+        world.inject(Start(2));
+        world.run_for(ms(3000))?;
+        expect(world.primary().is_none(), "somebody leads")?;
+        world.inject(Recover(2));
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn a_member_that_knows_no_better_ends_that_wait() {
+    story(3, |world| {
+        inject(world, [HideRestores, Kill(2)]);
+        world.run_for(ms(2000))?;
+        inject(world, [LoseDisk(0, Loss::Empty), PowerCut(1)]);
+        inject(world, (0..3).map(Start));
+        world.run_until_whole().map(drop)
+    });
+}

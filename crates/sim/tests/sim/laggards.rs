@@ -1,0 +1,97 @@
+//! Writes never wait for a backup that is far behind, while another could save them.
+
+use abreast_replication::{Command, CommandError, Mutation};
+use abreast_sim::Fault::*;
+use abreast_sim::{Defect, Promise, World, name_of};
+
+use crate::defects::{Outcome, expect, inject, ms};
+use crate::handovers::longest_gap;
+use crate::zones::{add_member, command, needs, risk};
+
+/// Adds a member that joins the sync set while it is seconds behind, and only falls further back.
+fn add_laggard(world: &mut World, zone: u8) -> Outcome {
+    let machine = world.config().members.len();
+    add_member(world, 0, machine, zone);
+    world.inject(Trickle(machine, ms(50)));
+    world.inject(HoldCopies(machine, ms(1000)));
+    world.run_until(|world| world.config().sync_set.contains(&name_of(machine))).map(drop)
+}
+
+fn writes_go_on(world: &mut World) -> Outcome {
+    let gap = longest_gap(world, ms(5000))?;
+    expect(gap < ms(250), &format!("writes stopped for {gap:?}"))
+}
+
+fn remove(machine: usize) -> Command {
+    Command::RemoveMember { name: name_of(machine) }
+}
+
+#[test]
+fn a_second_zone_comes_into_force_only_once_its_member_is_close_behind() {
+    needs(Mutation::RelyOnLaggard, Promise::Recovers, "111", |world| {
+        add_laggard(world, 2)?;
+        writes_go_on(world)?;
+        assert!(world.config().placement.is_empty());
+        world.inject(Trickle(3, ms(0)));
+        writes_go_on(world)?;
+        expect(!world.config().placement.is_empty(), "the zones are not in force")
+    });
+}
+
+#[test]
+fn a_backup_is_not_removed_while_the_one_that_would_be_left_is_far_behind() {
+    for zones in ["112", "--"] {
+        needs(Mutation::RelyOnLaggard, Promise::Recovers, zones, |world| {
+            add_laggard(world, 2)?;
+            let outcome = command(world, 0, remove(zones.len() - 1));
+            expect(outcome == Err(CommandError::NoBackup), "it was not refused")?;
+            world.inject(Trickle(zones.len(), ms(0)));
+            writes_go_on(world)?;
+            expect(command(world, 0, remove(zones.len() - 1)).is_ok(), "it was refused")
+        });
+    }
+}
+
+#[test]
+fn a_zone_whose_member_is_far_behind_does_not_end_the_warning() {
+    crate::zones::story("12", |world| {
+        add_laggard(world, 3)?;
+        for _ in 0..300 {
+            assert!((0..3).all(|machine| risk(world, machine).is_some()));
+            world.run_for(ms(10))?;
+        }
+        world.inject(Trickle(2, ms(0)));
+        world.run_until(|world| (0..3).all(|machine| risk(world, machine).is_none())).map(drop)
+    });
+}
+
+#[test]
+fn the_last_member_of_a_zone_is_removed_though_the_backup_that_stays_is_slower() {
+    for fault in [Impair(1, Some(Defect::SlowDisk)), SlowLink(1, ms(60), ms(60))] {
+        needs(Mutation::OutrunNextBackup, Promise::Recovers, "112", |world| {
+            world.inject(fault.clone());
+            world.run_for(ms(1000))?;
+            world.inject(Command(0, remove(2)));
+            writes_go_on(world)?;
+            expect(world.outcome == Some(Ok(())), "it is still a member")
+        });
+    }
+}
+
+#[test]
+fn the_last_member_of_a_zone_saves_no_write_once_the_swap_that_drops_it_is_sent() {
+    let tell = |world: &mut World| {
+        inject(world, [HoldStreams(1, ms(1000)), Command(0, remove(2))]);
+        world.run_for(ms(100))?;
+        if world.outcome != Some(Ok(())) {
+            return Ok(());
+        }
+        inject(world, [LoseDisk(0, abreast_sim::Loss::Empty), BreakConnections(1), Start(0)]);
+        world.run_until_whole().map(drop)
+    };
+    let failures = |weakening| {
+        (0..300).filter(|seed| crate::zones::run(*seed, "112", weakening, tell).is_err()).count()
+    };
+    assert_eq!(failures(None), 0);
+    assert!(failures(Some(Mutation::CountUntilTick)) > 0);
+}
