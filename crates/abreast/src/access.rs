@@ -38,8 +38,10 @@ impl Access {
         address: &str,
         limit: Option<Duration>,
     ) -> anyhow::Result<Connection> {
-        let opened = self.open(address, limit).map_err(explain);
-        let mut connection = opened.with_context(|| format!("cannot reach {address}"))?;
+        let mut connection = self.open(address, limit).map_err(|error| match error.code() {
+            Some(_) => explain(error).context(format!("{address} is running, but has no room")),
+            None => explain(error).context(format!("cannot reach {address}")),
+        })?;
         self.sign_in(&mut connection).map_err(explain)?;
         Ok(connection)
     }
@@ -55,7 +57,9 @@ impl Access {
         } else {
             Client::open(format!("redis://{address}"))?
         };
-        let connection = despite_pauses(|| client.get_connection_with_timeout(ANSWER_WITHIN))?;
+        let mut connection = despite_pauses(|| client.get_connection_with_timeout(ANSWER_WITHIN))?;
+        connection.set_read_timeout(Some(ANSWER_WITHIN))?;
+        greet(&mut connection)?;
         connection.set_read_timeout(limit).map(|()| connection)
     }
 
@@ -91,6 +95,20 @@ impl Access {
 
     pub(crate) fn report(&self, address: &str) -> anyhow::Result<Report> {
         self.ask(address, &["STATUS"], Some(ANSWER_WITHIN))
+    }
+}
+
+/// Fails unless the server has let the connection in. It may still want a password.
+fn greet(connection: &mut Connection) -> RedisResult<()> {
+    let is_full = |error: &RedisError| {
+        error.detail().is_some_and(|it| it.starts_with("max number of clients"))
+    };
+    // The library would send this itself, and ignore the answer.
+    match despite_pauses(|| {
+        redis::cmd("CLIENT").arg(&["SETINFO", "LIB-NAME", "redis-rs"]).exec(connection)
+    }) {
+        Err(error) if error.code().is_none() || is_full(&error) => Err(error),
+        _ => Ok(()),
     }
 }
 
@@ -172,8 +190,8 @@ mod tests {
         let node = std::thread::spawn(move || {
             let accept = || {
                 let mut socket = listener.accept().unwrap().0;
-                // The client library begins with two commands of its own.
-                socket.write_all(b"+OK\r\n+OK\r\n").unwrap();
+                // For the greeting.
+                socket.write_all(b"+OK\r\n").unwrap();
                 socket
             };
             let (mut asker, pinger) = (accept(), accept());

@@ -99,7 +99,7 @@ pub(crate) struct Args {
     // Cluster. There is no gain in speed to measure. See journal/decisions/cluster-port.md.
     /// Where to answer Redis Cluster's clients, as one shard that owns every slot. Give it to every node.
     #[arg(long, value_name = "HOST:PORT", env = "ABREAST_CLUSTER_LISTEN")]
-    cluster_listen: Option<String>,
+    pub(crate) cluster_listen: Option<String>,
     /// Connections beyond this many are refused.
     #[arg(long, value_name = "N", default_value_t = 50_000, env = "ABREAST_MAX_CLIENTS")]
     max_clients: usize,
@@ -145,7 +145,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     };
     let error = repair::restart_if_it_helps(error, started.elapsed());
-    if structured {
+    if structured && tracing::enabled!(tracing::Level::ERROR) {
         tracing::error!("{error:#}");
     } else {
         logging::write_plainly(format_args!("abreast: {error:#}"));
@@ -172,6 +172,7 @@ fn handle_stop_signals() -> std::io::Result<&'static OnceLock<Notify>> {
 fn serve(args: Args, memory: ByteSize) -> anyhow::Result<()> {
     let stop = handle_stop_signals()?;
     ensure!(memory >= MIN_MEMORY, "--memory must be at least {MIN_MEMORY}");
+    ensure!(args.max_clients > 0, "--max-clients must be at least 1");
     ensure!(args.rebuild_rate >= ByteSize::mib(1), "--rebuild-rate must be at least 1MiB");
     let others = args.sentinel_listen.iter().chain(&args.cluster_listen).chain(&args.http_listen);
     for address in [&args.listen, &args.peer_listen].into_iter().chain(others) {

@@ -7,7 +7,7 @@ use abreast_cluster::{Node, Secret};
 use abreast_security::{FileWatch, Live, SecurityHealth, TlsFiles, TlsSettings, Users};
 use anyhow::Context;
 
-use crate::security::{Coordinator, Security};
+use crate::security::{Coordinator, Ports, Security};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -95,7 +95,8 @@ impl Reloader {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
         let peer_address = || {
             let status = node.status();
-            status.member(&status.name).map(|own| own.peer_address.clone())
+            let own = status.member(&status.name).filter(|_| self.security.encrypts(Ports::Peers));
+            own.map(|own| own.peer_address.clone())
         };
         let mut reload_errors = Vec::from_iter(self.users.poll(|_| self.security.users()));
         if let Some(secret) = &mut self.peer_secret {
@@ -109,6 +110,7 @@ impl Reloader {
         }
         if let Some(tls) = &mut self.tls {
             reload_errors.extend(tls.poll(|old| Ok(old.reload(now, peer_address().as_deref())?)));
+            reload_errors.extend(peer_address().and_then(|it| tls.value.get().misnames(&it)));
         }
         if let Some(tls) = &mut self.etcd_tls {
             reload_errors.extend(tls.poll(|old| Ok(old.reload(now, None)?)));
@@ -118,7 +120,7 @@ impl Reloader {
         let mut expiring: Vec<_> = in_use.iter().flat_map(|tls| tls.warnings(now)).collect();
         expiring.sort();
         expiring.dedup();
-        let certificate_expiry = in_use.iter().filter_map(|tls| tls.expiry()).min();
+        let certificate_expiry = in_use.iter().filter_map(|tls| tls.expiry(now)).min();
         for error in reload_errors.iter().filter(|it| !self.health.reload_errors.contains(it)) {
             tracing::error!("{error}");
         }

@@ -14,6 +14,7 @@ use crate::machine;
 
 /// Whoever sees one handshake can try guesses at leisure, so a short secret is none.
 const MIN_PEER_SECRET_BYTES: usize = 16;
+const MAX_PEER_SECRETS: usize = 8;
 
 /// How a node guards its ports.
 #[derive(Clone, Debug, clap::Args)]
@@ -145,8 +146,11 @@ impl Security {
             ([_, ..], Some(cert), Some(key)) => Some((cert.clone(), key.clone())),
             _ => bail!("--tls, --tls-cert and --tls-key go together"),
         };
-        let authority = || self.tls.tls_ca.clone().context("TLS between peers needs --tls-ca");
-        let authority = self.encrypts(Ports::Peers).then(authority).transpose()?;
+        let authority = match (self.tls.tls_ca.clone(), self.encrypts(Ports::Peers)) {
+            (file, true) => Some(file.context("TLS between peers needs --tls-ca")?),
+            // The node only watches its expiry. The file is for the tools, which may run elsewhere.
+            (file, false) => file.filter(|it| it.is_file()),
+        };
         Ok(Some(TlsFiles { authority, identity }))
     }
 
@@ -214,15 +218,37 @@ impl Coordinator {
     }
 }
 
-/// One secret, or two with an empty line between them. A secret may have several lines.
+/// Secrets with empty lines between them. A secret may have several lines.
 fn parse_peer_secret(text: &str) -> anyhow::Result<Secret> {
     let checked = |secret: &str| match secret.len() >= MIN_PEER_SECRET_BYTES {
         true => Ok(secret.to_owned()),
         false => bail!("the peer secret must have at least {MIN_PEER_SECRET_BYTES} characters"),
     };
-    let Some((first, second)) = text.split_once("\n\n").or(text.split_once("\n\r\n")) else {
-        return checked(text).map(Secret::new);
-    };
-    let [first, second] = [first, second].map(|it| checked(it.trim_matches(['\r', '\n'])));
-    Ok(Secret::new(first?).or(second?))
+    let parts = text.split("\n\n").flat_map(|part| part.split("\n\r\n"));
+    let mut parts = parts.map(|it| it.trim_matches(['\r', '\n'])).filter(|it| !it.is_empty());
+    ensure!(
+        parts.clone().count() <= MAX_PEER_SECRETS,
+        "there may be {MAX_PEER_SECRETS} peer secrets at most"
+    );
+    let first = Secret::new(checked(parts.next().unwrap_or_default())?);
+    let secret = parts.try_fold(first, |all, part| checked(part).map(|it| all.or(it)))?;
+    // A node of 0.3.0 takes a line break beside a lone secret as part of it.
+    Ok(if text.trim_matches(['\r', '\n']) == text { secret } else { secret.or(text) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn empty_lines_are_no_part_of_a_peer_secret() {
+        let (old, new) = ("o".repeat(16), "n".repeat(16));
+        for end in ["\n", "\r\n"] {
+            let parse = |lines: &[&str]| parse_peer_secret(&lines.join(end)).unwrap();
+            for lines in [&["", &new][..], &["", "", &new, ""], &["", &old, "", "", &new]] {
+                assert!(parse(lines).overlaps(&Secret::new(&new)));
+                assert_eq!(parse(lines).overlaps(&Secret::new(&old)), lines.contains(&&*old));
+            }
+        }
+    }
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitCode, Stdio};
 use std::time::{Duration, Instant};
 
-use abreast_cluster::Zone;
+use abreast_cluster::{Url, Zone};
 use anstream::println;
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
@@ -97,8 +97,8 @@ fn lock_soon(lock: &File) -> bool {
     (0..20).any(|_| lock.try_lock().inspect_err(|_| std::thread::sleep(POLL)).is_ok())
 }
 
-/// The members that the cluster began with and still has. Each keeps its addresses from one run to
-/// the next. One that was added later is run by whoever added it.
+/// The members that the cluster began with and still has. Their addresses follow `--port`.
+/// One that was added later is run by whoever added it.
 fn find_or_create(args: &Args, dir: &Path, url: &str) -> anyhow::Result<Vec<Member>> {
     let path = dir.join("members.json");
     if !path.exists() {
@@ -107,11 +107,12 @@ fn find_or_create(args: &Args, dir: &Path, url: &str) -> anyhow::Result<Vec<Memb
         let members: Vec<_> = members.collect::<anyhow::Result<_>>()?;
         abreast_vfs::real().write_atomically(&path, &serde_json::to_vec(&members)?)?;
     }
-    let first: Vec<(String, String)> = serde_json::from_slice(&fs::read(path)?)?;
+    let first: Vec<(String, String)> = serde_json::from_slice(&fs::read(&path)?)?;
     match abreast_cluster::init(url.parse()?, first.clone()) {
         Ok(()) | Err(abreast_cluster::Error::AlreadyExists) => {}
         Err(error) => return Err(error.into()),
     }
+    let first = move_peer_ports(args.port, &path, &url.parse()?, first)?;
     let present = abreast_cluster::members(&url.parse()?)?;
     let zones = zones_of(args, dir, first.len())?;
     let members: Vec<_> = (first.into_iter().zip(0u16..))
@@ -131,6 +132,49 @@ fn find_or_create(args: &Args, dir: &Path, url: &str) -> anyhow::Result<Vec<Memb
     Ok(members)
 }
 
+/// Gives the members in `first`, which the file `path` holds, the peer ports that go with `port`.
+fn move_peer_ports(
+    port: u16,
+    path: &Path,
+    url: &Url,
+    mut first: Vec<(String, String)>,
+) -> anyhow::Result<Vec<(String, String)>> {
+    let save = |path: &Path, members: &[(String, String)]| {
+        anyhow::Ok(abreast_vfs::real().write_atomically(path, &serde_json::to_vec(members)?)?)
+    };
+    let (present, draft) = (abreast_cluster::members(url)?, path.with_extension("moving.json"));
+    if draft.exists() {
+        // The last run ended in the midst of a move, which the coordinator may have.
+        let moved: Vec<(String, String)> = serde_json::from_slice(&fs::read(&draft)?)?;
+        if moved.iter().any(|member| present.contains(member) && !first.contains(member)) {
+            first = moved;
+            save(path, &first)?;
+        }
+        fs::remove_file(&draft)?;
+    }
+    let mut moves = Vec::new();
+    for (member, wanted) in first.iter_mut().zip(port + PEER_OFFSET..) {
+        if present.contains(member) && member.1 != format!("{HOST}:{wanted}") {
+            member.1 = free_address(wanted)?;
+            moves.push(member.clone());
+        }
+    }
+    if !moves.is_empty() {
+        let stays = |it: &&(String, String)| moves.iter().all(|moved| moved.0 != it.0);
+        if let Some((name, at)) =
+            present.iter().filter(stays).find(|it| moves.iter().any(|to| to.1 == it.1))
+        {
+            bail!("--port {port} needs {at}, which is the peer address of {name}");
+        }
+        save(&draft, &first)?;
+        let folders = Vec::from_iter(moves.iter().map(|(name, _)| path.with_file_name(name)));
+        abreast_cluster::move_members(url, &moves, &folders)?;
+        save(path, &first)?;
+        fs::remove_file(&draft)?;
+    }
+    Ok(first)
+}
+
 /// The zones of the `size` members that the cluster began with, which are kept for the next run.
 fn zones_of(args: &Args, dir: &Path, size: usize) -> anyhow::Result<Vec<Zone>> {
     let path = dir.join("zones.json");
@@ -144,6 +188,11 @@ fn zones_of(args: &Args, dir: &Path, size: usize) -> anyhow::Result<Vec<Zone>> {
 fn free_address(preferred: u16) -> anyhow::Result<String> {
     let probe = TcpListener::bind((HOST, preferred)).or_else(|_| TcpListener::bind((HOST, 0)))?;
     Ok(probe.local_addr()?.to_string())
+}
+
+fn port_of(address: &str) -> anyhow::Result<u16> {
+    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+    port.with_context(|| format!("`{address}` is not HOST:PORT"))
 }
 
 impl Args {
@@ -186,10 +235,15 @@ impl Args {
             .args(member.zone.map(|zone| format!("--zone={zone}")))
             .args(self.config.iter().flat_map(|path| ["--config".as_ref(), path.as_os_str()]))
             .args(&self.node_options);
-        if let Some(first) = self.cluster_port {
-            command.arg(format!("--cluster-listen={HOST}:{}", first + (port - self.port)));
-        }
         let options = options_of(&command)?;
+        let configured = options.cluster_listen.as_deref().map(port_of).transpose()?;
+        if let Some(first) = self.cluster_port.or(configured) {
+            let own = if first == 0 { Some(0) } else { first.checked_add(port - self.port) };
+            command.arg(format!(
+                "--cluster-listen={HOST}:{}",
+                own.context("the cluster port is too high")?
+            ));
+        }
         // The nodes share the machine, and leave most of it to the page cache, which holds the stores.
         if options.memory.is_none() {
             command.arg(format!("--memory={}", machine::memory() / 5 * 2 / nodes as u64));

@@ -75,7 +75,7 @@ pub use admin::verify::{MemberDigest, Verification};
 pub use balancer::wait_for_balancers;
 pub use clock::{ClockDoubt, ClockTrust, ClusterClock, Moment, wall_ms};
 pub use coordinator::recover::{RecoverOutcome, recover};
-pub use coordinator::{init, members};
+pub use coordinator::{init, members, move_members};
 pub use digests::{DigestCheck, Pass, ScrubProgress};
 pub use error::{Error, RequestError};
 pub use link::{PeerTls, Secret};

@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{
+    WebPkiServerVerifier, verify_server_cert_signed_by_trust_anchor, verify_server_name,
+};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
@@ -42,7 +44,10 @@ impl TlsFiles {
         let roots = Arc::new(roots);
         let builder = with_ring(ClientConfig::builder_with_provider);
         let client = builder.with_root_certificates(roots.clone()).with_no_client_auth().into();
-        Ok(TlsSettings { identity: identity.transpose()?, authority, roots, client, files: self })
+        let identity = identity.transpose()?;
+        let both = identity.as_ref().zip(authority.as_ref());
+        let own_authority = both.and_then(|(own, all)| all.last_signer_of(&own.chain)).cloned();
+        Ok(TlsSettings { identity, authority, own_authority, roots, client, files: self })
     }
 }
 
@@ -51,6 +56,8 @@ pub struct TlsSettings {
     files: TlsFiles,
     identity: Option<Identity>,
     authority: Option<Certificates>,
+    /// Of the authorities that the chain leads to, the last to expire.
+    own_authority: Option<Validity>,
     roots: Arc<RootCertStore>,
     /// Holds the sessions that can be resumed, so none outlives the authority that it relied on.
     client: Arc<ClientConfig>,
@@ -81,7 +88,7 @@ impl TlsSettings {
         };
         own.chain.dates[0].check(now)?;
         if let Some(address) = own_address
-            && self.verify(old_own, address, now).is_ok()
+            && self.verify(old_own, address, old_own.chain.end().end).is_ok()
         {
             new.verify(own, address, now).map_err(|why| {
                 let why = format!("a peer with this node's --tls-ca would refuse it: {why}");
@@ -105,21 +112,32 @@ impl TlsSettings {
         Ok(())
     }
 
-    /// A chain ends with the first of its certificates, and a list of authorities with the last.
-    fn ends(&self) -> impl Iterator<Item = &Validity> {
-        let chain = self.identity.iter().flat_map(|own| &own.chain.dates).min_by_key(|it| it.end);
-        let authority = self.authority.iter().flat_map(|it| &it.dates).max_by_key(|it| it.end);
-        chain.into_iter().chain(authority)
+    /// What is wrong, if the certificate is not for the host of `own_address`.
+    pub fn misnames(&self, own_address: &str) -> Option<String> {
+        let (chain, host) = (&self.identity.as_ref()?.chain, host_of(own_address));
+        verify_server_name(&(&chain.der[0]).try_into().ok()?, &host.try_into().ok()?).err()?;
+        let file = chain.path.display();
+        Some(format!(
+            "the certificate from {file} does not name {host}, so peers refuse it: replace it"
+        ))
+    }
+
+    /// The ends of the chain and of its authority. If there is no telling which authority is in use, any may be.
+    fn ends(&self, now: i64) -> impl Iterator<Item = &Validity> {
+        let all = self.authority.iter().flat_map(|it| &it.dates);
+        let next_to_end = all.min_by_key(|it| (it.end < now, it.end.abs_diff(now)));
+        let chain = self.identity.as_ref().map(|own| own.chain.end());
+        chain.into_iter().chain(self.own_authority.as_ref().or(next_to_end))
     }
 
     /// When the chain or the authority expires, in seconds since 1970.
-    pub fn expiry(&self) -> Option<i64> {
-        self.ends().map(|dates| dates.end).min()
+    pub fn expiry(&self, now: i64) -> Option<i64> {
+        self.ends(now).map(|dates| dates.end).min()
     }
 
     /// A warning for each of those two that has expired, or soon will.
     pub fn warnings(&self, now: i64) -> impl Iterator<Item = String> {
-        self.ends().filter_map(move |dates| dates.warning(now))
+        self.ends(now).filter_map(move |dates| dates.warning(now))
     }
 }
 
@@ -175,6 +193,25 @@ impl Certificates {
         let der = found.ok_or_else(|| Error::file(path, "it holds no certificate"))?;
         let dates = der.iter().map(|der| Validity::of(path, der)).collect::<Result<_, _>>()?;
         Ok(Self { path: path.to_owned(), pem, der, dates })
+    }
+
+    /// A chain ends with the first of its certificates to expire.
+    fn end(&self) -> &Validity {
+        self.dates.iter().min_by_key(|it| it.end).expect("there is one")
+    }
+
+    /// Two authorities may have one name, so it goes by their signatures.
+    fn last_signer_of(&self, chain: &Self) -> Option<&Validity> {
+        let (own, rest) = ((&chain.der[0]).try_into().ok()?, &chain.der[1..]);
+        let then =
+            UnixTime::since_unix_epoch(Duration::from_secs(chain.end().end.try_into().ok()?));
+        let algorithms = provider().signature_verification_algorithms.all;
+        let signers = self.der.iter().zip(&self.dates).filter(|(authority, _)| {
+            let mut root = RootCertStore::empty();
+            root.add_parsable_certificates([(*authority).clone()]);
+            verify_server_cert_signed_by_trust_anchor(&own, &root, rest, then, algorithms).is_ok()
+        });
+        signers.map(|(_, dates)| dates).max_by_key(|it| it.end)
     }
 
     fn roots(&self) -> Result<RootCertStore, Error> {

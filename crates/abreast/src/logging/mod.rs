@@ -4,7 +4,8 @@ mod outlet;
 
 use std::io::{IsTerminal, stderr};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
 use self::outlet::Outlet;
@@ -36,7 +37,7 @@ enum Format {
 
 impl Logging {
     pub(crate) fn start(&self) -> anyhow::Result<()> {
-        let filter = EnvFilter::try_new(&self.log).context("--log is not a filter")?;
+        let filter = parse_filter(&self.log)?;
         let report = |dropped| tracing::warn!(dropped, "lines of this log were not read in time");
         std::thread::Builder::new()
             .name("stderr".into())
@@ -57,6 +58,21 @@ impl Logging {
     }
 }
 
+/// Crates that `text` leaves out log at its one bare level, or else at `info`.
+fn parse_filter(text: &str) -> anyhow::Result<EnvFilter> {
+    let mut parts = Vec::from_iter(text.split(',').map(str::trim).filter(|it| !it.is_empty()));
+    let is_level = |part: &&str| part.parse::<LevelFilter>().is_ok();
+    for part in &parts {
+        // The library would take any other word for a crate's name.
+        let is_known = is_level(part) || part.contains('=') || part.starts_with("abreast");
+        ensure!(is_known, "--log: `{part}` is no level: use error, warn, info or debug");
+    }
+    if !parts.iter().any(is_level) {
+        parts.push("info");
+    }
+    EnvFilter::try_new(parts.join(",")).context("--log is not a filter")
+}
+
 /// Adds a plain line, whatever the log's format and filter.
 pub(crate) fn write_plainly(line: impl std::fmt::Display) {
     STDERR.add(format!("{line}\n").as_bytes());
@@ -65,4 +81,20 @@ pub(crate) fn write_plainly(line: impl std::fmt::Display) {
 /// Gives the last lines a moment to be written. Call it before the process ends or is replaced.
 pub(crate) fn flush() {
     STDERR.drain();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_slip_turns_the_log_off() {
+        let level = |text| parse_filter(text).ok().and_then(|filter| filter.max_level_hint());
+        for slip in ["warning", "verbose", "info,notice", "abreast_server=warning"] {
+            assert_eq!(level(slip), None, "{slip}");
+        }
+        assert_eq!(level("WARN"), Some(LevelFilter::WARN));
+        assert_eq!(level("warn, abreast_server=debug"), Some(LevelFilter::DEBUG));
+        assert_eq!(["", "abreast_server=error"].map(level), [Some(LevelFilter::INFO); 2]);
+    }
 }

@@ -7,6 +7,7 @@ pub(crate) mod recover;
 pub(crate) mod watermark;
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use abreast_coordinator::{Coordinator, Stamp, Swap, Version, Versioned};
@@ -58,6 +59,33 @@ pub fn init(url: Url, members: Vec<(String, String)>) -> Result<(), Error> {
 pub fn members(url: &Url) -> Result<Vec<(String, String)>, Error> {
     let (_, stored) = decode(url, block_on(Coordinator::new(url.clone()).read())?)?;
     Ok(stored.config.members.into_iter().map(|it| (it.name.to_string(), it.peer_address)).collect())
+}
+
+/// Gives members new peer addresses. `folders` are those of all that move, and it fails if a node is
+/// running on one. Blocks, as [`init`] does.
+pub fn move_members(
+    url: &Url,
+    moves: &[(String, String)],
+    folders: &[PathBuf],
+) -> Result<(), Error> {
+    let lock = |folder: &PathBuf| DataDir::lock(&abreast_vfs::real(), folder);
+    let _locks = folders.iter().map(lock).collect::<Result<Vec<_>, _>>()?;
+    block_on(async {
+        let coordinator = Coordinator::new(url.clone());
+        loop {
+            // The stamp stays, so that a copy of the coordinator is still noticed.
+            let (version, mut stored) = decode(url, coordinator.read().await?)?;
+            for member in &mut stored.config.members {
+                if let Some((_, to)) = moves.iter().find(|it| it.0 == member.name.to_string()) {
+                    to.clone_into(&mut member.peer_address);
+                }
+            }
+            stored.config.version += 1;
+            if let Swap::Done(_) = coordinator.swap(version, stored.encode()).await? {
+                return Ok(());
+            }
+        }
+    })
 }
 
 pub(crate) fn first_config(members: Vec<(String, String)>) -> Result<Config, Error> {
