@@ -11,6 +11,7 @@ mod codes;
 mod decoder;
 mod file;
 mod input;
+mod library;
 mod output;
 mod packed;
 mod part;
@@ -22,7 +23,9 @@ use std::io;
 use abreast_budget::OverBudget;
 pub use codes::{Type, Version};
 pub use file::{FileReader, FileWriter, Item, KeyInfo};
+pub use library::{original_library, portable_library};
 pub use output::Output;
+pub use packed::{SHORT_LINK_RELEASES, is_disputed_in_stream};
 pub use part::{Omission, Part, Pending, StreamId, StreamPart};
 pub use stream::StreamNode;
 

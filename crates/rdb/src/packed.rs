@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use abreast_resp::parse_integer;
-use arrayvec::ArrayString;
+use arrayvec::{ArrayString, ArrayVec};
 
 use crate::{Error, Result};
 
@@ -45,7 +45,7 @@ impl Deref for Item<'_> {
     }
 }
 
-/// The items that have not yet been read. The links that lead backwards are never used, or checked.
+/// The items that have not yet been read.
 pub(crate) struct Items<'a> {
     packing: Packing,
     rest: &'a [u8],
@@ -113,7 +113,9 @@ impl<'a> Items<'a> {
             0xf4 => self.signed(8)?,
             _ => return None,
         };
-        self.rest.split_off(..back_link_bytes(before - self.rest.len()))?;
+        let len = before - self.rest.len();
+        let after_link = |bytes| self.rest.strip_prefix(&back_link(len, bytes)[..]);
+        self.rest = after_link(link_bytes(len)).or_else(|| after_link(least_link_bytes(len)))?;
         Some(item)
     }
 
@@ -158,10 +160,30 @@ impl<'a> Items<'a> {
     }
 }
 
-/// Each item of a listpack ends with its own length, seven bits to a byte. Redis takes another byte
-/// one length too soon, except for the second.
-fn back_link_bytes(len: usize) -> usize {
-    1 + [128, 16_383, 2_097_151, 268_435_455].iter().filter(|&&least| len >= least).count()
+/// Each item of a listpack ends with its own length, seven bits to a byte.
+fn back_link(len: usize, bytes: usize) -> ArrayVec<u8, 5> {
+    let has_more = |place| if place + 1 == bytes { 0 } else { 0x80 };
+    (0..bytes).rev().map(|place| (len >> (7 * place)) as u8 & 0x7f | has_more(place)).collect()
+}
+
+/// Most releases take another byte one length too soon, except for the second.
+fn link_bytes(len: usize) -> usize {
+    least_link_bytes(len + usize::from(len > 127))
+}
+
+/// What [some releases](SHORT_LINK_RELEASES) take instead.
+fn least_link_bytes(len: usize) -> usize {
+    len.ilog2() as usize / 7 + 1
+}
+
+/// The servers that want another form of the words that [they disagree on](is_disputed_in_stream).
+pub const SHORT_LINK_RELEASES: &str =
+    "Redis 8.8.0 to 8.8.4 and 8.10.0 to 8.10.3, and Valkey 8.0.8 and 9.1.0 to 9.1.2";
+
+/// Whether a stream's field or value has no form that every release of Redis and Valkey reads.
+pub fn is_disputed_in_stream(word: &[u8]) -> bool {
+    // Such a word follows a tag and four bytes of length.
+    link_bytes(word.len() + 5) != least_link_bytes(word.len() + 5)
 }
 
 /// A listpack's items, as they are being written.
@@ -197,11 +219,7 @@ impl Listpack {
     fn push_parts(&mut self, parts: &[&[u8]]) {
         let len = parts.iter().map(|part| part.len()).sum();
         parts.iter().for_each(|part| self.items.extend_from_slice(part));
-        let link_bytes = back_link_bytes(len);
-        for place in (0..link_bytes).rev() {
-            let has_more = if place + 1 == link_bytes { 0 } else { 0x80 };
-            self.items.push((len >> (7 * place)) as u8 & 0x7f | has_more);
-        }
+        self.items.extend(back_link(len, link_bytes(len)));
         self.count += 1;
     }
 
@@ -215,5 +233,39 @@ impl Listpack {
         out.put(&count.to_le_bytes());
         parts.iter().for_each(|part| out.put(&part.items));
         out.put(&[TERMINATOR]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The item after a string of `len` bytes that ends with `link`. It is the number 300.
+    fn next_item(len: usize, link: &[u8]) -> Result<Vec<u8>> {
+        let items =
+            [&[0xf0], &(len as u32).to_le_bytes()[..], &vec![0; len], link, b"\xc1\x2c\x02"];
+        let size = (LISTPACK_HEADER_BYTES + items.concat().len() + 1) as u32;
+        let bytes = [&size.to_le_bytes()[..], &[2, 0], &items.concat(), &[TERMINATOR]].concat();
+        let mut items = Items::new(Packing::Listpack, &bytes)?;
+        assert_eq!(items.take()?.len(), len);
+        Ok(items.take()?.to_vec())
+    }
+
+    /// Of two links for one length, Redis 7.0.15 writes the first, and 8.8.0 the second.
+    #[test]
+    fn both_forms_of_a_link_are_read_and_a_wrong_one_is_damage() {
+        for (len, link) in [
+            (16_377, &b"\x7f\xfe"[..]),
+            (16_378, b"\x00\xff\xff"),
+            (16_378, b"\x7f\xff"),
+            (16_379, b"\x01\x80\x80"),
+            (2_097_145, b"\x7f\xff\xfe"),
+            (2_097_146, b"\x00\xff\xff\xff"),
+            (2_097_146, b"\x7f\xff\xff"),
+            (2_097_147, b"\x01\x80\x80\x80"),
+        ] {
+            assert_eq!(next_item(len, link).unwrap(), b"300", "{len}");
+            assert!(next_item(len + 1, link).is_err(), "{len}");
+        }
     }
 }
