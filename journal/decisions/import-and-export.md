@@ -38,6 +38,8 @@ Every session with a sliding deadline would be at risk.
 
 ## A cluster that is not empty
 
+[Going on only on proof](import-goes-on-only-on-proof.md) replaced the counts and sums that this section ends with.
+
 Redis's own tools refuse a key that exists unless told to replace it, and leave other keys alone. We do the same, but find clashes in a pass of their own, so that a refusal has written nothing.
 
 A Redis replica whose master cannot resume empties itself. We do not: an importer that was forgotten after the cut-over would wipe the live cluster when the old Redis restarts empty.

@@ -42,7 +42,9 @@ pub use events::{
 };
 pub use flags::{Flags, Permission};
 pub use glob::{Glob, KeptGlob};
-pub use handlers::import::{IMPORT_LANES, import_holds_expired_keys};
+pub use handlers::import::IMPORT_LANES;
+pub use handlers::import::holds::ImportHolds;
+pub use handlers::import::writers::note_unlisted_write;
 pub use layout::{
     Key, deadline, delete_stored, export_key, key_name, likely_expiry, name_in_write,
     stored_expiry, stored_key,

@@ -105,7 +105,7 @@ pub struct Catalog {
     // store, which then need not poll. See journal/decisions/keyspace-notifications.md.
     /// The bits of `notify-keyspace-events`.
     pub notifications: u32,
-    /// The import that has made every write since there were no keys, as the hash of its name.
+    /// Set while imports watch for others' writes. It also says which import, if any, has made every write.
     pub sole_writer: Option<u64>,
 }
 

@@ -112,6 +112,8 @@ pub enum Abort {
     OutOfTurn,
     /// It is an import's block, and would delete or move what others have written.
     NotSoleWriter,
+    /// It is an import's block, and expired keys that it may need have been deleted.
+    HoldBroken,
 }
 
 impl From<OverBudget> for Interrupted {

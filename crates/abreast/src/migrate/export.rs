@@ -49,5 +49,12 @@ pub(crate) fn run(Args { node, file }: &Args) -> anyhow::Result<()> {
     let position = survey.position.map(|it| format!(", as of position {it}")).unwrap_or_default();
     let size = ByteSize(survey.bytes);
     println!("Exported {} keys to {} ({size}){position}.", survey.keys, file.display());
+    ensure!(
+        survey.disputed_keys.is_empty(),
+        "the file is whole, but do not load it into {}. Unlike all other releases from Redis 7.0 on, they \
+        misread a field or a value of exactly 16,378 or 2,097,146 bytes, which these streams have: {}",
+        abreast_rdb::SHORT_LINK_RELEASES,
+        survey.disputed_keys.join(", ")
+    );
     Ok(())
 }

@@ -11,7 +11,7 @@ use abreast_rdb::{Item, Part, StreamId, StreamPart};
 use abreast_resp::Double;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::cluster::block::{BLOCK_BYTES, BLOCK_COMMANDS, Block, Words};
 use super::cluster::lane::{Destination, PARCEL_BYTES, Stored};
@@ -32,12 +32,6 @@ struct Mark {
     run: u32,
     blocks: u64,
     keys: u64,
-    /// The wrapping sum of those keys' [`name_hash`].
-    names: u64,
-}
-
-fn name_hash(database: u8, name: &[u8]) -> u64 {
-    xxh3_64_with_seed(name, database.into())
 }
 
 impl Mark {
@@ -58,12 +52,6 @@ pub(super) fn first_mark(run: u32) -> String {
 /// How many keys a load has written so far.
 pub(super) fn written_keys(lanes: &[Stored]) -> u64 {
     lanes[LANES].iter().map(|lane| Mark::of(lane).keys).sum()
-}
-
-/// Whether the cluster's keys are exactly those that a load has written so far, by their names.
-pub(super) fn wrote_all_keys(cluster: &Cluster, lanes: &[Stored]) -> anyhow::Result<bool> {
-    let written = lanes[LANES].iter().map(|lane| Mark::of(lane).names).fold(0, u64::wrapping_add);
-    Ok(cluster.primary().sum_keys(name_hash)? == written)
 }
 
 /// Fails if the cluster has any key that a load has yet to write.
@@ -114,8 +102,16 @@ fn feed_all(file: &File, wanted: &Selection, mut feeds: Vec<Feed<'_>>) -> anyhow
         let feed = &mut feeds[xxh3_64(key.name) as usize % LANES.len()];
         feed.database = database;
         writer.begin(key.name, key.deadline_ms);
+        // A group's consumers are left out with it.
+        let mut lacks_group = false;
         reader.read_value(|part| {
-            if obstacle(part).is_some() { Ok(()) } else { writer.add(part, feed) }
+            let mut is_left_out = obstacle(part).is_some();
+            match part {
+                Part::Stream(StreamPart::Group { .. }) => lacks_group = is_left_out,
+                Part::Stream(StreamPart::Consumer { .. }) => is_left_out |= lacks_group,
+                _ => {}
+            }
+            if is_left_out { Ok(()) } else { writer.add(part, feed) }
         })?;
         writer.end_command(feed)?;
     }
@@ -130,8 +126,6 @@ struct OpenBlock {
     strings: Words,
     /// How many keys start in it.
     new_keys: u64,
-    /// The wrapping sum of their [`name_hash`].
-    hashes: u64,
     /// Their names, for [`Sink::Check`] only.
     names: Vec<Vec<u8>>,
 }
@@ -171,7 +165,6 @@ impl<'a> Feed<'a> {
     fn start_key(&mut self, name: &[u8]) {
         let open = &mut self.open[usize::from(self.database)];
         open.new_keys += 1;
-        open.hashes = open.hashes.wrapping_add(name_hash(self.database, name));
         if matches!(self.sink, Sink::Check(..)) {
             open.names.push(name.to_vec());
         }
@@ -190,14 +183,13 @@ impl<'a> Feed<'a> {
         if open.strings.count > 0 {
             open.block.push_with(&[b"MSET"], &mut open.strings);
         }
-        let OpenBlock { block, new_keys, hashes, names, strings } = std::mem::take(open);
+        let OpenBlock { block, new_keys, names, strings } = std::mem::take(open);
         open.strings = strings;
         if block.count == 0 {
             return Ok(());
         }
         self.mark.blocks += 1;
         self.mark.keys += new_keys;
-        self.mark.names = self.mark.names.wrapping_add(hashes);
         if self.mark.blocks <= self.saved_blocks {
             return Ok(());
         }

@@ -13,4 +13,3 @@ mod load;
 pub(crate) mod report;
 mod source;
 mod survey;
-mod translate;

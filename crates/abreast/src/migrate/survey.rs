@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use abreast_commands::Database;
 use abreast_commands::limits::{MAX_KEY_BYTES, MAX_STREAM_NAME_BYTES, Sizes};
+use abreast_rdb::payload::Payload;
 use abreast_rdb::{FileReader, Item, KeyInfo, Omission, Part, StreamPart};
 use anyhow::{Context, ensure};
 
@@ -21,7 +22,7 @@ const NAMED_CLASHES: usize = 10;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct OnlyDatabase {
     pub(super) from: u64,
-    to: u8,
+    pub(super) to: u8,
 }
 
 impl FromStr for OnlyDatabase {
@@ -98,6 +99,8 @@ pub(super) struct Survey {
     pub(super) libraries: Vec<Vec<u8>>,
     /// The database that the commands after the snapshot start in.
     pub(super) stream_database: u64,
+    /// The streams with a word that [some servers misread](abreast_rdb::is_disputed_in_stream).
+    pub(super) disputed_keys: Vec<String>,
     /// Its position, if Abreast wrote it.
     pub(super) position: Option<u64>,
 }
@@ -135,14 +138,20 @@ impl Survey {
                 Item::Key(key) => {
                     let (database, place) = (key.database, wanted.place(key));
                     let (mut obstacles, mut has_value) = (BTreeSet::new(), false);
+                    let mut is_disputed = false;
                     key.name.clone_into(&mut name);
                     reader.read_value::<abreast_rdb::Error>(|part| {
+                        if let Part::Stream(StreamPart::Entry(_, words)) = part {
+                            is_disputed |=
+                                words.iter().copied().any(abreast_rdb::is_disputed_in_stream);
+                        }
                         match obstacle(part) {
                             Some(why) => drop(obstacles.insert(why)),
                             None => has_value = true,
                         }
                         Ok(())
                     })?;
+                    self.disputed_keys.extend(is_disputed.then(|| key_in(database, &name)));
                     match place {
                         Ok(None) => {}
                         Ok(Some(_)) => {
@@ -154,7 +163,7 @@ impl Survey {
                         Err(why) => omissions.add(key_in(database, &name), why),
                     }
                 }
-                Item::Library(source) => self.libraries.push(source.to_vec()),
+                Item::Library(source) => self.libraries.push(abreast_rdb::original_library(source)),
                 // Redis 8 saves some for its bundled modules even if they were never used.
                 Item::ModuleData(module) => report::note(format!(
                     "What the module {module} keeps outside keys, such as indexes, is left out."
@@ -192,20 +201,49 @@ pub(super) fn ensure_no_clash(
     wanted: &Selection,
     cluster: &Cluster,
 ) -> anyhow::Result<()> {
-    let (reader, primary) = (&mut begin_pass(file, "comparing")?, &mut cluster.primary());
-    let mut unasked = Vec::new();
-    loop {
-        let item = reader.next_item()?;
-        let is_over = item.is_none();
-        if let Some(Item::Key(key)) = item {
-            unasked.extend(wanted.place(key).ok().flatten().map(|to| (to, key.name.to_vec())));
+    let (primary, mut unasked) = (&mut cluster.primary(), Vec::new());
+    each_key(file, wanted, &mut |database, name| {
+        unasked.push((database, name.to_vec()));
+        match unasked.len() {
+            KEYS_A_QUESTION => ensure_absent(primary, std::mem::take(&mut unasked)),
+            _ => Ok(()),
+        }
+    })?;
+    ensure_absent(primary, unasked)
+}
+
+/// Is shown a key's database in the cluster, and its name.
+pub(super) type KeyVisitor<'a> = dyn FnMut(u8, &[u8]) -> anyhow::Result<()> + 'a;
+
+/// Shows `visit` each key of a snapshot that is wanted.
+pub(super) fn each_key(
+    file: &File,
+    wanted: &Selection,
+    visit: &mut KeyVisitor<'_>,
+) -> anyhow::Result<()> {
+    let reader = &mut begin_pass(file, "comparing")?;
+    while let Some(item) = reader.next_item()? {
+        if let Item::Key(key) = item {
+            if let Ok(Some(database)) = wanted.place(key) {
+                visit(database, key.name)?;
+            }
             reader.read_value(|_| anyhow::Ok(()))?;
         }
-        if is_over || unasked.len() == KEYS_A_QUESTION {
-            ensure_absent(primary, std::mem::take(&mut unasked))?;
-        }
-        if is_over {
-            return Ok(());
-        }
     }
+    Ok(())
+}
+
+/// The source of each library in what `FUNCTION DUMP` gave.
+pub(super) fn libraries_in(payload: Payload<'_>) -> anyhow::Result<Vec<Vec<u8>>> {
+    let mut sources = Vec::new();
+    payload.read_libraries(|source| {
+        sources.push(source.to_vec());
+        Ok(())
+    })?;
+    Ok(sources)
+}
+
+/// A source with no valid name is left out, since it cannot be loaded.
+pub(super) fn library_names(sources: &[Vec<u8>]) -> BTreeSet<Vec<u8>> {
+    sources.iter().flat_map(|source| abreast_script::library_name(source)).collect()
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
 
 use crate::common::{Cluster, RaiseOnDrop, cli, run, wait_until};
-use crate::{assert_has, export, fill, loaded, source, state, write};
+use crate::{assert_has, export, fill, import, loaded, source, state, write};
 
 #[test]
 fn redis_cli_gets_the_same_data_and_a_redis_replica_is_refused() {
@@ -59,6 +59,40 @@ fn an_export_under_load_is_one_prefix_with_every_acknowledged_write() {
             }
         }
     });
+}
+
+#[test]
+fn a_library_that_says_server_runs_in_redis_and_comes_back_as_it_was() {
+    const LIBRARY: &str = "#!lua name=both\nserver.log(server.LOG_DEBUG, server.REDIS_VERSION)
+        local function count(key) return server.call('INCR', key) + redis.call('INCR', key) end
+        server.register_function('a', function(keys) return count(keys[1]) end)
+        redis.register_function{function_name = 'b', flags = {'no-writes'},
+            callback = function(keys) return server.call('GET', keys[1]) end}";
+    let cluster = Cluster::start(2);
+    let mut primary = cluster.connect_primary();
+    assert_eq!(primary.queue_words(&["FUNCTION", "LOAD", LIBRARY]).receive(), "both");
+    let (file, listed) = (export(&cluster, 0), primary.ask("FUNCTION LIST WITHCODE"));
+    let calls = ["FCALL a 1 n", "FCALL_RO b 1 n"];
+    assert_eq!(loaded(&cluster, &file).connect().pipeline(&calls), "[3 2]");
+    import(&file, &cluster, &["--flush"]).success();
+    assert_eq!(primary.ask("FUNCTION LIST WITHCODE"), listed);
+}
+
+#[test]
+fn a_stream_that_some_releases_misread_is_named_and_the_others_load_the_file() {
+    let cluster = Cluster::start(2);
+    let (mut primary, file) = (cluster.connect_primary(), cluster.dir().join("disputed.rdb"));
+    let lengths = [63, 64, 125, 126, 4095, 4096, 16_377, 16_379, 2_097_145, 2_097_147];
+    let add = |key, len| format!("XADD {key} * f {} g 300", "x".repeat(len));
+    write(&mut primary, lengths.map(|len| add("usual", len)));
+    export(&cluster, 0);
+    write(&mut primary, [add("long", 16_378), add("longer", 2_097_146)]);
+    write(&mut primary, [format!("XADD field * {} v", "x".repeat(16_378))]);
+    let complaint = cli(&["export", &cluster.address(0), file.to_str().unwrap()]).failure();
+    assert_has(&complaint, &["8.8.0", "\"long\"", "\"longer\"", "\"field\""]);
+    assert!(!complaint.contains("usual"));
+    let reads = ["usual", "long", "longer", "field"].map(|key| format!("XREVRANGE {key} + -"));
+    assert!(loaded(&cluster, &file).connect().pipeline(&reads) == primary.pipeline(&reads));
 }
 
 #[test]

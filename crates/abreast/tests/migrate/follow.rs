@@ -9,7 +9,7 @@ use crate::common::redis::Redis;
 use crate::common::{Cluster, Connection, RaiseOnDrop, wait_until};
 use crate::{Running, assert_has, assert_same, fill, import, source, write};
 
-fn follow(redis: &Redis, cluster: &Cluster, options: &[&str]) -> Running {
+pub(crate) fn follow(redis: &Redis, cluster: &Cluster, options: &[&str]) -> Running {
     let address = cluster.address(cluster.backups()[0]);
     let mut import = Running::start(redis.url(), &address, &[&["--follow"], options].concat());
     import.wait_for_line("following");
@@ -18,7 +18,7 @@ fn follow(redis: &Redis, cluster: &Cluster, options: &[&str]) -> Running {
 
 /// Waits until the cluster has saved all that this connection has written at the source.
 #[track_caller]
-fn wait_saved(client: &mut Connection) {
+pub(crate) fn wait_saved(client: &mut Connection) {
     assert_eq!(client.ask("WAIT 1 50000"), "1");
 }
 

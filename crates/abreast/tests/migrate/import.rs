@@ -129,7 +129,7 @@ fn a_damaged_file_gets_a_clear_error_before_anything_is_written() {
 }
 
 /// Lists, which show any element that is written twice, among many other keys.
-fn large_source(cluster: &Cluster) -> Redis {
+pub(crate) fn large_source(cluster: &Cluster) -> Redis {
     let redis = source(cluster, &[]);
     let elements = Vec::from_iter((0..1000).map(|n| n.to_string())).join(" ");
     write(&mut redis.connect(), (0..600).map(|n| format!("RPUSH list{} {elements}", n % 30)));
@@ -139,15 +139,19 @@ fn large_source(cluster: &Cluster) -> Redis {
 }
 
 /// Starts an import that sends about a tenth of the large source, and then gets no more replies.
-fn stalled_import(source: &str, cluster: &Cluster) -> Running {
+pub(crate) fn stalled_import(source: &str, cluster: &Cluster) -> Running {
+    stalled_import_with(source, cluster, &[])
+}
+
+pub(crate) fn stalled_import_with(source: &str, cluster: &Cluster, options: &[&str]) -> Running {
     let valve = Valve::before(cluster.ports.client(cluster.primary()), 3 << 20);
-    let import = Running::start(source, &valve.address, &[]);
+    let import = Running::start(source, &valve.address, options);
     wait_until("the import stalls", || valve.is_shut());
     import
 }
 
 /// Kills an import, and waits until the cluster has done all that it was sent.
-fn kill(import: Running, cluster: &Cluster) {
+pub(crate) fn kill(import: Running, cluster: &Cluster) {
     let mut primary = cluster.connect_primary();
     assert!(primary.ask("CLIENT LIST").to_string().contains("lib-name=redis-rs"));
     drop(import);

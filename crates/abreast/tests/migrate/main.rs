@@ -1,10 +1,14 @@
 //! `abreast import` and `abreast export`, between real clusters and real Redis servers.
 
+mod commands;
 #[path = "../common/mod.rs"]
 mod common;
+mod cut_over;
 mod export;
 mod follow;
 mod import;
+mod resume;
+mod sources;
 mod valve;
 mod versions;
 

@@ -1,9 +1,11 @@
-//! A proxy that stalls, so that an import can be caught in the middle however fast it is.
+//! Proxies. One stalls, so that an import can be caught in the middle however fast it is.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
 
 /// It passes on every request. Once those have `limit` bytes, over all connections, it drops the replies.
 pub(crate) struct Valve {
@@ -33,6 +35,43 @@ impl Valve {
 
     pub(crate) fn is_shut(&self) -> bool {
         self.sent.load(Relaxed) >= self.limit
+    }
+}
+
+/// An address whose new connections lead to any server, or to none. Its old connections stay as they are.
+pub(crate) struct Switch {
+    pub(crate) address: String,
+    server: Arc<Mutex<Option<SocketAddr>>>,
+    /// The connections with lower numbers drop all that the server sends.
+    silenced: Arc<AtomicUsize>,
+    accepted: Arc<AtomicUsize>,
+}
+
+impl Switch {
+    pub(crate) fn before(server: SocketAddr) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, (silenced, accepted)) =
+            (listener.local_addr().unwrap().to_string(), Default::default());
+        let switch = Self { address, server: Arc::new(Some(server).into()), silenced, accepted };
+        let (server, silenced, accepted) =
+            (switch.server.clone(), switch.silenced.clone(), switch.accepted.clone());
+        std::thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Some(Ok(far)) = server.lock().map(TcpStream::connect) else { continue };
+                let (number, silenced) = (accepted.fetch_add(1, Relaxed), silenced.clone());
+                pump(&near, &far, |_| true);
+                pump(&far, &near, move |_| number >= silenced.load(Relaxed));
+            }
+        });
+        switch
+    }
+
+    pub(crate) fn lead_to(&self, server: Option<SocketAddr>) {
+        *self.server.lock() = server;
+    }
+
+    pub(crate) fn silence_old_connections(&self) {
+        self.silenced.store(self.accepted.load(Relaxed), Relaxed);
     }
 }
 

@@ -17,6 +17,9 @@ use crate::{DigestCheck, Failover, ScrubProgress, clock};
 /// What one node knows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
+    /// Tells this cluster from every other, in hexadecimal. Release 0.3 leaves it empty.
+    #[serde(default)]
+    pub cluster_id: String,
     /// The node that was asked.
     pub name: String,
     /// The newest epoch that it has heard of.
@@ -224,6 +227,7 @@ impl Status {
             let mut in_touch = seen.members.iter().filter(|member| member.reachable);
             let throttle = driver.leadership.as_ref().and_then(|leadership| leadership.throttle());
             Self {
+                cluster_id: format!("{:016x}", shared.identity.cluster),
                 name: shared.name.to_string(),
                 epoch: seen.config.as_ref().map(|config| config.epoch).unwrap_or_default(),
                 primary: seen.primary.map(|name| name.to_string()),

@@ -7,7 +7,7 @@ use abreast_view::Direction::{self, Backward, Forward};
 use abreast_view::View;
 
 use super::maps::{ZSET, open};
-use super::{Shown, answer};
+use super::{Shown, answer, import};
 use crate::args::{Rest, before_nul, integer, keyword};
 use crate::failure::{Outcome, SYNTAX, error};
 use crate::layout::{Interval, Kind, LexEdge, Map, Score, Selection};
@@ -114,10 +114,24 @@ pub(crate) fn down<const BY: u8>(view: &mut dyn View, args: &Args, reply: &mut R
     read(view, args, Some((BY, Backward)), reply)
 }
 
+/// Whether an import's block selects by members among scores that differ. Redis leaves that result open.
+fn is_open_to_import(view: &mut dyn View, set: &Map, interval: &Interval) -> Outcome<bool> {
+    let is_by_members = matches!(interval, Interval::Members(..));
+    if !view.holds_deadlines() || !is_by_members || set.len() < 2 || set.is_covered_by(interval) {
+        return Ok(false);
+    }
+    let [lowest, highest] =
+        [Forward, Backward].map(|end| set.load(view, &Selection::new(Interval::Ranks(0, 0), end)));
+    Ok(lowest?.get(0).1 != highest?.get(0).1)
+}
+
 pub(crate) fn zrangestore(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (selection, _) = parse(&args[3..], None, true)?;
-    let rows = open::<ZSET>(view, args.key(2))?.load(view, &selection)?;
+    let set = open::<ZSET>(view, args.key(2))?;
+    let had_choice = is_open_to_import(view, &set, &selection.interval)?;
+    let rows = set.load(view, &selection)?;
     Map::store(view, args.key(1), Kind::SortedSet, &rows)?;
+    import::doubt_if(view, had_choice)?;
     answer(reply, rows.len())
 }
 
@@ -137,5 +151,7 @@ pub(crate) fn remove<const BY: u8>(view: &mut dyn View, args: &Args, reply: &mut
         reply.integer(set.len() as i64);
         return set.delete(view);
     }
-    answer(reply, set.remove_interval(view, interval)?)
+    let had_choice = is_open_to_import(view, &set, &interval)?;
+    answer(reply, set.remove_interval(view, interval)?)?;
+    import::doubt_if(view, had_choice)
 }

@@ -8,7 +8,7 @@ use abreast_resp::Reply;
 use abreast_view::Direction::{self, Backward, Forward};
 use abreast_view::View;
 
-use super::answer;
+use super::{answer, import};
 use crate::args::{Rest, before_nul, float, integer, keyword, value};
 use crate::failure::{Outcome, SYNTAX, WRONG_TYPE, error};
 use crate::key_spec::KeyPlaces;
@@ -105,6 +105,8 @@ struct Sort<'a> {
     gets: Vec<Pattern<'a>>,
     /// The place of the key to store the result in.
     target: Option<usize>,
+    /// Whether the result depends on the order of elements with equal texts, which Redis leaves open.
+    has_ties: bool,
     charge: Charge,
 }
 
@@ -121,6 +123,7 @@ impl<'a> Sort<'a> {
             by: Pattern::Element,
             gets: Vec::new(),
             target: None,
+            has_ties: false,
             charge: Charge::default(),
         };
         let mut rest = &args[2..];
@@ -205,7 +208,7 @@ impl<'a> Sort<'a> {
 
     /// Sorts `items`, and keeps those that `LIMIT` leaves.
     fn arrange(
-        &self,
+        &mut self,
         view: &mut dyn View,
         args: &Args,
         elements: &Rows,
@@ -231,6 +234,16 @@ impl<'a> Sort<'a> {
             if self.direction == Forward { order } else { order.reverse() }.then(a.0.cmp(&b.0))
         };
         let kept = self.limited(items.len());
+        if has_texts && view.holds_deadlines() {
+            items.sort_unstable_by(compare);
+            let mut places = 0..0;
+            for tied in items.chunk_by(|a, b| a.1 == b.1 && texts.get(a.0).0 == texts.get(b.0).0) {
+                places = places.end..places.end + tied.len();
+                let is_kept = places.start.max(kept.start) < places.end.min(kept.end);
+                let first = elements.get(tied[0].0).0;
+                self.has_ties |= is_kept && tied.iter().any(|it| elements.get(it.0).0 != first);
+            }
+        }
         if kept.end < items.len() {
             items.select_nth_unstable_by(kept.end, compare);
             items.truncate(kept.end);
@@ -265,6 +278,7 @@ impl<'a> Sort<'a> {
         let mut list = List::open(view, args.key(target))?;
         list.splice(view, 0..0, rows.members())?;
         list.save(view)?;
+        import::doubt_if(view, self.has_ties)?;
         answer(reply, rows.len())
     }
 }

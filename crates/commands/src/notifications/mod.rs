@@ -20,7 +20,7 @@ use self::observer::Observer;
 use crate::command::{Command, Handler};
 use crate::events::{MAX_CHANNEL_BYTES, Message, NOTIFIED};
 use crate::failure::{Failure, Outcome};
-use crate::handlers::import::note_writer;
+use crate::handlers::import::writers::{note_unlisted_write, note_written_key};
 use crate::key_spec::KeySpec;
 use crate::layout::{Key, is_alias, key_name};
 use crate::request::Args;
@@ -93,8 +93,8 @@ impl<'a> Notifier<'a> {
     }
 }
 
-/// Runs the `handler` of `command` on a view that can write, and logs its notifications. If it writes a
-/// key, no import is the sole writer any more.
+/// Runs the `handler` of `command` on a view that can write, and logs its notifications. It notes its
+/// writes for any import that watches.
 pub(crate) fn run_and_notify(
     (command, handler): (&Command, Handler),
     view: &mut dyn View,
@@ -104,17 +104,38 @@ pub(crate) fn run_and_notify(
     let mut observer = Observer::new(view);
     let outcome = handler(&mut observer, args, reply);
     if !matches!(outcome, Err(Failure::Interrupted(_))) {
-        let Observer { fates, events, .. } = observer;
-        let has_written = !matches!(command.keys, KeySpec::None) && fates.has_any_written();
-        if has_written && !view.holds_deadlines() {
-            note_writer(view, None)?;
-        }
+        let Observer { mut fates, events, .. } = observer;
+        note_writes(command, view, args, &mut fates)?;
         if outcome.is_ok() {
             rules::notify(Notifier::new(view, args.context().database)?, fates, command, args)?;
         }
         events.iter().for_each(|payload| view.log_event(NOTIFIED, &[payload]));
     }
     outcome
+}
+
+fn note_writes(
+    command: &Command,
+    view: &mut dyn View,
+    args: &Args,
+    fates: &mut observer::Fates,
+) -> Result<(), Interrupted> {
+    let is_watched = !view.holds_deadlines() && view.catalog()?.sole_writer.is_some();
+    if !is_watched || matches!(command.keys, KeySpec::None) {
+        return Ok(());
+    }
+    let (mut unnamed, mut noted) = (fates.changed(), Ok(()));
+    command.keys(args, |key| {
+        if unnamed.remove(&key.hashed().hash()) {
+            let is_new = fates.of(key.hashed()).is_some_and(|fate| fate.created && !fate.expired);
+            let database = args.context().database;
+            noted = noted.and_then(|()| note_written_key(view, database, key.name(), is_new));
+        }
+    });
+    noted?;
+    let is_unlisted =
+        !unnamed.is_empty() || (command.needs_whole_keyspace() && command.may_write());
+    if is_unlisted { note_unlisted_write(view) } else { Ok(()) }
 }
 
 /// Logs an event that only the handler knows of. Unless it is [`EXPIRED`], it follows those of the command's rule.

@@ -1,6 +1,6 @@
 //! A view that passes everything on to another, and notes what becomes of each key.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use abreast_budget::Charge;
 use abreast_view::{
@@ -17,6 +17,7 @@ const ENTRY_BYTES: usize = 48;
 /// What one command has done to one key, since it found the key expired if it did.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Fate {
+    pub(super) expired: bool,
     pub(super) found: bool,
     pub(super) written: bool,
     pub(super) created: bool,
@@ -35,8 +36,10 @@ impl Fates {
         self.by_hash.get_mut(&key.hash())
     }
 
-    pub(super) fn has_any_written(&self) -> bool {
-        self.by_hash.values().any(|fate| fate.written)
+    /// The hashes of the keys that were written, or deleted as expired.
+    pub(super) fn changed(&self) -> HashSet<u64> {
+        let changed = self.by_hash.iter().filter(|(_, fate)| fate.written || fate.expired);
+        changed.map(|(hash, _)| *hash).collect()
     }
 
     fn note(&mut self, key: HashedKey<'_>) -> &mut Fate {
@@ -150,7 +153,7 @@ impl View for Observer<'_> {
     fn record_expiry(&mut self, key: HashedKey<'_>, old: Option<Expiry>, new: Option<Expiry>) {
         // This is the last step in deleting a key that has expired.
         if old.is_some_and(|old| old.deadline_ms <= self.view.expiry_time_ms()) {
-            *self.fates.note(key) = Fate::default();
+            *self.fates.note(key) = Fate { expired: true, ..Fate::default() };
         }
         self.view.record_expiry(key, old, new);
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use abreast_cluster::{Node, Unavailable};
 use abreast_commands::export_key;
-use abreast_rdb::{FileWriter, Version};
+use abreast_rdb::{FileWriter, Output, Version, portable_library};
 use abreast_store::{PinnedCheckpoint, Store};
 use abreast_view::Interrupted;
 use tokio::runtime::Runtime;
@@ -150,7 +150,7 @@ fn write_all(
     tracing::info!(position = %mark.position, "sending a snapshot");
     file.put_fact("ctime", &(mark.time_ms.saturating_sub(mark.clock_offset_ms) / 1000).to_string());
     file.put_fact("abreast-position", &mark.position.to_string());
-    write_libraries(&mut checkpoint.view(), file)?;
+    write_libraries(&mut checkpoint.view(), |source| file.put_library(&portable_library(source)))?;
     checkpoint.each_key(|view, stored| match file.has_failed() {
         true => Err(Interrupted::Closed),
         false => export_key(view, stored, file),

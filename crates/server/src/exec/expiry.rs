@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_cluster::{Service, Unavailable};
-use abreast_commands::{notify_expired, stored_expiry};
+use abreast_commands::{ImportHolds, notify_expired, stored_expiry};
 use abreast_store::{IndexShard, IoMode, SweepHooks, Transaction};
-use abreast_view::Interrupted;
+use abreast_view::{IMPORT_HOLDS, Interrupted};
 
 use crate::stats::counters::Event;
 use crate::{Server, key_changes};
@@ -52,15 +52,15 @@ pub(crate) fn wait_for_admission(service: &Service) -> bool {
 }
 
 /// Whether an import may still need the expired keys.
-fn is_held(service: &Service) -> bool {
+fn import_holds(service: &Service) -> ImportHolds {
     let view = &mut service.store.snapshot(IoMode::Blocking);
-    abreast_commands::import_holds_expired_keys(view, service.clock.now_ms()) != Ok(false)
+    ImportHolds::at(view, service.clock.now_ms()).unwrap_or(ImportHolds::InForce)
 }
 
 /// Sweeps each shard that is due, and returns how long to pause. It is `None` if there was nothing to sweep.
 fn lap(service: &Service) -> Option<Duration> {
     let due = service.store.shards_due(service.clock.now_ms());
-    if due.is_empty() || is_held(service) {
+    if due.is_empty() || import_holds(service) == ImportHolds::InForce {
         return None;
     }
     let (mut blocked, mut has_more) = (Vec::new(), false);
@@ -97,10 +97,20 @@ fn sweep(service: &Service, shard: IndexShard, io_mode: IoMode) -> Result<bool, 
         // A dry run, so that it does not wait for the disk with the shard locked.
         store.dry_run(sequencer, clock.now_ms(), io_mode)?.delete_expired(shard, HOOKS)?;
     }
-    let mut lock_set = store.lock_set();
+    let (holds, mut lock_set) = (import_holds(service), store.lock_set());
     lock_set.add(&shard.key());
     let mut transaction = store.begin(sequencer, lock_set, clock.now_ms(), io_mode)?;
     let swept = transaction.delete_expired(shard, HOOKS)?;
+    if swept.keys > 0 && holds != ImportHolds::Absent {
+        // The keys stay due, for a lap that finds no hold.
+        drop(transaction);
+        let mut lock_set = store.lock_set();
+        lock_set.add(IMPORT_HOLDS);
+        let mut transaction = store.begin(sequencer, lock_set, clock.now_ms(), io_mode)?;
+        ImportHolds::break_lapsed(&mut transaction)?;
+        commit_deletions(service, transaction);
+        return Ok(false);
+    }
     if swept.keys + swept.moved == 0 || !commit_deletions(service, transaction) {
         return Ok(false);
     }

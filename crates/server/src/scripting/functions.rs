@@ -1,7 +1,7 @@
 //! `FCALL` and `FUNCTION`.
 
 use abreast_budget::Charge;
-use abreast_commands::{Glob, Permission, ScriptCommand, ScriptKind, keyword};
+use abreast_commands::{Glob, Permission, ScriptCommand, ScriptKind, keyword, note_unlisted_write};
 use abreast_rdb::payload::{Builder, Payload};
 use abreast_rdb::{Error, Output};
 use abreast_resp::Reply;
@@ -118,7 +118,8 @@ impl ScriptRequest<'_> {
             Policy::Flush => old = libraries::all(view, &mut charge)?,
         }
         let quote = if self.id == ScriptCommand::FunctionLoad { "'" } else { "" };
-        libraries::replace(view, &old, (&new, sources), quote)
+        libraries::replace(view, &old, (&new, sources), quote)?;
+        Ok(note_unlisted_write(view)?)
     }
 
     pub(super) fn delete_library(
@@ -129,6 +130,7 @@ impl ScriptRequest<'_> {
         self.require_write()?;
         let library = libraries::named(view, self.args[2])?.ok_or("ERR Library not found")?;
         libraries::replace(view, &[library], (&[], &[]), "")?;
+        note_unlisted_write(view)?;
         reply.ok();
         Ok(())
     }
@@ -145,6 +147,7 @@ impl ScriptRequest<'_> {
             return Err("ERR FUNCTION FLUSH only supports SYNC|ASYNC option".into());
         }
         self.require_write()?;
+        note_unlisted_write(view)?;
         libraries::flush(view)?;
         reply.ok();
         Ok(())
@@ -245,20 +248,20 @@ fn sources_in(payload: &[u8], charge: &mut Charge) -> Outcome<Vec<Vec<u8>>> {
     }
 }
 
-/// Writes every library, as a payload and an RDB file both have them.
+/// Shows `write` the source of every library.
 pub(crate) fn write_libraries(
     view: &mut dyn View,
-    out: &mut dyn Output,
+    mut write: impl FnMut(&[u8]),
 ) -> Result<(), Interrupted> {
     for library in libraries::all(view, &mut Charge::default())? {
-        out.put_library(&library.source(view)?);
+        write(&library.source(view)?);
     }
     Ok(())
 }
 
 pub(super) fn dump(view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Outcome {
     let mut payload = Builder::default();
-    write_libraries(view, &mut payload)?;
+    write_libraries(view, |source| payload.put_library(source))?;
     reply.bulk(payload.finish().map_err(Interrupted::from)?);
     Ok(())
 }

@@ -35,6 +35,17 @@ pub(crate) struct Block {
     pub(crate) count: usize,
     /// The lane's mark afterwards. It differs from all the earlier ones.
     pub(crate) mark: String,
+    pub(crate) cuts: Vec<Cut>,
+}
+
+/// A place where a block may be divided.
+pub(crate) struct Cut {
+    /// The size and the number of the commands before it.
+    bytes: usize,
+    count: usize,
+    /// The one that is selected there.
+    database: u8,
+    mark: String,
 }
 
 pub(super) fn encode(out: &mut Vec<u8>, words: &[&[u8]], more_words: usize) {
@@ -58,6 +69,35 @@ impl Block {
 
     pub(crate) fn is_full(&self) -> bool {
         self.count >= BLOCK_COMMANDS || self.commands.len() >= BLOCK_BYTES
+    }
+
+    /// Lets it be divided after the commands that it has so far, which end in `database`.
+    pub(crate) fn allow_cut(&mut self, database: u8, mark: impl FnOnce() -> String) {
+        if self.count > self.cuts.last().map_or(0, |cut| cut.count) {
+            let (bytes, count) = (self.commands.len(), self.count);
+            self.cuts.push(Cut { bytes, count, database, mark: mark() });
+        }
+    }
+
+    pub(super) fn can_be_divided(&self) -> bool {
+        self.cuts.first().is_some_and(|cut| cut.count < self.count)
+    }
+
+    /// Its smallest parts, from the last to the first.
+    pub(super) fn divide(mut self) -> Vec<Self> {
+        let mut parts = Vec::new();
+        self.cuts.retain(|cut| cut.count < self.count);
+        while let Some(Cut { bytes, count, database, mark }) = self.cuts.pop() {
+            parts.push(Self {
+                database,
+                commands: self.commands.split_off(bytes),
+                count: std::mem::replace(&mut self.count, count) - count,
+                mark: std::mem::replace(&mut self.mark, mark),
+                cuts: Vec::new(),
+            });
+        }
+        parts.push(self);
+        parts
     }
 
     /// Names each of its commands.

@@ -11,7 +11,8 @@ use anyhow::{Context, bail};
 use redis::{Connection, Value};
 
 use super::block::{Block, encode};
-use super::{Cluster, Primary, explained, is_transient};
+use super::records::HOLD;
+use super::{Cluster, Divided, Primary, explained, is_transient};
 use crate::access::explain;
 use crate::migrate::report::Omissions;
 
@@ -29,11 +30,17 @@ pub(crate) struct Stored {
     faulty_blocks: u64,
 }
 
-/// Reads all the lanes of an import, in a block that only the primary takes, since it might write.
-fn read_lanes(node: &mut Connection, import: &str) -> anyhow::Result<Vec<Stored>> {
+/// Starts a block that counts as an import's, and belongs to no lane.
+pub(super) fn unmarked_block(node: &mut Connection) -> anyhow::Result<redis::Pipeline> {
     redis::cmd("SELECT").arg(0).exec(node)?;
     let mut block = redis::pipe();
     block.atomic().cmd("IMPORT").arg(("BEGIN", "no import has this name", 0, "", 0)).ignore();
+    Ok(block)
+}
+
+/// Reads all the lanes of an import, in a block that only the primary takes, since it might write.
+fn read_lanes(node: &mut Connection, import: &str) -> anyhow::Result<Vec<Stored>> {
+    let mut block = unmarked_block(node)?;
     (0..IMPORT_LANES).for_each(|lane| _ = block.cmd("IMPORT").arg(("MARK", import, lane)));
     let lanes: Vec<Value> = block.query(node)?;
     let stored = |lane| {
@@ -69,9 +76,17 @@ impl<'a> Destination<'a> {
 
     /// Goes on with a lane whose mark is `saved_mark`.
     pub(crate) fn lane(self, number: usize, saved_mark: String) -> Lane<'a> {
-        let (blocks, sent, faulty_blocks, is_in_doubt) = Default::default();
-        let window =
-            Window { to: self, number, saved_mark, blocks, sent, faulty_blocks, is_in_doubt };
+        let (blocks, sent, faulty_blocks, is_in_doubt, needs_hold) = Default::default();
+        let window = Window {
+            to: self,
+            number,
+            saved_mark,
+            blocks,
+            sent,
+            faulty_blocks,
+            is_in_doubt,
+            needs_hold,
+        };
         Lane { primary: self.cluster.primary(), window }
     }
 }
@@ -87,6 +102,17 @@ impl Lane<'_> {
         let unsaved = blocks.len();
         self.window.blocks.extend(blocks);
         self.primary.retry(|node| self.window.advance(node, unsaved))
+    }
+
+    /// Sends one block, and waits until it is saved.
+    pub(crate) fn save(&mut self, block: Block) -> anyhow::Result<()> {
+        self.send(vec![block]).and_then(|()| self.drain())
+    }
+
+    /// From now on each block renews the import's hold, and is refused if that is broken.
+    pub(crate) fn rely_on_hold(&mut self) {
+        assert!(self.window.blocks.is_empty());
+        self.window.needs_hold = true;
     }
 
     /// Waits until every block is saved.
@@ -117,6 +143,7 @@ struct Window<'a> {
     faulty_blocks: u64,
     /// Whether the last attempt failed, so that any of the blocks may have been saved.
     is_in_doubt: bool,
+    needs_hold: bool,
 }
 
 impl Window<'_> {
@@ -147,6 +174,7 @@ impl Window<'_> {
     fn unsent(&self) -> Vec<u8> {
         let (import, lane, mut out) =
             (self.to.import.as_bytes(), self.number.to_string(), Vec::new());
+        let hold_ms = HOLD.as_millis().to_string();
         let marks = std::iter::once(&self.saved_mark).chain(self.blocks.iter().map(|it| &it.mark));
         for (block, before) in self.blocks.iter().zip(marks).skip(self.sent) {
             let database = block.database.to_string().into_bytes();
@@ -158,6 +186,9 @@ impl Window<'_> {
                 0,
             );
             out.extend_from_slice(&block.commands);
+            if self.needs_hold {
+                encode(&mut out, &[b"IMPORT", b"RENEW", import, hold_ms.as_bytes()], 0);
+            }
             encode(
                 &mut out,
                 &[b"IMPORT", b"END", import, lane.as_bytes(), block.mark.as_bytes()],
@@ -172,12 +203,18 @@ impl Window<'_> {
     fn receive(&mut self, node: &mut Connection) -> anyhow::Result<()> {
         let block = &mut self.blocks[0];
         let mut reply = Value::Nil;
-        for _ in 0..=block.count + FRAMING_COMMANDS {
+        for _ in 0..=block.count + FRAMING_COMMANDS + usize::from(self.needs_hold) {
             reply = node.recv_response()?;
             if let Value::ServerError(error) = reply {
                 let error = anyhow::Error::from(redis::RedisError::from(error));
                 if is_transient(&error) {
                     return Err(error);
+                }
+                if block.can_be_divided() {
+                    // Its parts may be within the limits, or only one of them is at fault.
+                    let block = self.blocks.pop_front().expect("it was just read");
+                    block.divide().into_iter().for_each(|part| self.blocks.push_front(part));
+                    return Err(Divided.into());
                 }
                 let (why, commands) = (explained(error), block.describe().join(", "));
                 bail!(

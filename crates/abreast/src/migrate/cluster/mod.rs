@@ -2,30 +2,35 @@
 
 pub(super) mod block;
 pub(super) mod lane;
+pub(super) mod records;
 
 use std::time::{Duration, Instant};
 
 use abreast_commands::Database;
 use abreast_rdb::payload::Payload;
+use abreast_server::Report;
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use redis::{Connection, InfoDict, RedisError, cmd};
 
+use self::records::KeyName;
 use super::report::{self, Omissions, quoted};
+use super::survey::{KEYS_A_QUESTION, KeyVisitor, libraries_in};
 use crate::access::{Access, explain};
 use crate::target::Target;
 
 /// A node that is silent for so long may have been replaced, so the others are asked.
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+const REPORT_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a cluster may take no writes before the user is told, and before the import gives up.
 const MENTION_AFTER: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(5 * 60);
-/// How long the cluster keeps expired keys for an importer that has fallen silent.
-const HOLD: Duration = Duration::from_secs(10 * 60);
 
 pub(super) struct Cluster {
     access: Access,
+    /// That of the node which the user named. Any address may come to lead to another cluster.
+    id: String,
     /// Every node's client address. The first is the next to try.
     addresses: Mutex<Vec<String>>,
 }
@@ -34,24 +39,34 @@ impl Cluster {
     /// Fails at once if the given node cannot be used.
     pub(super) fn find(node: &Target) -> anyhow::Result<Self> {
         ensure!(!node.address.contains("://"), "give the cluster as HOST:PORT, not as a URL");
-        let addresses = vec![node.address.clone()].into();
-        let cluster = Self { access: node.access()?, addresses };
+        let (access, addresses) = (node.access()?, vec![node.address.clone()].into());
+        let cannot = || format!("{} cannot take an import", node.address);
+        let id = access.report(&node.address).with_context(cannot)?.cluster.cluster_id;
+        ensure!(!id.is_empty(), "{}: upgrade it to this program's release", cannot());
+        let cluster = Self { access, id, addresses };
         let probe = cluster.connect(&node.address).and_then(|mut node| {
             cmd("IMPORT").arg(("MARK", "probe", 0)).exec(&mut node).map_err(Into::into)
         });
         let probe = probe
             .or_else(|error| if is_transient(&error) { Ok(()) } else { Err(explained(error)) });
-        probe.with_context(|| format!("{} cannot take an import", node.address))?;
-        Ok(cluster)
+        probe.with_context(cannot).and(Ok(cluster))
     }
 
-    /// Also learns of the other nodes.
+    /// A connection on which the node has said that it is of this cluster. Also learns of the other nodes.
     fn connect(&self, address: &str) -> anyhow::Result<Connection> {
-        for member in self.access.report(address)?.cluster.members {
+        let mut connection = self.access.connect(address, Some(REPORT_WITHIN))?;
+        let report: String =
+            cmd("ABREAST").arg("STATUS").query(&mut connection).map_err(explain)?;
+        let status = serde_json::from_str::<Report>(&report)?.cluster;
+        ensure!(
+            status.cluster_id == self.id,
+            "{address} is of another cluster, or of an older release"
+        );
+        for member in status.members {
             let known = &mut *self.addresses.lock();
             known.extend(member.client_address.filter(|address| !known.contains(address)));
         }
-        let connection = self.access.connect(address, Some(ANSWER_WITHIN))?;
+        connection.set_read_timeout(Some(ANSWER_WITHIN))?;
         connection.set_write_timeout(Some(ANSWER_WITHIN))?;
         Ok(connection)
     }
@@ -61,16 +76,28 @@ impl Cluster {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("a block was refused, and is to be sent again in parts")]
+struct Divided;
+
 /// Whether the same request may succeed later, or on another node.
 fn is_transient(error: &anyhow::Error) -> bool {
     const CODES: [&str; 6] =
         ["READONLY", "MASTERDOWN", "LOADING", "TRYAGAIN", "NOREPLICAS", "UNCERTAIN"];
+    if error.is::<Divided>() {
+        return true;
+    }
     let error = error.downcast_ref::<RedisError>();
     error.is_some_and(|it| it.is_io_error() || it.code().is_some_and(|code| CODES.contains(&code)))
 }
 
 fn explained(error: anyhow::Error) -> anyhow::Error {
     error.downcast().map_or_else(|other| other, explain)
+}
+
+fn libraries(node: &mut Connection) -> anyhow::Result<Vec<Vec<u8>>> {
+    let dumped: Vec<u8> = cmd("FUNCTION").arg("DUMP").query(node)?;
+    libraries_in(Payload::new(&dumped).context("FUNCTION DUMP gave a wrong checksum")?)
 }
 
 /// A connection that moves to each new primary.
@@ -124,26 +151,6 @@ impl Primary<'_> {
         connected
     }
 
-    /// Has the cluster keep expired keys for this import, and says whether it already did.
-    pub(super) fn hold(&mut self, import: &str) -> anyhow::Result<bool> {
-        let ms = HOLD.as_millis() as u64;
-        self.retry(|node| Ok(cmd("IMPORT").arg(("HOLD", import, ms)).query(node)?))
-    }
-
-    pub(super) fn release_hold(&mut self, import: &str) -> anyhow::Result<()> {
-        self.retry(|node| Ok(cmd("IMPORT").arg(("HOLD", import, 0)).exec(node)?))
-    }
-
-    /// Says whether nobody but this import has written since it claimed an empty cluster.
-    pub(super) fn is_sole_writer(&mut self, import: &str) -> anyhow::Result<bool> {
-        self.retry(|node| {
-            match cmd("IMPORT").arg(("GUARD", import)).exec(node).map_err(Into::into) {
-                Err(error) if is_transient(&error) => Err(error),
-                answer => Ok(answer.is_ok()),
-            }
-        })
-    }
-
     /// The cluster's time.
     pub(super) fn now_ms(&mut self) -> anyhow::Result<u64> {
         let (seconds, micros): (u64, u64) = self.retry(|node| Ok(cmd("TIME").query(node)?))?;
@@ -159,11 +166,8 @@ impl Primary<'_> {
         self.retry(|node| Ok(requests.query::<Vec<u64>>(node)?.into_iter().sum()))
     }
 
-    /// Those of `keys` that exist. Each is a database and a name.
-    pub(super) fn existing(
-        &mut self,
-        mut keys: Vec<(u8, Vec<u8>)>,
-    ) -> anyhow::Result<Vec<(u8, Vec<u8>)>> {
+    /// Those of `keys` that exist.
+    pub(super) fn existing(&mut self, mut keys: Vec<KeyName>) -> anyhow::Result<Vec<KeyName>> {
         keys.sort_by_key(|(database, _)| *database);
         let mut requests = redis::pipe();
         for in_database in keys.chunk_by(|a, b| a.0 == b.0) {
@@ -174,23 +178,25 @@ impl Primary<'_> {
         Ok(keys.into_iter().zip(exist).filter_map(|(key, exists)| exists.then_some(key)).collect())
     }
 
-    /// The wrapping sum of `hash` over the database and the name of every key that has not expired.
-    pub(super) fn sum_keys(&mut self, hash: fn(u8, &[u8]) -> u64) -> anyhow::Result<u64> {
-        self.retry(|node| {
-            let mut sum = 0_u64;
-            for database in abreast_commands::Database::all().map(|it| it.number()) {
-                cmd("SELECT").arg(database).exec(node)?;
-                let mut next = Some(0_u64);
-                while let Some(cursor) = next {
-                    let (cursor, names): (u64, Vec<Vec<u8>>) =
-                        cmd("SCAN").arg(cursor).arg("COUNT").arg(4096).query(node)?;
-                    sum =
-                        names.iter().fold(sum, |sum, name| sum.wrapping_add(hash(database, name)));
-                    next = (cursor != 0).then_some(cursor);
-                }
+    /// Shows `visit` every key that has not expired. A cursor means the same on every node.
+    pub(super) fn each_key(&mut self, visit: &mut KeyVisitor<'_>) -> anyhow::Result<()> {
+        for database in Database::all().map(Database::number) {
+            let mut next = Some(0_u64);
+            while let Some(cursor) = next {
+                let (cursor, names): (u64, Vec<Vec<u8>>) = self.retry(|node| {
+                    cmd("SELECT").arg(database).exec(node)?;
+                    Ok(cmd("SCAN").arg((cursor, "COUNT", KEYS_A_QUESTION)).query(node)?)
+                })?;
+                names.iter().try_for_each(|name| visit(database, name))?;
+                next = (cursor != 0).then_some(cursor);
             }
-            Ok(sum)
-        })
+        }
+        Ok(())
+    }
+
+    /// The source of each library.
+    pub(super) fn libraries(&mut self) -> anyhow::Result<Vec<Vec<u8>>> {
+        self.retry(libraries)
     }
 
     /// Loads the libraries that the cluster lacks. With `replaces`, they replace others of their names.
@@ -202,17 +208,12 @@ impl Primary<'_> {
     ) -> anyhow::Result<()> {
         let mut missing = Vec::from_iter(sources);
         self.retry(|node| {
-            let loaded: Vec<u8> = cmd("FUNCTION").arg("DUMP").query(node)?;
-            Payload::new(&loaded).context("FUNCTION DUMP gave a wrong checksum")?.read_libraries(
-                |loaded| {
-                    missing.retain(|source| *source != loaded);
-                    Ok(())
-                },
-            )?;
+            let loaded = libraries(node)?;
+            missing.retain(|source| !loaded.contains(source));
             while let Some(source) = missing.last() {
-                let load =
-                    cmd("FUNCTION").arg(("LOAD", replaces.then_some("REPLACE"), source)).exec(node);
-                match load.map_err(anyhow::Error::from) {
+                let mut load = lane::unmarked_block(node)?;
+                load.cmd("FUNCTION").arg(("LOAD", replaces.then_some("REPLACE"), source));
+                match load.exec(node).map_err(anyhow::Error::from) {
                     Ok(()) => {}
                     Err(error) if is_transient(&error) => return Err(error),
                     Err(error) => {

@@ -7,12 +7,12 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use parking_lot::Mutex;
 
 use super::link::Link;
@@ -26,9 +26,8 @@ const FILE_BYTES: u64 = 64 << 20;
 const ACK_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
 
-pub(crate) const CANNOT_RESUME: &str = "the source cannot go on from where this import got to: \
-    it has restarted, or its repl-backlog-size is too small. The cluster keeps what it has. \
-    To copy everything again, run this with --flush";
+pub(crate) const HISTORY_LOST: &str = "the source cannot go on from where this import got to: \
+    it has restarted or failed over, or its repl-backlog-size is too small";
 
 /// How far following has come, in bytes of the source's commands.
 #[derive(Default)]
@@ -36,6 +35,10 @@ pub(crate) struct Progress {
     pub(crate) received: AtomicU64,
     /// What the cluster has confirmed. It is zero until the snapshot has been loaded.
     pub(crate) saved: AtomicU64,
+    /// The history that the source has last said those bytes are of.
+    pub(crate) history: Mutex<String>,
+    /// Set it to have the link replaced by one to whatever server has the source's address.
+    pub(crate) wants_new_link: AtomicBool,
     /// Why the source is not connected, if it is not.
     pub(crate) trouble: Mutex<Option<String>>,
 }
@@ -60,7 +63,8 @@ impl Backlog {
     pub(crate) fn start(server: Arc<Server>, replication: Replication) -> anyhow::Result<Self> {
         let Replication { link, offset, .. } = replication;
         let (sender, chunks) = mpsc::channel();
-        let progress = Arc::new(Progress { received: offset.bytes.into(), ..Progress::default() });
+        let (received, history) = (offset.bytes.into(), offset.history.clone().into());
+        let progress = Arc::new(Progress { received, history, ..Progress::default() });
         let file = (spool_file(&server.spool_dir)?.into(), 0);
         let mut spooler =
             Spooler { server, received: offset, file, sender, progress: progress.clone() };
@@ -113,7 +117,11 @@ impl Spooler {
                 }
                 attempt = self.server.replicate(Some(&self.received));
             };
-            ensure!(!replication.is_full, CANNOT_RESUME);
+            ensure!(
+                !replication.is_full,
+                "{HISTORY_LOST}. The cluster keeps what it has. To copy everything again, run this with --flush"
+            );
+            self.progress.history.lock().clone_from(&replication.offset.history);
             (link, self.received) = (replication.link, replication.offset);
             *self.progress.trouble.lock() = None;
         }
@@ -140,6 +148,9 @@ impl Spooler {
             }
             if let Err(why) = outcome {
                 return Ok(why);
+            }
+            if self.progress.wants_new_link.swap(false, Relaxed) {
+                return Ok(anyhow!("its last writes have not come on the old link"));
             }
         }
     }

@@ -3,21 +3,26 @@
 //! It asks for a page of keys at a time. A value is fetched with `DUMP`, which is atomic. If that is refused,
 //! it is read with its type's own commands.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, Write};
 
 use abreast_rdb::payload::Payload;
-use abreast_rdb::{FileWriter, KeyInfo, Output, Type, Version};
-use anyhow::{Context, bail};
-use redis::{Cmd, Connection, FromRedisValue, InfoDict, RedisError, RedisResult, Value, cmd};
+use abreast_rdb::{FileWriter, KeyInfo, Omission, Output, Part, Type, Version};
+use anyhow::{Context, bail, ensure};
+use redis::{Cmd, Connection, FromRedisValue, InfoDict, RedisResult, Value, cmd};
 
+use super::link::is_absent_command;
+use super::{ask_if_allowed, ensure_not_cut_off};
 use crate::access::explain;
 use crate::migrate::report::{self, Omissions, key_in};
+use crate::migrate::survey::obstacle;
 
 /// Keys, or members.
 const PAGE: u64 = 500;
 /// A collection's rows go to a file once they have this many bytes.
 const ROWS_IN_MEMORY: usize = 16 << 20;
+const CANNOT_LIST: &str = "cannot list the source's databases";
 
 struct Reader<'a> {
     source: Connection,
@@ -26,6 +31,8 @@ struct Reader<'a> {
     database: u64,
     /// Before Redis 7, a deadline has to be worked out from `TIME` and `PTTL`.
     has_expiretime: bool,
+    has_dump: bool,
+    has_field_deadlines: bool,
 }
 
 /// A key that `DUMP` did not give.
@@ -41,22 +48,34 @@ pub(super) fn save(
     out: &File,
     omissions: &Omissions,
 ) -> anyhow::Result<()> {
-    let info: InfoDict = cmd("INFO")
-        .query(&mut source)
-        .map_err(explain)
-        .context("cannot list the source's databases")?;
+    let info = cmd("INFO").query(&mut source).map_err(explain).context(CANNOT_LIST)?;
+    ensure_not_cut_off(&info)?;
     let version = if info.contains_key(&"valkey_version") {
         Version::NEWEST_VALKEY
     } else {
         Version::NEWEST_REDIS
     };
-    let has_expiretime = cmd("PEXPIRETIME").arg("").exec(&mut source).is_ok();
+    // The error for an unknown command quotes its arguments, so each is tried with a plain name.
+    let mut has =
+        |name| ask_if_allowed::<Value>(&mut source, cmd(name).arg("")).map(|it| it.is_some());
+    let (has_expiretime, has_dump) = (has("PEXPIRETIME")?, has("DUMP")?);
+    let probe = cmd("HPEXPIRETIME").arg(("", "FIELDS", 1, "")).exec(&mut source);
+    let has_field_deadlines = !probe.is_err_and(|error| is_absent_command(&error));
     let file = FileWriter::new(out, version);
-    let mut reader = Reader { source, file, omissions, database: 0, has_expiretime };
+    let mut reader = Reader {
+        source,
+        file,
+        omissions,
+        database: 0,
+        has_expiretime,
+        has_dump,
+        has_field_deadlines,
+    };
     reader.save_libraries()?;
     let bar = report::progress("reading the source: {human_pos} keys", 0);
-    let databases = info.keys().filter_map(|field| field.strip_prefix("db")?.parse().ok());
-    for database in databases.filter(|number| only.is_none_or(|only| only == *number)) {
+    let mut done = BTreeSet::new();
+    while let Some(&database) = reader.databases(only)?.difference(&done).next() {
+        done.insert(database);
         // A proxy may refuse even `SELECT 0`.
         if std::mem::replace(&mut reader.database, database) != database {
             cmd("SELECT").arg(database).exec(&mut reader.source).map_err(explain)?;
@@ -84,9 +103,20 @@ impl Reader<'_> {
         Ok(reply.extract_error().and_then(T::from_owned_redis_value))
     }
 
+    /// Those that are wanted, and have keys.
+    fn databases(&mut self, only: Option<u64>) -> anyhow::Result<BTreeSet<u64>> {
+        // A server that does not serve yet lists none, so it has to answer a read before and after.
+        let (mut requests, read) = (redis::pipe(), cmd("SCAN").arg((0, "COUNT", 1)).clone());
+        requests.add_command(read.clone()).cmd("INFO").add_command(read);
+        let (_, info, _): (Value, String, Value) =
+            requests.query(&mut self.source).map_err(explain).context(CANNOT_LIST)?;
+        ensure!(info.contains("# Keyspace"), "{CANNOT_LIST}: its INFO does not have them");
+        let info = InfoDict::new(&info);
+        let listed = info.keys().filter_map(|field| field.strip_prefix("db")?.parse().ok());
+        Ok(listed.chain([0]).filter(|number| only.is_none_or(|only| only == *number)).collect())
+    }
+
     fn save_libraries(&mut self) -> anyhow::Result<()> {
-        let is_unknown =
-            |error: &RedisError| error.detail().is_some_and(|it| it.starts_with("unknown command"));
         match cmd("FUNCTION").arg("DUMP").query::<Vec<u8>>(&mut self.source) {
             Ok(bytes) => Payload::new(&bytes)
                 .context("FUNCTION DUMP gave a wrong checksum")?
@@ -94,8 +124,11 @@ impl Reader<'_> {
                     self.file.put_library(source);
                     Ok(())
                 })?,
-            Err(error) if is_unknown(&error) => {}
-            Err(error) => self.omissions.add("any libraries of functions", explain(error)),
+            Err(error) if is_absent_command(&error) => {}
+            Err(error) if error.code() == Some("NOPERM") => {
+                self.omissions.add("any libraries of functions", explain(error))
+            }
+            Err(error) => return Err(explain(error).context("cannot read the source")),
         }
         Ok(())
     }
@@ -108,7 +141,10 @@ impl Reader<'_> {
                 true => requests.cmd("PEXPIRETIME").arg(name),
                 false => requests.cmd("PTTL").arg(name).cmd("TIME"),
             };
-            requests.cmd("TYPE").arg(name).cmd("DUMP").arg(name);
+            requests.cmd("TYPE").arg(name);
+            if self.has_dump {
+                requests.cmd("DUMP").arg(name);
+            }
         }
         self.source.send_packed_command(&requests.get_packed_pipeline())?;
         for name in names {
@@ -121,7 +157,9 @@ impl Reader<'_> {
             let deadline_ms =
                 u64::try_from(time).ok().map(|ms| ms + 1000 * seconds + micros / 1000);
             let kind: String = self.receive()?.map_err(cannot_read)?;
-            let dumped: Vec<u8> = self.receive()?.unwrap_or_default();
+            // If this was refused, as for its size, the key is read by its type.
+            let dumped: Vec<u8> =
+                if self.has_dump { self.receive()?.unwrap_or_default() } else { Vec::new() };
             let key = KeyInfo { database: self.database, name: &name, deadline_ms };
             let has_gone = time == -2 || kind == "none";
             if has_gone || Payload::new(&dumped).is_some_and(|it| self.file.put_dumped(key, it)) {
@@ -148,23 +186,50 @@ impl Reader<'_> {
     fn save_by_type(&mut self, keys: &[Wanted]) -> anyhow::Result<()> {
         let requests = keys.iter().flat_map(|key| key.page_request(0, PAGE).get_packed_command());
         self.source.send_packed_command(&Vec::from_iter(requests))?;
-        let mut large = Vec::new();
+        let (mut large, mut hashes) = (Vec::new(), Vec::new());
         for key in keys {
             match self.receive()?.ok().and_then(|reply| key.encode_page(reply, 0, PAGE).ok()) {
-                Some(Page { next: 0, rows, bytes }) => self.put_key(key, rows, &bytes[..])?,
+                Some(Page { next: 0, rows, bytes, deadlines }) => {
+                    self.put_key(key, rows, &bytes[..])?;
+                    hashes.extend(deadlines.map(|request| (key, request)));
+                }
                 _ => large.push(key),
             }
         }
+        self.name_field_deadlines(&hashes)?;
         large.into_iter().try_for_each(|key| {
             self.save_large(key)
                 .with_context(|| format!("cannot read {}", key_in(self.database, &key.name)))
         })
     }
 
+    /// Sends the requests for the deadlines of some hashes' fields. Names those that have any, and says
+    /// whether there was one.
+    fn name_field_deadlines(&mut self, hashes: &[(&Wanted, Cmd)]) -> anyhow::Result<bool> {
+        if !self.has_field_deadlines {
+            return Ok(false);
+        }
+        let requests = hashes.iter().flat_map(|(_, request)| request.get_packed_command());
+        self.source.send_packed_command(&Vec::from_iter(requests))?;
+        let mut has_named = false;
+        for (key, _) in hashes {
+            let why = match self.receive::<Vec<i64>>()? {
+                Ok(deadlines) if deadlines.iter().all(|ms| *ms < 0) => None,
+                Ok(_) => obstacle(Part::Omitted(Omission::MemberDeadlines)),
+                Err(error) => Some(format!("any deadlines on single fields: {}", explain(error))),
+            };
+            if let Some(why) = why {
+                self.omissions.add(key_in(self.database, &key.name), why);
+                has_named = true;
+            }
+        }
+        Ok(has_named)
+    }
+
     /// The file needs the number of rows before the rows, so those are set aside first.
     fn save_large(&mut self, key: &Wanted) -> anyhow::Result<()> {
         let mut aside = tempfile::spooled_tempfile(ROWS_IN_MEMORY);
-        let (mut rows, mut cursor, mut count) = (0, None, PAGE);
+        let (mut rows, mut cursor, mut count, mut is_named) = (0, None, PAGE, false);
         while cursor != Some(0) {
             let from = cursor.unwrap_or(0);
             match key.page_request(from, count).query(&mut self.source) {
@@ -172,6 +237,9 @@ impl Reader<'_> {
                     let page = key.encode_page(reply, from, count)?;
                     aside.write_all(&page.bytes)?;
                     (rows, cursor) = (rows + page.rows, Some(page.next));
+                    if let Some(request) = page.deadlines.filter(|_| !is_named) {
+                        is_named = self.name_field_deadlines(&[(key, request)])?;
+                    }
                 }
                 // The reply may have been too large.
                 Err(error) if error.code() == Some("ERR") && count > 1 => count /= 2,
@@ -212,6 +280,8 @@ struct Page {
     next: u64,
     rows: u64,
     bytes: Vec<u8>,
+    /// For a hash, the request for the deadlines of these fields.
+    deadlines: Option<Cmd>,
 }
 
 impl Wanted {
@@ -248,6 +318,11 @@ impl Wanted {
                 _ => bail!("a member came without its value"),
             }
         }
-        Ok(Page { next, rows: (words.len() / width) as u64, bytes })
+        let rows = (words.len() / width) as u64;
+        let deadlines = (self.encoding == Type::Hash && rows > 0).then(|| {
+            let fields = Vec::from_iter(words.iter().step_by(2));
+            cmd("HPEXPIRETIME").arg((&self.name, "FIELDS", rows, fields)).clone()
+        });
+        Ok(Page { next, rows, bytes, deadlines })
     }
 }

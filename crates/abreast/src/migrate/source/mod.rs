@@ -4,6 +4,7 @@ pub(super) mod backlog;
 mod key_by_key;
 pub(super) mod link;
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -11,13 +12,18 @@ use std::time::Duration;
 
 use abreast_security::{Credentials, SecretText, read_pem};
 use anyhow::{Context, anyhow, bail, ensure};
-use redis::{ClientTlsConfig, Connection, ConnectionAddr, InfoDict, IntoConnectionInfo};
+use redis::{
+    ClientTlsConfig, Cmd, Connection, ConnectionAddr, FromRedisValue, InfoDict, IntoConnectionInfo,
+    Value, cmd,
+};
 
-use self::link::{Link, Refusal};
+use self::link::{Link, Refusal, is_absent_command};
 use super::report::{self, Omissions};
 use crate::access::{Access, explain};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(60);
+const WANTS_PASSWORD: &str =
+    "the source wants a password: give --source-password-file, or set ABREAST_SOURCE_PASSWORD";
 
 #[derive(Debug, clap::Args)]
 pub(super) struct SourceArgs {
@@ -141,9 +147,7 @@ impl Server {
         let mut link = Link::open(&self.access, &self.address)?;
         // With `capa eof` the server need not write the snapshot to its own disk.
         match link.ask(&["REPLCONF", "capa", "eof", "capa", "psync2"])? {
-            Err(refusal) if refusal.code() == "NOAUTH" => bail!(
-                "the source wants a password: give --source-password-file, or set ABREAST_SOURCE_PASSWORD"
-            ),
+            Err(refusal) if refusal.code() == "NOAUTH" => bail!(WANTS_PASSWORD),
             // Valkey 9 sends its newer types only to a replica that says that it reads them.
             _ => drop(link.ask(&["REPLCONF", "version", "9.2.0"])?),
         }
@@ -164,7 +168,7 @@ impl Server {
         drop(waiting);
         match answer {
             Ok(header) => link.receive_snapshot(&header, &file)?,
-            Err(refusal) if matches!(refusal.code(), "ERR" | "NOPERM") => {
+            Err(refusal) if refusal.code() == "NOPERM" || is_absent_command(&refusal) => {
                 report::note(format!(
                     "The source takes no replicas ({refusal}), so it is read key by key. \
                     Writes that it takes meanwhile may be missed."
@@ -178,7 +182,10 @@ impl Server {
 
     /// Becomes its replica, and asks to go on after `known`.
     pub(super) fn replicate(&self, known: Option<&Offset>) -> anyhow::Result<Replication> {
-        let mut link = self.link()?;
+        Self::replicate_on(self.link()?, known)
+    }
+
+    fn replicate_on(mut link: Link, known: Option<&Offset>) -> anyhow::Result<Replication> {
         let (history, next) =
             known.map_or(("?", "-1".into()), |it| (&it.history, (it.bytes + 1).to_string()));
         let refused = |refusal: Refusal| {
@@ -200,20 +207,59 @@ impl Server {
         link.receive_snapshot(&header, &file).and(Ok(file))
     }
 
-    /// The end of the commands that it has so far had for its replicas.
+    /// The end of the commands that the server which now has this address has had for its replicas.
     pub(super) fn latest_offset(&self) -> anyhow::Result<Offset> {
-        let info: InfoDict =
-            redis::cmd("INFO").arg("replication").query(&mut self.connect()?).map_err(explain)?;
-        let (history, bytes) = info
-            .get("master_replid")
-            .zip(info.get("master_repl_offset"))
-            .context("its INFO has no offset")?;
-        Ok(Offset { history, bytes })
+        let Some(info) = ask_if_allowed(&mut self.connect()?, cmd("INFO").arg("replication"))?
+        else {
+            // A new replica is told the offset too. This one asks for an empty snapshot, and leaves.
+            let mut link = self.link()?;
+            drop(link.ask(&["REPLCONF", "rdb-only", "1", "rdb-filter-only", ""])?);
+            return Ok(Self::replicate_on(link, None)?.offset);
+        };
+        ensure_not_cut_off(&info)?;
+        let offset = info.get("master_replid").zip(info.get("master_repl_offset"));
+        offset.map(|(history, bytes)| Offset { history, bytes }).context("its INFO has no offset")
     }
 
-    /// Whether it is known to be one of several shards of a Redis Cluster.
-    pub(super) fn is_one_of_many_shards(&self) -> anyhow::Result<bool> {
-        let info = redis::cmd("CLUSTER").arg("INFO").query::<InfoDict>(&mut self.connect()?);
-        Ok(info.is_ok_and(|info| info.get::<u64>("cluster_size") > Some(1)))
+    /// Whether it is a node of a Redis Cluster that is not known to have only one shard.
+    pub(super) fn may_have_other_shards(&self) -> anyhow::Result<bool> {
+        let source = &mut self.connect()?;
+        let is_in_cluster = match ask_if_allowed::<InfoDict>(source, &cmd("INFO"))? {
+            Some(info) => info.get("cluster_enabled") == Some(1),
+            // Every user may send this.
+            None => {
+                let hello = cmd("HELLO").arg(2).query::<HashMap<String, Value>>(source);
+                let hello = hello.map_err(explain).context("it refuses both INFO and HELLO")?;
+                hello.get("mode") == Some(&Value::BulkString(b"cluster".into()))
+            }
+        };
+        Ok(is_in_cluster && {
+            let info = ask_if_allowed::<InfoDict>(source, cmd("CLUSTER").arg("INFO"))?;
+            info.and_then(|info| info.get("cluster_size")) != Some(1)
+        })
     }
+}
+
+/// The source's answer, or None if it lacks the command or keeps it from this user.
+fn ask_if_allowed<T: FromRedisValue>(
+    source: &mut Connection,
+    request: &Cmd,
+) -> anyhow::Result<Option<T>> {
+    match request.query(source) {
+        Ok(answer) => Ok(Some(answer)),
+        Err(error) => match error.code() {
+            Some("NOAUTH") => bail!(WANTS_PASSWORD),
+            Some(code) if code == "NOPERM" || is_absent_command(&error) => Ok(None),
+            _ => Err(explain(error)),
+        },
+    }
+}
+
+/// Fails if `info` is that of a replica which is not getting its master's writes.
+fn ensure_not_cut_off(info: &InfoDict) -> anyhow::Result<()> {
+    ensure!(
+        info.get::<String>("master_link_status").is_none_or(|status| status == "up"),
+        "the source is a replica that has lost the link to its own master"
+    );
+    Ok(())
 }

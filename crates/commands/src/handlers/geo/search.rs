@@ -11,8 +11,8 @@ use super::earth::{Point, Shape};
 use super::query::{Form, Query};
 use super::{show_distance, show_point};
 use crate::failure::Outcome;
-use crate::handlers::answer;
 use crate::handlers::maps::{ZSET, open};
+use crate::handlers::{answer, import};
 use crate::layout::{Interval, Kind, Map, Rows, Score, Selection};
 use crate::request::Args;
 
@@ -49,7 +49,8 @@ pub(crate) fn radius_ro<const BY: bool>(
 fn run(view: &mut dyn View, args: &Args, form: Form, reply: &mut Reply) -> Outcome {
     let set = open::<ZSET>(view, args.key(if form == Form::SearchStore { 2 } else { 1 }))?;
     let query = Query::parse(view, &set, args, form)?;
-    let mut found = Found { query: &query, hits: Vec::new(), charge: Charge::default() };
+    let mut found =
+        Found { query: &query, hits: Vec::new(), tied_metres: None, charge: Charge::default() };
     if let Some(shape) = query.shape {
         found.search(view, &set, shape)?;
     }
@@ -59,8 +60,10 @@ fn run(view: &mut dyn View, args: &Args, form: Form, reply: &mut Reply) -> Outco
         let score = if query.stores_distances { hit.metres / query.unit } else { hit.score };
         rows.push(&hit.member, Score::new(score).as_ref())?;
     }
+    let had_choice = found.had_choice();
     drop(found);
     Map::store(view, args.key(destination), Kind::SortedSet, &rows)?;
+    import::doubt_if(view, had_choice)?;
     answer(reply, rows.len())
 }
 
@@ -85,6 +88,8 @@ impl Hit {
 struct Found<'a> {
     query: &'a Query,
     hits: Vec<Hit>,
+    /// The last distance at which one member was kept, and another dropped.
+    tied_metres: Option<f64>,
     charge: Charge,
 }
 
@@ -114,6 +119,11 @@ impl Found<'_> {
         self.query.any && self.query.count == Some(self.hits.len())
     }
 
+    /// Whether other members would have suited the query as well.
+    fn had_choice(&self) -> bool {
+        self.has_enough() || self.hits.iter().any(|hit| Some(hit.metres) == self.tied_metres)
+    }
+
     fn consider(&mut self, shape: Shape, member: &[u8], score: f64) -> Outcome {
         abreast_budget::step()?;
         if let Some(metres) = shape.distance_within(self.query.centre, Point::of_score(score)) {
@@ -131,6 +141,10 @@ impl Found<'_> {
     fn keep_best(&mut self) {
         let Some(count) = self.query.count.filter(|count| *count < self.hits.len()) else { return };
         self.hits.select_nth_unstable_by(count, |a, b| a.compare(b, self.query.order));
+        let metres = self.hits[count].metres;
+        if self.hits[..count].iter().any(|hit| hit.metres.total_cmp(&metres).is_eq()) {
+            self.tied_metres = Some(metres);
+        }
         for hit in self.hits.drain(count..) {
             self.charge.release(ALLOCATION_BYTES + hit.member.len());
         }

@@ -6,7 +6,7 @@ use abreast_view::Direction::Forward;
 use abreast_view::View;
 
 use super::ids::{self, reply_id};
-use super::{find_entry, open_group, quoted};
+use super::{find_entry, lag, open_group, quoted};
 use crate::args::{Rest, keyword, value};
 use crate::failure::{Outcome, SYNTAX, error, formatted};
 use crate::layout::stream::{ConsumerId, Delivery, Group, Id, Lead, Now, Stream};
@@ -130,8 +130,13 @@ pub(crate) fn xclaim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
     let ids = args[5..].iter().map_while(|word| ids::exact(word).ok());
     claim.options =
         Options::parse(&args[5 + ids.clone().count()..], claim.now.stamp_ms, Lead::read(view)?)?;
-    if claim.options.last_id > claim.group.last_id() {
-        claim.group.move_to(claim.options.last_id, claim.group.entries_read());
+    let last_id = claim.options.last_id;
+    if last_id > claim.group.last_id() {
+        // This is all that Redis 7.0 sends an import for each entry that a group has read.
+        match view.holds_deadlines() && ids.clone().eq([last_id]) {
+            true => lag::advance(&claim.stream, &mut claim.group, last_id),
+            false => claim.group.move_to(last_id, claim.group.entries_read()),
+        }
     }
     let (array, mut count) = (reply.begin(Aggregate::Array), 0);
     for id in ids {

@@ -1,7 +1,8 @@
 //! What to do with each command that the source sends its replicas.
 //!
 //! Redis sends effects: a script comes as its writes, an expiry as a deletion, and a random pop as the
-//! removal of what it drew. So nearly every command is passed on as it is.
+//! removal of what it drew. So nearly every command is passed on as it is. A few have a result that Redis
+//! leaves open for some data, such as `SORT` with ties. Their handlers report that in an import's block.
 
 use abreast_commands::limits::MAX_STRING_BYTES;
 use abreast_commands::{Command, keyword};
@@ -17,6 +18,8 @@ pub(super) enum Step<'a> {
     PassOn,
     /// Pass it on, but it reaches keys that it does not name.
     PassOnToWholeDatabase,
+    /// It is a subcommand of `FUNCTION`.
+    ChangeLibraries,
     /// Send these commands in its place. They may fall short of it, for the reason that is given.
     Replace(Vec<Vec<&'a [u8]>>, Option<&'static str>),
 }
@@ -24,14 +27,20 @@ pub(super) enum Step<'a> {
 const LACKS_COMMAND: &str = "Abreast lacks this command";
 const LACKS_FIELD_DEADLINES: &str =
     "deadlines on single fields or members (the rest of the write is copied)";
-
+const RERUNS_SCRIPT: &str =
+    "the source sent a script and not its writes, and those may differ here";
 const LACKS_PRODUCERS: &str = "the ids of idempotent producers (the entry is copied)";
 const XACKDEL: &[u8] = b"for i = 2, #ARGV do \
     if redis.call('XACK', KEYS[1], ARGV[1], ARGV[i]) == 1 then redis.call('XDEL', KEYS[1], ARGV[i]) end end";
 
-/// Whether a command may make a key outlive its old deadline.
-pub(super) fn renews_key(words: &[&[u8]]) -> bool {
-    is_any(words[0], &["EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST"])
+/// Whether a command that succeeded at the source has the same result if any of its keys are missing.
+pub(super) fn is_blind(words: &[&[u8]]) -> bool {
+    match &keyword(words[0])[..] {
+        b"set" => !words[3..].iter().any(|word| is_any(word, &["XX", "KEEPTTL"])),
+        b"setex" | b"psetex" | b"setnx" | b"mset" | b"msetnx" | b"restore" | b"del" | b"unlink"
+        | b"publish" | b"spublish" | b"script" => true,
+        _ => false,
+    }
 }
 
 /// `words` must not be empty.
@@ -54,6 +63,8 @@ pub(super) fn translate<'a>(words: &[&'a [u8]]) -> Step<'a> {
         }
         (b"set", [_, _, _, _, ..]) => Some(set(words)),
         (b"xadd" | b"xtrim", [_, ..]) if is_known => Some(xadd_or_xtrim(words)),
+        (b"function", [_, ..]) if is_known => Some(Step::ChangeLibraries),
+        (b"eval" | b"evalsha", _) => Some(Step::Replace(vec![words.to_vec()], Some(RERUNS_SCRIPT))),
         _ if is_known => Some(Step::PassOn),
         // No field has a deadline here.
         (b"hpersist", _) => Some(Step::Ignore),
@@ -69,7 +80,7 @@ pub(super) fn translate<'a>(words: &[&'a [u8]]) -> Step<'a> {
     step.unwrap_or(Step::Replace(Vec::new(), Some(LACKS_COMMAND)))
 }
 
-fn is_any(word: &[u8], names: &[&str]) -> bool {
+pub(super) fn is_any(word: &[u8], names: &[&str]) -> bool {
     names.iter().any(|name| word.eq_ignore_ascii_case(name.as_bytes()))
 }
 
@@ -120,18 +131,24 @@ fn ids<'w, 'a>(words: &'w [&'a [u8]]) -> Option<&'w [&'a [u8]]> {
     }
 }
 
-/// `HSETEX key option… FIELDS count field value…`. Its conditions held, or it would not have been sent.
+/// `HSETEX key option… FIELDS count field value… option…`. Its conditions held, or it would not have been sent.
 fn hsetex<'a>(key: &'a [u8], rest: &[&'a [u8]]) -> Option<Step<'a>> {
-    let (options, fields) = rest.split_at(rest.iter().position(|word| is_any(word, &["FIELDS"]))?);
-    let has_deadline = options.iter().any(|word| is_any(word, &["EX", "PX", "EXAT", "PXAT"]));
-    let hset = [&[b"HSET", key], fields.get(2..)?].concat();
+    let (before, rest) = rest.split_at(rest.iter().position(|word| is_any(word, &["FIELDS"]))?);
+    let (fields, after) = split_pairs(rest.get(1)?, &rest[2..])?;
+    let has_deadline =
+        before.iter().chain(after).any(|it| is_any(it, &["EX", "PX", "EXAT", "PXAT"]));
+    let hset = [&[b"HSET", key], fields].concat();
     Some(Step::Replace(vec![hset], has_deadline.then_some(LACKS_FIELD_DEADLINES)))
+}
+
+/// The first `count` pairs of words, and the rest.
+fn split_pairs<'w, T>(count: &[u8], words: &'w [T]) -> Option<(&'w [T], &'w [T])> {
+    words.split_at_checked(usize::try_from(parse_integer(count)?).ok()?.checked_mul(2)?)
 }
 
 /// `MSETEX count key value… option…`, likewise.
 fn msetex<'a>(count: &[u8], rest: &[&'a [u8]]) -> Option<Step<'a>> {
-    let count = usize::try_from(parse_integer(count)?).ok()?;
-    let (pairs, options) = rest.split_at_checked(count.checked_mul(2)?)?;
+    let (pairs, options) = split_pairs(count, rest)?;
     let options =
         Vec::from_iter(options.iter().copied().filter(|word| !is_any(word, &["NX", "XX"])));
     let sets = pairs.chunks(2).map(|pair| [&[&b"SET"[..]], pair, &options].concat());
@@ -152,6 +169,10 @@ mod tests {
             ("MSETEX 2 b NX c 2 NX PXAT 9", "SET b NX PXAT 9;SET c 2 PXAT 9"),
             ("HSETEX h KEEPTTL FIELDS 1 EX v", "HSET h EX v"),
             ("HSETEX h FNX PXAT 9 FIELDS 1 f v", "HSET h f v!"),
+            ("HSETEX h FIELDS 1 f v PXAT 9", "HSET h f v!"),
+            ("HSETEX h FIELDS 1 f v FXX KEEPTTL", "HSET h f v"),
+            ("HSETEX h KEEPTTL FIELDS 2 FIELDS 1 PX 2 FNX", "HSET h FIELDS 1 PX 2"),
+            ("EVAL script 0", "EVAL script 0!"),
             ("HPEXPIREAT h 9 FIELDS 1 f", "!"),
             ("HGETDEL h FIELDS 2 f g", "HGETDEL h FIELDS 2 f g"),
             ("XADD s KEEPREF MAXLEN = 1 1-0 KEEPREF 1", "XADD s MAXLEN = 1 1-0 KEEPREF 1"),

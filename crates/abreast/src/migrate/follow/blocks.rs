@@ -1,0 +1,162 @@
+//! Divides the source's commands into blocks.
+
+use abreast_commands::Database;
+use abreast_resp::Parser;
+
+use super::Following;
+use super::own::Own;
+use super::translate::{Step, is_blind, translate};
+use crate::migrate::cluster::block::{Block, NO_LIMITS};
+use crate::migrate::cluster::lane::Destination;
+use crate::migrate::report::command_in;
+use crate::migrate::survey::NO_SUCH_DATABASE;
+
+const MAY_HAVE_EXPIRED: &str =
+    "its keys may have expired here while the import was stopped (--flush copies all again)";
+
+pub(super) struct Blocks<'a> {
+    /// What has yet to be parsed.
+    pub(super) input: Vec<u8>,
+    parser: Parser,
+    /// As of the last command that was parsed.
+    state: Following,
+    in_transaction: bool,
+    open: Block,
+    /// The database that `open` ends in.
+    open_database: u8,
+    closed: Vec<Block>,
+    pub(super) closed_bytes: usize,
+    /// The source's offset after the last block that was closed.
+    pub(super) closed_offset: u64,
+    to: Destination<'a>,
+    own: Own<'a>,
+}
+
+impl<'a> Blocks<'a> {
+    pub(super) fn new(state: Following, to: Destination<'a>, own: Own<'a>) -> Self {
+        let (input, in_transaction, open, open_database, closed, closed_bytes) = Default::default();
+        let (parser, closed_offset) = (Parser::new(NO_LIMITS), state.offset.bytes);
+        Self {
+            input,
+            parser,
+            state,
+            in_transaction,
+            open,
+            open_database,
+            closed,
+            closed_bytes,
+            closed_offset,
+            to,
+            own,
+        }
+    }
+
+    /// Takes the whole commands off the input.
+    pub(super) fn parse(&mut self, history: &str) -> anyhow::Result<()> {
+        history.clone_into(&mut self.state.offset.history);
+        let (mut input, mut used) = (std::mem::take(&mut self.input), 0);
+        while let Some(len) = self.parser.parse(&mut input[used..])? {
+            let command = &input[used..][..len];
+            let words =
+                Vec::from_iter(self.parser.args().iter().map(|word| &command[word.clone()]));
+            self.parser.forget_args();
+            if !words.is_empty() {
+                self.add(&words)?;
+            }
+            used += len;
+            self.state.offset.bytes += len as u64;
+            if self.open.is_full() {
+                self.close();
+            } else if !self.in_transaction {
+                self.open.allow_cut(self.open_database, || self.state.encode());
+            }
+        }
+        input.drain(..used);
+        self.input = input;
+        Ok(())
+    }
+
+    fn add(&mut self, words: &[&[u8]]) -> anyhow::Result<()> {
+        let mut shortfall = None;
+        match translate(words) {
+            Step::Ignore => {}
+            Step::Select(database) => {
+                // A block runs fastest if it stays in one database.
+                self.close();
+                self.state.database = database;
+            }
+            Step::BeginTransaction => self.in_transaction = true,
+            Step::EndTransaction => self.in_transaction = false,
+            Step::ChangeLibraries => {
+                self.select(self.open_database);
+                shortfall = self.own.change_libraries(words, &mut self.open)?;
+            }
+            Step::PassOnToWholeDatabase => {
+                // Only FLUSHDB depends on the selected database.
+                match self.database() {
+                    None if words[0].eq_ignore_ascii_case(b"FLUSHDB") => {}
+                    database => {
+                        self.select(database.unwrap_or(0));
+                        self.open.push(&[b"IMPORT", b"GUARD", self.to.import.as_bytes()]);
+                        self.open.push(words);
+                    }
+                }
+            }
+            step @ (Step::PassOn | Step::Replace(..)) => match (self.database(), step) {
+                (None, _) => shortfall = Some(NO_SUCH_DATABASE),
+                (Some(database), Step::Replace(commands, why)) => {
+                    shortfall = why;
+                    for words in &commands {
+                        shortfall = shortfall.or(self.pass_on(database, words)?);
+                    }
+                }
+                (Some(database), _) => shortfall = self.pass_on(database, words)?,
+            },
+        }
+        if let Some(why) = shortfall {
+            self.state.is_whole = false;
+            self.to.omissions.add(command_in(self.state.database, words), why);
+        }
+        Ok(())
+    }
+
+    /// The selected database, if the cluster has one of that number.
+    fn database(&self) -> Option<u8> {
+        u8::try_from(self.state.database).ok().filter(|number| *number < Database::COUNT as u8)
+    }
+
+    /// Adds a command, and returns why it may have another result here than it had at the source.
+    fn pass_on(&mut self, database: u8, words: &[&[u8]]) -> anyhow::Result<Option<&'static str>> {
+        self.select(database);
+        let doubt = self.own.make_way((database, &mut self.open), words)?;
+        self.open.push(words);
+        let is_doubtful = self.state.offset.bytes < self.state.doubtful_until && !is_blind(words);
+        Ok(doubt.or(is_doubtful.then_some(MAY_HAVE_EXPIRED)))
+    }
+
+    fn select(&mut self, database: u8) {
+        if self.open.count == 0 {
+            self.open.database = database;
+        } else if database != self.open_database {
+            self.open.push(&[b"SELECT", database.to_string().as_bytes()]);
+        }
+        self.open_database = database;
+    }
+
+    /// Ends the open block, unless that would divide a transaction. An empty one still saves the offset.
+    fn close(&mut self) {
+        if !self.in_transaction && self.state.offset.bytes > self.closed_offset {
+            self.closed_offset = self.state.offset.bytes;
+            let block = Block { mark: self.state.encode(), ..std::mem::take(&mut self.open) };
+            self.closed_bytes += block.commands.len() + block.mark.len();
+            self.closed.push(block);
+        }
+    }
+
+    /// All that can be sent.
+    pub(super) fn take(&mut self) -> Vec<Block> {
+        self.close();
+        self.closed_bytes = 0;
+        std::mem::take(&mut self.closed)
+    }
+}

@@ -1,0 +1,160 @@
+//! Keeps the source's commands away from the cluster's own keys and libraries.
+
+use std::collections::BTreeSet;
+
+use abreast_commands::{Args, Command, Context, keyword};
+use abreast_rdb::payload::Payload;
+use abreast_resp::parse_integer;
+use anyhow::{Context as _, bail, ensure};
+
+use super::translate::is_any;
+use crate::migrate::cluster::block::Block;
+use crate::migrate::cluster::lane::Destination;
+use crate::migrate::cluster::records::{KeySet, List, Writers, WrittenKey};
+use crate::migrate::report::{command_in, key_in};
+use crate::migrate::survey::{libraries_in, library_names};
+
+pub(crate) struct Own<'a> {
+    to: Destination<'a>,
+    /// Whether the source may overwrite what it names.
+    is_replaced: bool,
+    /// Those that the cluster had before the import, and still has.
+    keys: KeySet,
+    /// How many others the source has replaced.
+    replaced: usize,
+    /// Those that clients have created since. An earlier run may have written to them too.
+    new_keys: KeySet,
+    /// The names of the libraries that came from the source, as of the last command.
+    copied: BTreeSet<Vec<u8>>,
+    /// Those too whose deletion may not be saved yet.
+    ever_copied: BTreeSet<Vec<u8>>,
+}
+
+impl<'a> Own<'a> {
+    /// Reads the import's notes.
+    pub(crate) fn read(to: Destination<'a>, is_replaced: bool) -> anyhow::Result<Self> {
+        let (mut keys, mut replaced, mut records) = (KeySet::default(), 0, to.records());
+        records.read_list(List::Own, |page| {
+            page.iter().for_each(|(database, name)| keys.insert(*database, name));
+            Ok(())
+        })?;
+        records.read_list(List::Replaced, |page| {
+            page.iter().for_each(|(database, name)| keys.remove(*database, name));
+            replaced += 1;
+            Ok(())
+        })?;
+        let (copied, new_keys) = (records.libraries()?, KeySet::default());
+        Ok(Self { to, is_replaced, keys, replaced, new_keys, ever_copied: copied.clone(), copied })
+    }
+
+    /// Fails unless clients are known to have written only keys of their own.
+    pub(crate) fn admit(&mut self, writers: &Writers) -> anyhow::Result<()> {
+        let Some(written) = writers.keys() else {
+            bail!("others have written to the cluster, and may have changed the copy")
+        };
+        for &WrittenKey { database, ref name, is_new } in written {
+            if !self.keys.contains(database, name) {
+                let key = key_in(database.into(), name);
+                ensure!(is_new, "a client has written {key}, which may be a part of the copy");
+                self.new_keys.insert(database, name);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a command names one of the cluster's own keys, unless those are replaced. The source had no
+    /// such key before, so it is then deleted first, in `block`, which is in `database`. Returns why the
+    /// command may have another result even so.
+    pub(super) fn make_way(
+        &mut self,
+        (database, block): (u8, &mut Block),
+        words: &[&[u8]],
+    ) -> anyhow::Result<Option<&'static str>> {
+        if self.keys.is_empty() && self.new_keys.is_empty() {
+            return Ok(None);
+        }
+        let is_pattern =
+            |pair: &[&[u8]]| is_any(pair[0], &["BY", "GET"]) && pair[1].contains(&b'*');
+        let mut may_differ = is_any(words[0], &["SORT"]) && words.windows(2).any(is_pattern);
+        for (place, name) in named_keys(database, words) {
+            let (is_old, is_new) =
+                (self.keys.contains(place, name), self.new_keys.contains(place, name));
+            ensure!(
+                self.is_replaced || !(is_old || is_new),
+                "the import has stopped before the source's {}, since {} is one of the cluster's own keys. \
+                To let the source overwrite those, run it again with --replace",
+                command_in(database.into(), words),
+                key_in(place.into(), name)
+            );
+            may_differ |= is_new;
+            if is_old {
+                block.push(&[b"SELECT", place.to_string().as_bytes()]);
+                block.push(&[b"DEL", name]);
+                block.push(&[b"SELECT", database.to_string().as_bytes()]);
+                self.to.push_replaced(block, self.replaced, (place, name));
+                self.keys.remove(place, name);
+                self.replaced += 1;
+            }
+        }
+        Ok(may_differ.then_some("it may have read what the cluster's clients wrote"))
+    }
+
+    /// Adds what a `FUNCTION` command does to the source's libraries to `block`. Returns why not, if that
+    /// would change one of the cluster's own.
+    pub(super) fn change_libraries(
+        &mut self,
+        words: &[&[u8]],
+        block: &mut Block,
+    ) -> anyhow::Result<Option<&'static str>> {
+        let (mut added, deleted) = match (&keyword(words[1])[..], &words[2..]) {
+            (b"load", [.., source]) => (vec![source.to_vec()], BTreeSet::new()),
+            (b"delete", [name]) => (Vec::new(), [name.to_vec()].into()),
+            (b"flush", _) => (Vec::new(), self.copied.clone()),
+            (b"restore", [payload, policy @ ..]) => {
+                let payload = Payload::new(payload).context("the source sent damaged libraries")?;
+                let flushes = policy.iter().any(|word| is_any(word, &["FLUSH"]));
+                (
+                    libraries_in(payload)?,
+                    if flushes { self.copied.clone() } else { BTreeSet::new() },
+                )
+            }
+            _ => return Ok(None),
+        };
+        if !self.is_replaced {
+            let mut own = self.to.cluster.primary().libraries()?;
+            own.retain(|it| library_names(std::slice::from_ref(it)).is_disjoint(&self.ever_copied));
+            added.retain(|source| !own.contains(source));
+            if !library_names(&own).is_disjoint(&(&deleted | &library_names(&added))) {
+                return Ok(Some("it would change one of the cluster's own libraries"));
+            }
+        }
+        // Libraries that are replaced together may exchange the names of their functions.
+        let names = library_names(&added);
+        let replaced = if names.len() > 1 { &names & &self.copied } else { BTreeSet::new() };
+        deleted.union(&replaced).for_each(|name| block.push(&[b"FUNCTION", b"DELETE", name]));
+        added.iter().for_each(|source| block.push(&[b"FUNCTION", b"LOAD", b"REPLACE", source]));
+        self.copied = &(&self.copied - &deleted) | &names;
+        self.ever_copied.extend(names);
+        self.to.push_libraries(block, &self.copied);
+        Ok(None)
+    }
+}
+
+/// The database and the name of each key that a command names, if it runs in `database`.
+fn named_keys<'w>(database: u8, words: &'w [&'w [u8]]) -> Vec<(u8, &'w [u8])> {
+    let mut keys = Vec::new();
+    if let Some(command) = Command::of(words.iter().copied()) {
+        command
+            .key_names(&Args::new(words, &Context::PUBLIC), |_, name| keys.push((database, name)));
+    }
+    let other = |number| u8::try_from(parse_integer(number)?).ok();
+    match (&keyword(words[0])[..], &words[1..]) {
+        (b"move", [name, number]) => keys.extend(other(number).zip(Some(*name))),
+        (b"copy", [_, _, options @ ..]) => {
+            let option = options.windows(2).rfind(|pair| is_any(pair[0], &["DB"]));
+            keys[1].0 = option.and_then(|pair| other(pair[1])).unwrap_or(database);
+        }
+        _ => {}
+    }
+    keys
+}

@@ -1,0 +1,288 @@
+//! `abreast import`: its options, and its course from start to end.
+
+mod begin;
+mod resume;
+
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use anstream::println;
+use anyhow::{Context, anyhow, bail, ensure};
+
+use self::resume::Start;
+use super::cluster::Cluster;
+use super::cluster::block::Block;
+use super::cluster::lane::{Destination, Lane, Stored};
+use super::cluster::records::{HOLD, KeyName, KeySet, List, Writers};
+use super::follow::own::Own;
+use super::follow::{self, Following};
+use super::load;
+use super::report::{self, Omissions, key_in};
+use super::source::backlog::{Backlog, HISTORY_LOST};
+use super::source::{Server, Source, SourceArgs};
+use super::survey::{self, KeyVisitor, OnlyDatabase, Selection, Survey};
+use crate::target::Target;
+
+const HOLD_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    source: SourceArgs,
+    #[command(flatten)]
+    node: Target,
+    // Off by default, since the command then runs until it is stopped. Turn it on to move from a
+    // Redis that is in use: its writers then stop only for the cut-over, which took 0.85 s with 5
+    // million keys, and not for the whole copy. See journal/decisions/import-and-export.md.
+    /// After the copy, stay a replica of the source and show the lag, until Ctrl-C.
+    #[arg(long)]
+    follow: bool,
+    // This and `--flush` are off by default, since they destroy data. They let an import go into a
+    // cluster that has some of its keys, so turn one on to import again after a rehearsal. There is
+    // no gain in speed to measure. See journal/decisions/import-and-export.md.
+    /// Overwrite the keys and libraries that the cluster already has. Without this, such a key is an error.
+    #[arg(long)]
+    replace: bool,
+    /// Delete all the cluster's keys and libraries before the copy.
+    #[arg(long, conflicts_with = "database")]
+    flush: bool,
+    /// Copy only the source's database FROM, into TO or else the one of that number.
+    #[arg(long, value_name = "FROM[:TO]", conflicts_with = "follow")]
+    database: Option<OnlyDatabase>,
+}
+
+/// Whether a signal should now end the import in good order, and whether one has come.
+static IS_FOLLOWING: AtomicBool = AtomicBool::new(false);
+static STOP: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
+    let (source, omissions) = (args.source.open()?, &Omissions::default());
+    crate::machine::on_stop_signals(|| {
+        if !IS_FOLLOWING.load(Relaxed) || STOP.swap(true, Relaxed) {
+            report::note("abreast: stopped before the copy was whole. Run it again to go on.");
+            std::process::exit(1);
+        }
+        report::note("Applying the source's last writes. To give up, press Ctrl-C again.");
+    })?;
+    let cluster = &Cluster::find(&args.node)?;
+    // Each database that is copied by itself is an import of its own.
+    let only = args.database.map(|only| format!("/{}:{}", only.from, only.to)).unwrap_or_default();
+    match source {
+        Source::File(..) if args.follow => bail!("--follow needs a server, not a file"),
+        Source::File(path, file) => {
+            let snapshot = Snapshot::check(file, args, cluster, omissions)
+                .with_context(|| format!("nothing was imported from {}", path.display()))?;
+            let import = &format!("file {:016x}{only}", snapshot.survey.checksum);
+            let to = Destination { cluster, import, omissions };
+            Import { args, to, is_server: false, is_shard: false }.copy(snapshot)?;
+        }
+        Source::Server(server) => {
+            let (import, server) = (&format!("{}{only}", server.address), Arc::new(server));
+            let is_shard = server.may_have_other_shards().context("cannot use the source")?;
+            let to = Destination { cluster, import, omissions };
+            let import = Import { args, to, is_server: true, is_shard };
+            import.remember_flush()?;
+            if is_shard {
+                omissions.add(
+                    "the keys of the other shards",
+                    "the source is one node of a Redis Cluster",
+                );
+            }
+            if args.follow {
+                import.copy_and_follow(&server)?;
+            } else {
+                let file = server.snapshot(args.database.map(|only| only.from), omissions)?;
+                import
+                    .copy(Snapshot::check(file, args, cluster, omissions).context(UNREADABLE)?)?;
+            }
+        }
+    }
+    omissions.ensure_none()
+}
+
+const WAITING: &str = "waiting for the source, {elapsed}";
+const UNREADABLE: &str = "nothing was imported from the source's snapshot";
+
+/// An RDB file that has been found sound.
+struct Snapshot {
+    file: File,
+    survey: Survey,
+    wanted: Selection,
+    began: Instant,
+}
+
+impl Snapshot {
+    fn check(
+        file: File,
+        args: &Args,
+        cluster: &Cluster,
+        omissions: &Omissions,
+    ) -> anyhow::Result<Self> {
+        // A source that is followed may have renewed any key since, and says when one expires.
+        let now_ms = if args.follow { 0 } else { cluster.primary().now_ms()? };
+        let (wanted, began) = (Selection { only: args.database, now_ms }, Instant::now());
+        Ok(Self { survey: Survey::of(&file, &wanted, omissions)?, file, wanted, began })
+    }
+
+    fn each_key(&self, visit: &mut KeyVisitor<'_>) -> anyhow::Result<()> {
+        survey::each_key(&self.file, &self.wanted, visit)
+    }
+
+    fn key_set(&self) -> anyhow::Result<KeySet> {
+        let mut keys = KeySet::default();
+        self.each_key(&mut |database, name| {
+            keys.insert(database, name);
+            Ok(())
+        })?;
+        Ok(keys)
+    }
+
+    /// Those of its keys that clients are known to have written in the cluster.
+    fn written_keys(&self, writers: &Writers) -> anyhow::Result<Vec<KeyName>> {
+        let mut keys = Vec::new();
+        if let Some(written) = writers.key_set().filter(|written| !written.is_empty()) {
+            self.each_key(&mut |database, name| {
+                keys.extend(written.contains(database, name).then(|| (database, name.to_vec())));
+                Ok(())
+            })?;
+        }
+        Ok(keys)
+    }
+}
+
+struct Import<'a> {
+    args: &'a Args,
+    to: Destination<'a>,
+    /// Whether the source is a server, whose next snapshot may have other keys.
+    is_server: bool,
+    is_shard: bool,
+}
+
+impl<'a> Import<'a> {
+    fn copy(&self, mut snapshot: Snapshot) -> anyhow::Result<()> {
+        let lanes = self.begin(&mut snapshot)?;
+        self.renewing_hold(|| self.load(&snapshot, &lanes))?;
+        let mut block = Block::default();
+        block.push(&["IMPORT", "HOLD", self.to.import, "0"].map(str::as_bytes));
+        self.end_load(&lanes, block).map(drop)
+    }
+
+    fn copy_and_follow(&self, server: &Arc<Server>) -> anyhow::Result<()> {
+        let offset = self.renewing_hold(|| {
+            let earlier = if self.args.flush { None } else { self.take_over()? };
+            let (backlog, Start { mut lane, state, own }) = match earlier {
+                Some(start) => self.rejoin(server, start)?,
+                None => self.copy_as_replica(server)?,
+            };
+            let state =
+                follow::follow((server, &backlog), (&mut lane, state), (self.to, own), &STOP)?;
+            self.to.report_unseen_failures(lane.finish()?).and(Ok(state.offset.bytes))
+        })?;
+        self.to.records().renew_hold(Duration::ZERO)?;
+        println!("Stopped at offset {offset}: the cluster has caught up with the source.");
+        Ok(())
+    }
+
+    /// Has the source send its commands from where an earlier run stopped.
+    fn rejoin(
+        &self,
+        server: &Arc<Server>,
+        mut start: Start<'a>,
+    ) -> anyhow::Result<(Backlog, Start<'a>)> {
+        let (state, _waiting) = (&mut start.state, report::progress(WAITING, 0));
+        let replication = server.replicate(Some(&state.offset))?;
+        ensure!(!replication.is_full, anyhow!(HISTORY_LOST).context(self.cannot_resume()));
+        let history = replication.offset.history.clone();
+        let backlog = Backlog::start(Arc::clone(server), replication)?;
+        if state.doubtful_until == Following::END_OF_DOUBT_UNKNOWN {
+            let latest = server.latest_offset()?;
+            ensure!(latest.history == history, "the source has just failed over: run this again");
+            state.doubtful_until = latest.bytes;
+            start.lane.save(Block { mark: state.encode(), ..Block::default() })?;
+        }
+        if !state.is_whole {
+            self.to.omissions.add("some keys or writes", "an earlier run named them");
+        }
+        IS_FOLLOWING.store(true, Relaxed);
+        println!("Going on from offset {} of the source.", state.offset.bytes);
+        Ok((backlog, start))
+    }
+
+    /// Loads the source's snapshot, while its later commands are kept.
+    fn copy_as_replica(&self, server: &Arc<Server>) -> anyhow::Result<(Backlog, Start<'a>)> {
+        let waiting = report::progress(WAITING, 0);
+        let mut replication = server.replicate(None)?;
+        drop(waiting);
+        let (file, offset) =
+            (server.receive_snapshot(&mut replication.link)?, replication.offset.clone());
+        let backlog = Backlog::start(Arc::clone(server), replication)?;
+        let mut snapshot = Snapshot::check(file, self.args, self.to.cluster, self.to.omissions)
+            .context(UNREADABLE)?;
+        let lanes = self.begin(&mut snapshot)?;
+        self.load(&snapshot, &lanes)?;
+        ensure!(
+            self.to.records().renew_hold(HOLD)?,
+            "the import was paused for too long, so keys have expired: run it again"
+        );
+        let state = Following {
+            run: rand::random(),
+            offset,
+            database: snapshot.survey.stream_database,
+            is_whole: self.to.omissions.is_empty(),
+            doubtful_until: 0,
+        };
+        let lane = self.end_load(&lanes, Block { mark: state.encode(), ..Block::default() })?;
+        Ok((backlog, Start { lane, state, own: Own::read(self.to, self.args.replace)? }))
+    }
+
+    /// The empty mark also resets a lane's count of failures.
+    fn set_load_marks(&self, block: &mut Block, mark: &str) {
+        for lane in std::iter::once(0).chain(load::LANES).map(|number| number.to_string()) {
+            block.push(&["IMPORT", "END", self.to.import, &lane, mark].map(str::as_bytes));
+        }
+    }
+
+    fn load(&self, snapshot: &Snapshot, lanes: &[Stored]) -> anyhow::Result<()> {
+        let Snapshot { file, survey, wanted, began } = snapshot;
+        let mut primary = self.to.cluster.primary();
+        primary.add_libraries(&survey.libraries, self.args.replace, self.to.omissions)?;
+        load::load(file, wanted, self.to, lanes)?;
+        for (database, name) in snapshot.written_keys(&self.to.records().writers()?)? {
+            self.to
+                .omissions
+                .add(key_in(database.into(), &name), "a client wrote it during the load");
+        }
+        // From here on a signal means the cut-over, and whoever reads the next line may send one.
+        IS_FOLLOWING.store(self.args.follow, Relaxed);
+        println!("Imported {} keys in {:.1} s.", survey.keys, began.elapsed().as_secs_f64());
+        Ok(())
+    }
+
+    /// Deletes the load's lanes in `block`, and returns lane 0.
+    fn end_load(&self, lanes: &[Stored], mut block: Block) -> anyhow::Result<Lane<'a>> {
+        let mut lane = self.to.lane(0, lanes[0].mark.clone());
+        self.set_load_marks(&mut block, "");
+        lane.save(block)?;
+        self.to.records().delete_list(List::Loaded).and(Ok(lane))
+    }
+
+    /// Renews the import's hold, if it has one, while `work` runs. If the work fails, the hold is left to
+    /// lapse, so that another run can go on from there.
+    fn renewing_hold<T>(&self, work: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let mut records = self.to.records();
+        std::thread::scope(|scope| {
+            let (_running, ended) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                while ended.recv_timeout(HOLD_RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    // Work that relies on the hold finds out by itself if this fails.
+                    drop(records.renew_hold(HOLD));
+                }
+            });
+            work()
+        })
+    }
+}

@@ -1,0 +1,87 @@
+//! How a run goes on following where an earlier one stopped.
+//!
+//! The mark says which of the source's commands were applied. That the cluster still has their result takes
+//! two more proofs, which the cluster [records](crate::migrate::cluster::records): no client has written a
+//! key of the copy, and no expired key has been deleted.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+
+use super::Import;
+use crate::migrate::cluster::block::Block;
+use crate::migrate::cluster::lane::Lane;
+use crate::migrate::cluster::records::HOLD;
+use crate::migrate::follow::Following;
+use crate::migrate::follow::own::Own;
+
+/// How long the last blocks of a run that was killed may go on moving the mark.
+const TAKE_OVER_WITHIN: Duration = Duration::from_secs(5);
+/// The note which says that a run with `--flush` has begun. That run's `FLUSHALL` deletes it.
+const FLUSH_DUE: &str = "flush";
+
+/// Where following starts.
+pub(super) struct Start<'a> {
+    pub(super) lane: Lane<'a>,
+    pub(super) state: Following,
+    pub(super) own: Own<'a>,
+}
+
+impl<'a> Import<'a> {
+    /// Makes sure that a `--flush` is not forgotten if its run ends while it waits for the snapshot.
+    pub(super) fn remember_flush(&self) -> anyhow::Result<()> {
+        let (import, mut records) = (self.to.import, self.to.records());
+        if self.args.flush {
+            let primary = &mut self.to.cluster.primary();
+            let has_data = primary.count_keys()? > 0 || !primary.libraries()?.is_empty();
+            return records.set_note(FLUSH_DUE, if has_data { b"due" } else { b"" });
+        }
+        ensure!(
+            records.note(FLUSH_DUE)?.is_empty(),
+            "nothing was written, since the last run had --flush, and ended before it had emptied the \
+            cluster. Give --flush again or, to keep the cluster's data, first send its primary \
+            IMPORT SETNOTE {import:?} {FLUSH_DUE} \"\""
+        );
+        Ok(())
+    }
+
+    /// If an earlier run was following this source, shuts it out and returns how far it came.
+    pub(super) fn take_over(&self) -> anyhow::Result<Option<Start<'a>>> {
+        let read_mark = || {
+            let mark = self.to.read_lanes()?.swap_remove(0).mark;
+            anyhow::Ok(serde_json::from_str::<Following>(&mark).ok().zip(Some(mark)))
+        };
+        if read_mark()?.is_none() {
+            return Ok(None);
+        }
+        let mut own = Own::read(self.to, self.args.replace)?;
+        own.admit(&self.to.records().writers()?).with_context(|| self.cannot_resume())?;
+        let began = Instant::now();
+        while let Some((earlier, mark)) = read_mark()? {
+            let (mut state, mut block) =
+                (Following { run: rand::random(), ..earlier }, Block::default());
+            if !self.to.records().renew_hold(HOLD)? {
+                // The new hold and the doubt are one record.
+                self.to.push_hold(&mut block);
+                state.doubtful_until = Following::END_OF_DOUBT_UNKNOWN;
+            }
+            let mut lane = self.to.lane(0, mark);
+            match lane.save(Block { mark: state.encode(), ..block }) {
+                Ok(()) => return Ok(Some(Start { lane, state, own })),
+                Err(_) if began.elapsed() < TAKE_OVER_WITHIN => {}
+                Err(error) => return Err(error.context("is this source being followed already?")),
+            }
+        }
+        Ok(None)
+    }
+
+    /// What to do if there is no way on from an earlier run.
+    pub(super) fn cannot_resume(&self) -> String {
+        format!(
+            "this import cannot go on, and the cluster keeps what it has. To copy everything again, run it \
+            with --flush. Or delete the keys that it copied, send the primary IMPORT END {:?} 0 \"\", and run \
+            it as before. The reason",
+            self.to.import
+        )
+    }
+}

@@ -1,0 +1,100 @@
+//! Followed commands that cannot simply be passed on.
+
+use rustix::process::Signal;
+
+use crate::common::Cluster;
+use crate::follow::{follow, wait_saved};
+use crate::resume::load_library;
+use crate::{assert_has, assert_same, source, write};
+
+#[test]
+fn a_command_is_named_only_if_redis_leaves_its_result_open_for_the_data_that_it_met() {
+    let cluster = Cluster::start(2);
+    let redis = source(&cluster, &[]);
+    let mut client = redis.connect();
+    write(&mut client, ["RPUSH l d c b a a", "MSET w:a 1 w:b 2 w:c 3 w:d 3"]);
+    write(&mut client, ["GEOADD g 0 0 a 0.1 0 b 0.2 0 c 0.2 0 d"]);
+    write(&mut client, ["ZADD level 0 a 0 b 0 c", "ZADD mixed 3 a 1 b 2 c"]);
+    let search = |to, rest| format!("GEOSEARCHSTORE {to} g FROMLONLAT 0 0 BYRADIUS 99 km {rest}");
+
+    let mut running = follow(&redis, &cluster, &[]);
+    write(&mut client, ["SORT l BY w:* ALPHA LIMIT 0 3 STORE s1", "SORT l BY w:* STORE s2"]);
+    write(&mut client, [search("g1", "COUNT 2"), search("g2", "COUNT 5 ANY")]);
+    write(&mut client, ["ZRANGESTORE z1 mixed - + BYLEX", "ZREMRANGEBYLEX level [b +"]);
+    running.signal(Signal::TERM).wait().success();
+    assert_same(&redis, &cluster);
+
+    let mut running = follow(&redis, &cluster, &[]);
+    write(&mut client, ["SORT l BY w:* ALPHA LIMIT 0 4 STORE s1", "SORT l BY w:* ALPHA STORE s2"]);
+    write(&mut client, [search("g1", "COUNT 3"), search("g2", "COUNT 2 ANY")]);
+    write(&mut client, ["GEORADIUS g 0 0 99 km COUNT 1 DESC STORE g3"]);
+    write(
+        &mut client,
+        ["ZRANGESTORE z1 mixed [b + BYLEX", "ZADD mixed 4 z", "ZREMRANGEBYLEX mixed [c +"],
+    );
+    let complaint = running.signal(Signal::TERM).wait().failure();
+    assert_has(&complaint, &["7  Redis leaves its result open"]);
+}
+
+#[test]
+fn separate_writes_that_are_too_large_together_are_applied_once_each() {
+    let cluster = Cluster::start_with(2, &["--memory", "1GiB"]);
+    let redis = source(&cluster, &[]);
+    drop(follow(&redis, &cluster, &[]));
+    let large = |n| format!("SETBIT bits{n} 200000000 1;MULTI;INCR n;SELECT {n};INCR n;EXEC");
+    write(&mut redis.connect(), [1, 2, 3].map(large).join(";").split(';').chain(["INCR n"]));
+    follow(&redis, &cluster, &[]).signal(Signal::TERM).wait().success();
+    assert_same(&redis, &cluster);
+}
+
+#[test]
+fn a_group_that_reads_while_it_is_followed_has_the_same_lag() {
+    let cluster = Cluster::start(2);
+    let redis = source(&cluster, &[]);
+    let (mut client, mut running) = (redis.connect(), follow(&redis, &cluster, &[]));
+    write(&mut client, (1..20).map(|n| format!("XADD jobs {n} f v")));
+    write(&mut client, ["XGROUP CREATE jobs g 0 ENTRIESREAD 0", "XGROUP CREATE jobs h 0"]);
+    for read in ["g ann COUNT 3", "h ann COUNT 4", "g bob COUNT 2 NOACK", "g ann COUNT 5"] {
+        write(&mut client, [format!("XREADGROUP GROUP {read} STREAMS jobs >")]);
+    }
+    running.signal(Signal::TERM).wait().success();
+    assert_eq!(cluster.connect_primary().ask("XINFO GROUPS jobs"), client.ask("XINFO GROUPS jobs"));
+}
+
+#[test]
+fn the_source_changes_its_own_libraries_and_not_the_clusters() {
+    let cluster = Cluster::start(2);
+    let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());
+    let mut client = redis.connect();
+    load_library(&mut primary, "ours", 1);
+    load_library(&mut client, "early", 2);
+    let mut results = || {
+        let replies = ["ours", "early", "late"].map(|name| primary.ask(&format!("FCALL {name} 0")));
+        replies.map(|reply| if reply.code().is_empty() { reply.int() } else { 0 })
+    };
+    let running = follow(&redis, &cluster, &[]);
+    load_library(&mut client, "early", 3);
+    load_library(&mut client, "late", 4);
+    wait_saved(&mut client);
+    assert_eq!(results(), [1, 3, 4]);
+    drop(running);
+
+    let mut running = follow(&redis, &cluster, &[]);
+    let binary = &mut ::redis::Client::open(redis.url()).unwrap();
+    let dumped: Vec<u8> = ::redis::cmd("FUNCTION").arg("DUMP").query(binary).unwrap();
+    write(&mut client, ["FUNCTION FLUSH"]);
+    wait_saved(&mut client);
+    assert_eq!(results(), [1, 0, 0]);
+    for policy in ["APPEND", "REPLACE", "FLUSH"] {
+        ::redis::cmd("FUNCTION").arg(("RESTORE", &dumped, policy)).exec(binary).unwrap();
+    }
+    write(&mut client, ["FUNCTION DELETE late"]);
+    running.signal(Signal::TERM).wait().success();
+    assert_eq!(results(), [1, 3, 0]);
+
+    let mut running = follow(&redis, &cluster, &[]);
+    load_library(&mut client, "ours", 9);
+    write(&mut client, ["FUNCTION DELETE ours"]);
+    assert_has(&running.signal(Signal::TERM).wait().failure(), &["own libraries"]);
+    assert_eq!(results(), [1, 3, 0]);
+}

@@ -1,0 +1,105 @@
+//! The end of a following import, and addresses that come to lead to another server.
+
+use rustix::process::Signal;
+
+use crate::common::redis::Redis;
+use crate::common::{Cluster, wait_until};
+use crate::follow::{follow, wait_saved};
+use crate::valve::Switch;
+use crate::{Running, assert_has, source, write};
+
+/// Follows `redis` through a switch.
+fn follow_switch(redis: &Redis, login: &str, cluster: &Cluster) -> (Switch, Running) {
+    let switch = Switch::before(redis.address);
+    let url = format!("redis://{login}{}", switch.address);
+    let mut import = Running::start(url, &cluster.address(0), &["--follow", "--flush"]);
+    import.wait_for_line("following");
+    (switch, import)
+}
+
+fn replica_of(master: &Redis, cluster: &Cluster) -> Redis {
+    let (host, port) = (master.address.ip().to_string(), master.address.port().to_string());
+    let replica = Redis::start(cluster, 7, None, &["--replicaof", &host, &port]);
+    wait_for_link(&replica, "up");
+    replica
+}
+
+fn wait_for_link(replica: &Redis, status: &str) {
+    let line = format!("master_link_status:{status}");
+    wait_until(&line, || replica.connect().ask("INFO replication").to_string().contains(&line));
+}
+
+#[test]
+fn a_silent_link_is_replaced_and_a_source_that_cannot_be_reached_fails_the_cut_over() {
+    let cluster = Cluster::start(2);
+    let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());
+    write(&mut redis.connect(), ["ACL SETUSER replica on >secret +psync +replconf"]);
+    for login in ["", "replica:secret@"] {
+        let (switch, mut import) = follow_switch(&redis, login, &cluster);
+        switch.silence_old_connections();
+        let count = redis.connect().ask("INCR n").int();
+        import.signal(Signal::TERM).wait().success();
+        assert_eq!(primary.ask("GET n").int(), count);
+
+        let (switch, mut import) = follow_switch(&redis, login, &cluster);
+        switch.lead_to(None);
+        switch.silence_old_connections();
+        write(&mut redis.connect(), ["INCR n"]);
+        assert_has(&import.signal(Signal::TERM).wait().failure(), &["lacks any later ones"]);
+    }
+}
+
+#[test]
+fn the_cut_over_takes_the_writes_of_the_server_that_has_the_address_by_then() {
+    let cluster = Cluster::start(2);
+    let old = source(&cluster, &["--repl-ping-replica-period", "3600"]);
+    let (new, mut client) = (replica_of(&old, &cluster), old.connect());
+    let (switch, mut import) = follow_switch(&old, "", &cluster);
+    assert_eq!(client.pipeline(&["INCR n", "WAIT 2 50000"]), "[1 2]");
+    // `WAIT` has added a command of its own, which the replica must have too.
+    let offset = client.ask("ROLE").list()[1].int();
+    wait_until("the replica has all", || new.connect().ask("ROLE").list()[4].int() == offset);
+    write(&mut new.connect(), ["REPLICAOF NO ONE", "INCR n"]);
+    switch.lead_to(Some(new.address));
+    import.signal(Signal::TERM).wait().success();
+    assert_eq!(cluster.connect_primary().ask("GET n"), "2");
+}
+
+#[test]
+fn the_offset_of_another_history_does_not_show_that_the_cluster_has_caught_up() {
+    let cluster = Cluster::start(2);
+    let (old, new) = (source(&cluster, &[]), Redis::start(&cluster, 7, None, &[]));
+    let (switch, mut import) = follow_switch(&old, "", &cluster);
+    write(&mut new.connect(), ["INCR n"]);
+    switch.lead_to(Some(new.address));
+    import.signal(Signal::TERM).wait().failure();
+}
+
+#[test]
+fn a_replica_that_has_lost_its_master_is_no_source_to_cut_over_from() {
+    let cluster = Cluster::start(2);
+    let master = source(&cluster, &[]);
+    let replica = replica_of(&master, &cluster);
+    let mut import = follow(&replica, &cluster, &[]);
+    let mut client = master.connect();
+    write(&mut client, ["ACL SETUSER default -psync -sync", "CLIENT KILL TYPE replica", "INCR n"]);
+    wait_for_link(&replica, "down");
+    assert_has(&import.signal(Signal::TERM).wait().failure(), &["its own master"]);
+}
+
+#[test]
+fn another_cluster_that_gets_a_nodes_address_is_left_alone() {
+    let (cluster, other) = (Cluster::start(2), Cluster::start(2));
+    let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());
+    let switch = Switch::before(cluster.ports.client(cluster.primary()));
+    let mut import = Running::start(redis.url(), &switch.address, &["--follow"]);
+    import.wait_for_line("following");
+    switch.lead_to(Some(other.ports.client(other.primary())));
+    write(&mut primary, ["CLIENT KILL TYPE normal"]);
+    let mut client = redis.connect();
+    write(&mut client, ["INCR n"]);
+    wait_saved(&mut client);
+    import.signal(Signal::TERM).wait().success();
+    assert_eq!(primary.ask("GET n"), "1");
+    assert_eq!(other.connect_primary().ask("DBSIZE"), "0");
+}

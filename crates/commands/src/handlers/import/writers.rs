@@ -1,0 +1,180 @@
+//! Who else has written since an import *claimed* the cluster.
+//!
+//! A claim starts a *watch*, which lies in the catalog, so every write sees it at no cost. While an import's
+//! hold is in force, the keys that clients write are listed. A write that cannot be listed ends the watch:
+//! one to a whole database or a library, one too many, or any while no hold is in force, as after a cut-over.
+//!
+//! So an import can learn exactly what others have written, or else that this is unknown. It may flush the
+//! cluster only as the *sole writer*: it claimed an empty cluster, and nobody else has written since.
+
+use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::ControlFlow;
+
+use abreast_log::varint;
+use abreast_resp::{Aggregate, Reply};
+use abreast_view::{Abort, ByName, Database, Direction, Interrupted, View};
+
+use super::holds::ImportHolds;
+use super::{NOTES, WRITTEN_KEYS, check_sizes, note_field};
+use crate::failure::{Outcome, SYNTAX};
+use crate::handlers::answer;
+use crate::request::Args;
+
+/// The list's fields are a database's number and a key's name. This one comes last, and has its size.
+const LIST_SIZE: &[u8] = &[u8::MAX];
+const MAX_LIST_BYTES: u64 = 1 << 20;
+const MAX_LISTED_NAME_BYTES: usize = 512;
+/// The label of the note that has the watch in which an import made its claim.
+const CLAIM: &[u8] = b"claim";
+
+/// The halves of the catalog's `sole_writer`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Watch {
+    /// Tells it from earlier ones.
+    id: u32,
+    /// The import that has made every write since its claim: see [`Tags`]. Or else [`SEVERAL`].
+    writer: u32,
+}
+
+const SEVERAL: u32 = 0;
+
+/// What stands for an import as a watch's writer.
+struct Tags {
+    /// It claimed an empty cluster.
+    sole: u32,
+    /// It claimed one that had keys.
+    alone: u32,
+}
+
+impl Tags {
+    fn of(args: &Args) -> Self {
+        let sole = (args.context().secret.hash_key(args[2]) as u32).max(2);
+        Self { sole, alone: sole ^ 1 }
+    }
+}
+
+impl Watch {
+    fn read(view: &mut dyn View) -> Result<Option<Self>, Interrupted> {
+        Ok(view.catalog()?.sole_writer.map(|it| Self { id: (it >> 32) as u32, writer: it as u32 }))
+    }
+
+    fn write(view: &mut dyn View, watch: Option<Self>) -> Result<(), Interrupted> {
+        if Self::read(view)? == watch {
+            return Ok(());
+        }
+        let mut catalog = view.catalog()?.clone();
+        catalog.sole_writer = watch.map(|it| u64::from(it.id) << 32 | u64::from(it.writer));
+        view.set_catalog(catalog)
+    }
+
+    fn share(self, view: &mut dyn View) -> Result<(), Interrupted> {
+        Self::write(view, Some(Self { writer: SEVERAL, ..self }))
+    }
+}
+
+/// Notes a write that has no list of keys, unless it is an import's.
+pub fn note_unlisted_write(view: &mut dyn View) -> Result<(), Interrupted> {
+    if view.holds_deadlines() { Ok(()) } else { Watch::write(view, None) }
+}
+
+/// Notes that an ordinary client has written a key, which `is_new` if that created it.
+pub(crate) fn note_written_key(
+    view: &mut dyn View,
+    database: Database,
+    name: &[u8],
+    is_new: bool,
+) -> Result<(), Interrupted> {
+    let (Some(watch), now_ms) = (Watch::read(view)?, view.now_ms()) else { return Ok(()) };
+    if name.len() > MAX_LISTED_NAME_BYTES || ImportHolds::at(view, now_ms)? != ImportHolds::InForce
+    {
+        return note_unlisted_write(view);
+    }
+    let (field, mut stored) = ([&[database.number()], name].concat(), Vec::new());
+    view.declare_name(&WRITTEN_KEYS)?;
+    if !view.get(&WRITTEN_KEYS, &field, &mut Vec::new())? {
+        view.get(&WRITTEN_KEYS, LIST_SIZE, &mut stored)?;
+        let size = varint::take(&mut &stored[..]).unwrap_or(0) + field.len() as u64;
+        if size > MAX_LIST_BYTES {
+            return note_unlisted_write(view);
+        }
+        stored.clear();
+        varint::put(&mut stored, size);
+        view.put(&WRITTEN_KEYS, LIST_SIZE, &stored);
+        view.put(&WRITTEN_KEYS, &field, &[is_new.into()]);
+    }
+    watch.share(view)
+}
+
+/// Notes a block of the named import.
+pub(super) fn note_block(view: &mut dyn View, args: &Args) -> Result<(), Interrupted> {
+    let Tags { sole, alone } = Tags::of(args);
+    match Watch::read(view)? {
+        Some(watch) if watch.writer != sole && watch.writer != alone => watch.share(view),
+        _ => Ok(()),
+    }
+}
+
+/// `IMPORT CLAIM name [REPLACE]` answers whether there are no keys. It joins the watch of the imports that
+/// are under way, unless it may replace their keys.
+pub(crate) fn claim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    check_sizes(args)?;
+    let now_ms = view.now_ms();
+    let may_join = match &args[3..] {
+        [] => ImportHolds::at(view, now_ms)? == ImportHolds::InForce,
+        [word] if word.eq_ignore_ascii_case(b"replace") => false,
+        _ => return Err(SYNTAX),
+    };
+    let id = match Watch::read(view)? {
+        Some(watch) if may_join => watch.id,
+        _ => {
+            view.declare_name(&WRITTEN_KEYS)?;
+            view.clear_members(&WRITTEN_KEYS);
+            args.context().secret.hash_key(&[args[2], &now_ms.to_le_bytes()].concat()) as u32
+        }
+    };
+    let (totals, catalog) = (view.space_totals()?, view.catalog()?);
+    let is_empty = totals.into_keys().all(|space| catalog.database_of(space).is_none());
+    let tags = Tags::of(args);
+    Watch::write(view, Some(Watch { id, writer: if is_empty { tags.sole } else { tags.alone } }))?;
+    view.declare_name(&NOTES)?;
+    view.put(&NOTES, &note_field(args, CLAIM), &id.to_le_bytes());
+    answer(reply, is_empty)
+}
+
+/// The catalog is checked again as the block commits, so no write can come between.
+pub(crate) fn guard(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    if Watch::read(view)?.is_none_or(|watch| watch.writer != Tags::of(args).sole) {
+        return Err(Interrupted::Aborted(Abort::NotSoleWriter).into());
+    }
+    reply.ok();
+    Ok(())
+}
+
+/// `IMPORT WRITERS name` answers with `sole`, `alone`, `listed` or `unknown`, and the list. That has each
+/// key's database and name, and whether a client created it.
+pub(crate) fn writers(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    check_sizes(args)?;
+    let (tags, mut claimed) = (Tags::of(args), Vec::new());
+    view.declare_name(&NOTES)?;
+    view.declare_name(&WRITTEN_KEYS)?;
+    view.get(&NOTES, &note_field(args, CLAIM), &mut claimed)?;
+    reply.array(2);
+    reply.bulk(match Watch::read(view)? {
+        Some(watch) if watch.writer == tags.sole => "sole",
+        Some(watch) if watch.writer == tags.alone => "alone",
+        Some(watch) if claimed == watch.id.to_le_bytes() => "listed",
+        _ => "unknown",
+    });
+    let (array, mut count) = (reply.begin(Aggregate::Array), 0);
+    let range = (Unbounded, Excluded(LIST_SIZE));
+    view.scan(&WRITTEN_KEYS, range, Direction::Forward, &mut |field, is_new| {
+        reply.array(3);
+        reply.integer(field[0].into());
+        reply.bulk(&field[1..]);
+        reply.integer(is_new[0].into());
+        count += 1;
+        ControlFlow::Continue(())
+    })?;
+    reply.end(array, count);
+    Ok(())
+}
