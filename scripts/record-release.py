@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """Has a released program write a small cluster's data, which the tests of every later release open.
 
-The output has the coordinator's value, three data folders and an archive. Node n2 was stopped half
-way, where the archive was taken, and the other two were killed at the end. For both points it has
-reads of every key, with the bytes that the released program answered.
+The output has the coordinator's value, three data folders and two archives. Node n2 was stopped half
+way, where one archive was taken. The other followed the log to the end, where the other two nodes
+were killed. For both points it has reads of every key, with the bytes that the program answered.
 """
 
 import argparse
+import hashlib
 import random
 import shutil
 import socket
@@ -32,6 +33,7 @@ READS: dict[str, Request] = {
     "set": ["SMEMBERS"],
     "zset": ["ZRANGE", 0, -1, "WITHSCORES"],
     "list": ["LRANGE", 0, -1],
+    "stream": ["XRANGE", "-", "+"],
 }
 
 
@@ -79,16 +81,44 @@ def writes(rng: random.Random) -> Iterator[tuple[str, Request]]:
             yield "zset", ["ZADD", f"zset:{size}", rng.randrange(1000) / 8, member]
             yield "zset", ["ZREM", f"zset:{size}", other]
             yield "list", [rng.choice(["LPUSH", "RPUSH"]), f"list:{size}", member]
+            yield "stream", ["XADD", f"stream:{size}", "*", "text", text(2), "member", member]
+            yield "string", ["PFADD", f"visitors:{size}", member]
+            yield "string", ["SETBIT", f"bits:{size}", 100 * other, 1]
     yield "hash", ["PEXPIREAT", "hash:3000", YEAR_2100_MS]
+
+
+def other_state(seed: int) -> tuple[list[Request], list[Request]]:
+    """Writes of all that is no plain key of database 0, and requests that show it and change nothing."""
+    script, group = f"return {seed}", f"group:{seed}"
+    library = f"#!lua name=lib{seed}\nredis.register_function('f{seed}', function() {script} end)"
+    # These are not repeated, since their clients are forgotten once the recording has aged.
+    once: list[Request] = [["ONCE", "short", seed, "INCR", "once"], ["ONCE", "long", seed, "GETEX", "long"]]
+    changes: list[Request] = [["SCRIPT", "LOAD", script], ["FUNCTION", "LOAD", library], *once]
+    changes += [["CONFIG", "SET", "notify-keyspace-events", "Ex"], ["XTRIM", "stream:3000", "MAXLEN", 2500]]
+    changes += [["XGROUP", "CREATE", "stream:3000", group, 0]]
+    changes += [["XREADGROUP", "GROUP", group, name, "COUNT", 400, "STREAMS", "stream:3000", ">"] for name in "ab"]
+    reads: list[Request] = [["EVALSHA", hashlib.sha1(script.encode()).hexdigest(), 0], ["FCALL", f"f{seed}", 0]]
+    reads += [["CONFIG", "GET", "notify-keyspace-events"], ["GET", "once"]]
+    reads += [["XINFO", "GROUPS", "stream:3000"], ["XPENDING", "stream:3000", group]]
+    for database in 1, 2, 3:
+        changes += [["SELECT", database], ["SADD", "origins", f"{seed}:{database}"], ["SET", ODD_KEYS[6], database]]
+        reads += [["SELECT", database], ["DBSIZE"], ["SMEMBERS", "origins"], ["GET", ODD_KEYS[6]]]
+    return [*changes, ["FLUSHDB"], ["SWAPDB", 1, 2]], [*reads, ["SELECT", 0]]
 
 
 def write_and_record(seed: int, keys: dict[Word, str], stem: Path) -> None:
     batch = list(writes(random.Random(seed)))
     exchange([request for _, request in batch])
+    exchange(other_state(seed)[0])
     keys.update((request[1], kind) for kind, request in batch)
     reads: list[Request] = [["DBSIZE"]]
     for key, kind in keys.items():
         reads += [[READS[kind][0], key, *READS[kind][1:]], ["PEXPIRETIME", key]]
+    save(reads, stem)
+    save([read for past in range(seed) for read in other_state(past + 1)[1]], stem.with_name(f"{stem.name}-primary"))
+
+
+def save(reads: list[Request], stem: Path) -> None:
     stem.with_suffix(".requests").write_bytes(encode([*reads, ["ECHO", END]]))
     stem.with_suffix(".replies").write_bytes(exchange(reads))
 
@@ -111,7 +141,14 @@ def record(program: Path, data: Path) -> None:
         subprocess.run([program, "backup", f"127.0.0.1:{CLIENT_PORT}", data / "archive"], check=True)
         nodes[2].terminate()
         nodes[2].wait()
+        follow: list[Path | str] = [program, "backup", f"127.0.0.1:{CLIENT_PORT}", data / "followed", "--follow"]
+        nodes.append(follower := subprocess.Popen(follow, stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
+        assert any(b"Following the log" in line for line in follower.stdout or ())
         write_and_record(2, keys, data / "final")
+        # It fetches twice a second.
+        time.sleep(3)
+        follower.terminate()
+        assert follower.wait() == 0
     finally:
         for node in nodes:
             node.kill()

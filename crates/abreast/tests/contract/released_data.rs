@@ -1,22 +1,22 @@
-//! The folders and archives of 0.2 open whole. `scripts/record-release.py` had that release write them.
+//! The folders and archives of each release open whole. `scripts/record-release.py` had that release write them.
 
 use std::fs;
 use std::io::Read;
 use std::path::Path;
 use std::process::Command;
 
-use crate::common::{Cluster, cli, run};
+use crate::common::{Cluster, cli, run, wait_until};
 use crate::losses::{lose_value, recover};
 
 /// Where the recorded cluster's first node listened for its peers.
 const RECORDED_PEER_PORT: usize = 19100;
 
 /// Three stopped nodes with the recorded data, and the rest of the recording beside them.
-fn unpack() -> Cluster {
+fn unpack(release: &str) -> Cluster {
     let cluster = Cluster::create(3);
     let coordinator = cluster.dir().join("coordinator");
     fs::remove_dir_all(&coordinator).unwrap();
-    let recording = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/0.2.0.tar.xz");
+    let recording = &format!("{}/tests/releases/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     run(Command::new("tar").args(["-xf", recording, "-C"]).arg(cluster.dir())).success();
     let values = fs::read_dir(coordinator).unwrap().map(|entry| entry.unwrap().path());
     for path in values.filter(|path| path.is_file()) {
@@ -31,27 +31,37 @@ fn unpack() -> Cluster {
     cluster
 }
 
-/// The nodes are identical, and each answers the reads of `recording` as 0.2 did, byte for byte.
+/// The nodes are identical, and each answers the reads of `recording` as the release did.
 fn assert_holds(cluster: &Cluster, recording: &Path) {
     cluster.admin("verify", &[]).success();
+    for node in cluster.running() {
+        assert_answers(cluster, node, recording);
+        assert!(!cluster.node_dir(node).join("kept").exists(), "n{node} set data aside");
+    }
+}
+
+/// The same for a recording of 0.3, which also has requests that only the primary takes.
+fn assert_holds_all(cluster: &Cluster, point: &str) {
+    assert_holds(cluster, &cluster.dir().join(point));
+    assert_answers(cluster, cluster.primary(), &cluster.dir().join(format!("{point}-primary")));
+}
+
+fn assert_answers(cluster: &Cluster, node: usize, recording: &Path) {
     let [requests, replies] =
         ["requests", "replies"].map(|it| fs::read(recording.with_extension(it)).unwrap());
-    for node in cluster.running() {
-        let mut connection = cluster.connect(node);
-        connection.queue_raw(&requests).flush().unwrap();
-        for (index, expected) in replies.chunks(64).enumerate() {
-            let mut found = vec![0; expected.len()];
-            connection.socket().read_exact(&mut found).unwrap();
-            let [found, expected] = [&found, expected].map(|it| it.escape_ascii().to_string());
-            assert_eq!(found, expected, "n{node}, at byte {}", index * 64);
-        }
-        assert!(!cluster.node_dir(node).join("kept").exists(), "n{node} set data aside");
+    let mut connection = cluster.connect(node);
+    connection.queue_raw(&requests).flush().unwrap();
+    for (index, expected) in replies.chunks(64).enumerate() {
+        let mut found = vec![0; expected.len()];
+        connection.socket().read_exact(&mut found).unwrap();
+        let [found, expected] = [&found, expected].map(|it| it.escape_ascii().to_string());
+        assert_eq!(found, expected, "n{node}, at byte {}", index * 64);
     }
 }
 
 #[test]
 fn folders_open_after_a_crash_and_go_on() {
-    let mut cluster = unpack();
+    let mut cluster = unpack("0.2.0");
     let recording = cluster.dir().join("final");
     cluster.start_all();
     assert_holds(&cluster, &recording);
@@ -68,7 +78,7 @@ fn folders_open_after_a_crash_and_go_on() {
 
 #[test]
 fn a_value_that_was_lost_before_the_upgrade_is_recovered_from_such_a_folder() {
-    let mut cluster = unpack();
+    let mut cluster = unpack("0.2.0");
     lose_value(&cluster);
     let members = [0, 1, 2].map(|it| cluster.member(it)).join(",");
     recover(&cluster, 1, &["--members", &members]).success();
@@ -76,18 +86,46 @@ fn a_value_that_was_lost_before_the_upgrade_is_recovered_from_such_a_folder() {
     assert_holds(&cluster, &cluster.dir().join("final"));
 }
 
-#[test]
-fn an_archive_is_checked_and_restored() {
-    let mut cluster = unpack();
+/// A running cluster that has been restored from a recorded archive.
+fn restored(release: &str, archive: &str) -> Cluster {
+    let mut cluster = unpack(release);
     for used in ["coordinator", "n0", "n1", "n2"] {
         fs::remove_dir_all(cluster.dir().join(used)).unwrap();
     }
-    let (archive, dir) = (cluster.dir().join("archive"), cluster.node_dir(0));
+    let (archive, dir) = (cluster.dir().join(archive), cluster.node_dir(0));
     let [archive, dir] = [&archive, &dir].map(|path| path.to_str().unwrap());
     cli(&["check-backup", archive]).success();
     let (url, members) = (cluster.coordinator(), [0, 1, 2].map(|it| cluster.member(it)).join(","));
     cli(&["restore", archive, "--dir", dir, "--coordinator", &url, "--members", &members])
         .success();
     cluster.start_all();
+    cluster
+}
+
+#[test]
+fn an_archive_is_checked_and_restored() {
+    let cluster = restored("0.2.0", "archive");
     assert_holds(&cluster, &cluster.dir().join("archived"));
+}
+
+#[test]
+fn plain_and_followed_archives_of_0_3_are_checked_and_restored() {
+    assert_holds_all(&restored("0.3.0", "archive"), "archived");
+    assert_holds_all(&restored("0.3.0", "followed"), "final");
+}
+
+#[test]
+fn folders_of_0_3_open_after_a_crash_and_go_on() {
+    let mut cluster = unpack("0.3.0");
+    (0..3).for_each(|node| cluster.start_node(node));
+    // They are copies of the folders of killed nodes, so the cluster cannot tell that they are whole.
+    wait_until("it is told to go on", || {
+        cli(&["accept-loss", &cluster.address(0), "--yes"]).status.success()
+    });
+    cluster.wait_ready();
+    assert_holds_all(&cluster, "final");
+
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.start_all();
+    assert_holds_all(&cluster, "final");
 }
