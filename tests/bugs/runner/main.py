@@ -82,7 +82,7 @@ def run(options: argparse.Namespace) -> int:
     cases, costs_path = read_cases(options.cases), options.cases.with_name("costs.txt")
     costs = read_costs(costs_path)
     if options.check:
-        check_known_issues(cases, (ROOT / "docs/known-issues.md").read_text())
+        check_known_issues(cases, (ROOT / "README.md").read_text())
         return 0
     chosen = (choose(cases, options.wanted) if options.wanted else cases) * options.repeat
     if not chosen:

@@ -166,6 +166,6 @@ class Order(unittest.TestCase):
 class KnownIssues(unittest.TestCase):
     def test_they_name_exactly_the_open_bugs(self) -> None:
         cases = [Case("B1", "open", "a.py"), Case("B2", "mended", "b.py")]
-        check_known_issues(cases, "# Known issues\nB1")
-        for page in "# Known issues\n", "# Known issues\nB1\n## More\nB2":
+        check_known_issues(cases, "\n## Known issues\n### Loss\nB1\n## More\nB2")
+        for page in "B1\n## Known issues\n", "\n## Known issues\nB1\n### More\nB2":
             self.assertRaises(InputError, check_known_issues, cases, page)
