@@ -11,7 +11,7 @@ use abreast_view::{Direction, Interrupted, View};
 
 use super::collection::Collection;
 use super::packed::{self, Packed};
-use super::runs::{Run, Runs};
+use super::runs::{Clipper, Run, Runs};
 use super::{Entry, Key, Kind, Rows};
 use crate::failure::Outcome;
 use crate::limits::{
@@ -74,6 +74,18 @@ impl<'k> List<'k> {
         view: &mut dyn View,
         places: Range<usize>,
         direction: Direction,
+        visit: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), Interrupted> {
+        self.walk_on(view, &mut Clipper::new(&self.runs), places, direction, visit)
+    }
+
+    /// The same, for places after any that `clipper` has been used for.
+    fn walk_on(
+        &self,
+        view: &mut dyn View,
+        clipper: &mut Clipper<'_>,
+        places: Range<usize>,
+        direction: Direction,
         mut visit: impl FnMut(usize, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), Interrupted> {
         if places.is_empty() {
@@ -93,7 +105,7 @@ impl<'k> List<'k> {
             rows.walk(direction, |row| step(row.member));
             return Ok(());
         }
-        let mut runs = self.runs_at(view, places.clone())?.0;
+        let mut runs = clipper.clip(view, self.collection.entry.key.hashed(), places.clone())?.0;
         if direction == Direction::Backward {
             runs.reverse();
         }
@@ -117,16 +129,6 @@ impl<'k> List<'k> {
         Ok(())
     }
 
-    /// The runs that hold the elements at `places`. The table is read only if it has some of them.
-    #[inline]
-    fn runs_at(&self, view: &mut dyn View, places: Range<usize>) -> Result<Runs, Interrupted> {
-        let runs = self.runs.clip(places.clone());
-        if !runs.has_unread() {
-            return Ok(runs);
-        }
-        Ok(self.runs.read_all(view, self.collection.entry.key.hashed())?.clip(places))
-    }
-
     /// The elements at `places`, as the members of rows.
     pub(crate) fn load(
         &self,
@@ -137,8 +139,8 @@ impl<'k> List<'k> {
         Rows::collect(|visit| self.walk(view, places, direction, |_, element| visit(element, &[])))
     }
 
-    /// The elements in each of `parts`, unless putting them would take over `most_bytes`, or nearly
-    /// fill the record, with what a block has written before. Says which place it reached, if so.
+    /// The elements in `parts`, which are in order, unless putting them would take over `most_bytes`, or
+    /// nearly fill the record, with what a block has written before. Says which place it reached, if so.
     /// They may always take as much as the deletions would that they have `spared`.
     fn load_within(
         &self,
@@ -151,13 +153,13 @@ impl<'k> List<'k> {
         let written = if self.collection.entry.spilled { view.written_bytes() } else { 0 };
         let most_bytes = most_bytes.min(MOST_REBUILT_BYTES.saturating_sub(written));
         let most_bytes = most_bytes.max(MAX_RECORD_BYTES.min(spared * DELETION_BYTES));
-        let (mut bytes, mut reached) = (0, None);
+        let (mut bytes, mut reached, clipper) = (0, None, &mut Clipper::new(&self.runs));
         let rows = Rows::collect(|visit| {
             for places in parts {
                 if reached.is_some() {
                     break;
                 }
-                self.walk(view, places, Direction::Forward, |place, element| {
+                self.walk_on(view, clipper, places, Direction::Forward, |place, element| {
                     bytes += FIELD_BYTES + element.len();
                     if bytes <= most_bytes {
                         return visit(element, &[]);
@@ -340,7 +342,8 @@ impl<'k> List<'k> {
     ) -> Outcome {
         let (len, new_len) = (self.len(), self.len() - places.len() + new.len());
         if new_len == len {
-            let (key, runs) = (self.collection.entry.key.hashed(), self.runs_at(view, places)?);
+            let key = self.collection.entry.key.hashed();
+            let runs = Clipper::new(&self.runs).clip(view, key, places)?;
             runs.fields().zip(new).for_each(|(field, element)| view.write(key, &field, &[element]));
             return Ok(());
         }

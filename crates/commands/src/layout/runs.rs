@@ -139,19 +139,7 @@ impl Runs {
     /// The parts of them that hold the elements at `places`.
     #[inline]
     pub(super) fn clip(&self, places: Range<usize>) -> Self {
-        let (mut parts, mut start) = (Self::default(), 0);
-        for run in &self.0 {
-            let (from, to) = (places.start.max(start), places.end.min(start + run.len));
-            if from < to {
-                parts.0.push(Run {
-                    first: run.first + (from - start) as i64,
-                    len: to - from,
-                    ..*run
-                });
-            }
-            start += run.len;
-        }
-        parts
+        clip(&self.0, 0, places)
     }
 
     /// The field of each element.
@@ -181,5 +169,60 @@ impl Runs {
             }
             count = (count / 2).max(3);
         }
+    }
+}
+
+/// As [`Runs::clip`], for `runs` whose first element has the place `start`.
+#[inline]
+fn clip(runs: &[Run], mut start: usize, places: Range<usize>) -> Runs {
+    let mut parts = Runs::default();
+    for run in runs {
+        let (from, to) = (places.start.max(start), places.end.min(start + run.len));
+        if from < to {
+            parts.0.push(Run { first: run.first + (from - start) as i64, len: to - from, ..*run });
+        }
+        start += run.len;
+        if start >= places.end {
+            break;
+        }
+    }
+    parts
+}
+
+/// Finds the runs of one range of places after another, in a single pass over them all.
+pub(super) struct Clipper<'a> {
+    runs: &'a Runs,
+    /// The same with the table, once that has been needed.
+    read: Option<Runs>,
+    /// How many runs, and how many elements, lie before the last range's first run.
+    passed: (usize, usize),
+}
+
+impl<'a> Clipper<'a> {
+    #[inline]
+    pub(super) fn new(runs: &'a Runs) -> Self {
+        Self { runs, read: None, passed: (0, 0) }
+    }
+
+    /// The runs that hold the elements at `places`. The table is read only if it has some of them.
+    #[inline]
+    pub(super) fn clip(
+        &mut self,
+        view: &mut dyn View,
+        key: HashedKey<'_>,
+        places: Range<usize>,
+    ) -> Result<Runs, Interrupted> {
+        if self.read.is_none() && matches!(self.runs.0[..], [_, Run { lane: UNREAD, .. }, _]) {
+            let parts = self.runs.clip(places.clone());
+            if !parts.has_unread() {
+                return Ok(parts);
+            }
+            self.read = Some(self.runs.read_all(view, key)?);
+        }
+        let (runs, (count, start)) = (&self.read.as_ref().unwrap_or(self.runs).0, &mut self.passed);
+        while let Some(run) = runs.get(*count).filter(|run| *start + run.len <= places.start) {
+            (*count, *start) = (*count + 1, *start + run.len);
+        }
+        Ok(clip(&runs[*count..], *start, places))
     }
 }

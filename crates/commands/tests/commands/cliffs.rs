@@ -281,6 +281,18 @@ fn removing_small_elements_does_not_write_their_large_neighbours_again() {
 }
 
 #[test]
+fn removing_most_of_a_list_that_has_many_cuts_reads_it_only_a_few_times() {
+    let mut local = Local::default();
+    let [first, second, kept] = ["a", "b", "c"].map(|letter| letter.repeat(1000));
+    (0..5000).for_each(|_| _ = local.call(&["rpush", "l", &first, &second, &kept, &second]));
+    assert_eq!(local.line(&format!("lrem l 0 {first}")), "5000");
+    assert_eq!(local.line(&format!("lrem l 0 {second}")), "10000");
+    assert!(local.wear.bytes_read < 30_000_000, "{}", local.wear.bytes_read);
+    assert!(local.line("lrange l 0 -1") == vec![kept; 5000].join(" "));
+    local.audit();
+}
+
+#[test]
 fn many_cuts_in_a_large_list_are_merged_a_little_at_a_time() {
     let mut local = Local::default();
     let element = |n: usize| if n % 3 == 1 { "gone".to_owned() } else { format!("{n:01000}") };
