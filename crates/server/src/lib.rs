@@ -118,6 +118,8 @@ struct Server {
     spaces: databases::SpaceGuesses,
     /// `ONCE` may forget the clients whose stored time of last use is before this.
     once_idle_before: AtomicU64,
+    /// A permit for each thread that slow writes may have.
+    write_threads: Arc<tokio::sync::Semaphore>,
 }
 
 impl Server {
@@ -202,6 +204,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         scripting: scripting::Scripting::default(),
         spaces: databases::SpaceGuesses::new(),
         once_idle_before: 0.into(),
+        write_threads: tokio::sync::Semaphore::new(0).into(),
     });
     let workers = net::worker::start(&server, options.threads.max(1))?;
     let ports = [

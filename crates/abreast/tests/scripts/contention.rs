@@ -6,7 +6,7 @@ use std::thread::scope;
 
 use rand::Rng;
 
-use crate::common::{Cluster, Connection, RaiseOnDrop, Value, wait_until};
+use crate::common::{Cluster, Connection, RaiseOnDrop, Value, eventually, wait_until};
 use crate::eval;
 
 const ACCOUNTS: usize = 12;
@@ -121,4 +121,30 @@ fn no_acknowledged_script_is_lost_or_half_done_after_failovers() {
     assert!(lengths.list().iter().all(|len| *len == "2"));
     assert_eq!(eval(&mut primary, AUDIT, "0"), "[]");
     cluster.admin("verify", &[]).success();
+}
+
+#[test]
+fn a_script_that_waits_for_the_time_beside_its_own_expiring_key_is_answered() {
+    const SCRIPT: &str = "
+        local function now() local t = redis.call('time') return t[1] * 1000 + t[2] / 1000 end
+        local began = math.floor(now())
+        redis.call('set', 'quota', 10, 'pxat', began + 100)
+        local left = redis.call('decr', 'quota')
+        while now() < began + 400 do end
+        return {left, math.floor(now())}";
+    let cluster = Cluster::start(2);
+    let (mut client, mut other) = (cluster.connect_primary(), cluster.connect_primary());
+    let reply = scope(|threads| {
+        let run = || Some(eval(&mut client, SCRIPT, "0")).filter(|it| it.code() != "TRYAGAIN");
+        let script = threads.spawn(move || eventually("it is answered", run));
+        while !script.is_finished() {
+            other.ask("INCR unrelated");
+        }
+        script.join().unwrap()
+    });
+    assert_eq!(reply.list()[0], "9");
+    let time = other.ask("TIME");
+    assert!(
+        reply.list()[1].int() <= time.list()[0].int() * 1000 + time.list()[1].int() / 1000 + 50
+    );
 }

@@ -62,7 +62,7 @@ impl Client {
     ) -> Result<(), Interrupted> {
         match command.server() {
             Some(ServerCommand::Time) => {
-                time(time_in(view, self.server.node.clock().time_of_day()), reply);
+                time(time_in(view, self.server.node.clock().time_of_day())?, reply);
             }
             Some(ServerCommand::Info) if info::has_keyspace(&args[1..]) => {
                 view.declare_everything()?;
@@ -210,9 +210,11 @@ impl Client {
 
 /// The time of day for a request that runs on `view`. A slow write may judge deadlines by a time that
 /// the `clock` has yet to reach, and no key may end before `TIME` says that it does.
-fn time_in(view: &mut dyn Versioned, clock: Duration) -> Duration {
+fn time_in(view: &mut dyn Versioned, clock: Duration) -> Result<Duration, Interrupted> {
     view.require_clock(ClockUse::READS_TIME);
-    clock.max(Duration::from_millis(view.expiry_time_ms().saturating_sub(view.clock_offset_ms())))
+    let offset_ms = view.clock_offset_ms();
+    let told_ms = view.tell_time(clock.as_millis() as u64 + offset_ms)?;
+    Ok(clock.max(Duration::from_millis(told_ms - offset_ms)))
 }
 
 /// `TIME` goes by the cluster clock, so that a deadline worked out from it means what it should.
@@ -235,8 +237,8 @@ mod tests {
         let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
         let (sequencer, ms) = (Sequencer::new(store.readable(), Epoch(1)), Duration::from_millis);
         let transaction = &mut store.dry_run(&sequencer, 1000, IoMode::Blocking).unwrap();
-        assert_eq!(time_in(transaction, ms(1001)), ms(1001));
-        transaction.postpone(4000);
-        assert_eq!(time_in(transaction, ms(1002)), ms(4000));
+        assert_eq!(time_in(transaction, ms(1001)), Ok(ms(1001)));
+        transaction.postpone(4000, Default::default());
+        assert_eq!(time_in(transaction, ms(1002)), Ok(ms(4000)));
     }
 }

@@ -169,7 +169,7 @@ pub(crate) fn execute<J: Job>(
     io_mode: IoMode,
     reply: &mut Reply<'_>,
 ) -> Outcome<J::Effect> {
-    let (start, mut overtaken, mut first_readable) = (reply.mark(), 0, None);
+    let (start, mut overtaken, mut began) = (reply.mark(), 0, None);
     for _ in 0..if io_mode == IoMode::NonBlocking { 1 } else { PATIENT_ATTEMPTS } {
         if io_mode == IoMode::Blocking {
             *admission = Admission::default();
@@ -183,7 +183,7 @@ pub(crate) fn execute<J: Job>(
         };
         let (store, now_ms) = (&*service.store, || admission.now_ms(service));
         if io_mode == IoMode::Blocking {
-            first_readable.get_or_insert_with(|| store.readable().position);
+            began.get_or_insert_with(|| (store.readable().position, now_ms()));
         }
         let attempt = match &service.sequencer {
             Some(sequencer) if job.writes() || after_own_writes => {
@@ -191,12 +191,13 @@ pub(crate) fn execute<J: Job>(
                 transact(job, store, sequencer, now_ms, io_mode, limits, reply)
             }
             sequencer => {
+                let (first_readable, began_ms) = began.unzip();
                 let mut read = |checkpoint: Option<&CheckpointSource<'_>>| {
                     read_from(
                         job,
                         (store, checkpoint),
                         sequencer.as_deref(),
-                        now_ms,
+                        (now_ms, began_ms),
                         io_mode,
                         clock,
                         reply,
@@ -239,12 +240,12 @@ pub(crate) fn execute<J: Job>(
 /// A snapshot judges deadlines by the log's time, which is a commit or more behind the clock. If that
 /// made a difference on the primary, the job runs again as a transaction, which logs the expiry.
 /// One that walks all the keys is not worth stopping every writer for. Nor is a slow one worth any
-/// locks: it has the log's time moved on to when it began, and reads a new snapshot.
+/// locks: it has the log's time moved on to when its first attempt began, and reads a new snapshot.
 fn read_from<J: Job>(
     job: &J,
     (store, checkpoint): (&Store, Option<&CheckpointSource<'_>>),
     sequencer: Option<&Sequencer>,
-    now_ms: impl Fn() -> u64 + Copy,
+    (now_ms, began_ms): (impl Fn() -> u64 + Copy, Option<u64>),
     io_mode: IoMode,
     clock: ClockTrust,
     reply: &mut Reply<'_>,
@@ -252,8 +253,6 @@ fn read_from<J: Job>(
     let count_from_ms = || now_ms().max(clock.count_from_ms());
     let snapshot = checkpoint.map_or_else(|| store.snapshot(io_mode), CheckpointSource::snapshot);
     let (start, mut snapshot) = (reply.mark(), snapshot.with_clock(&count_from_ms));
-    // A slow read is judged by when it began.
-    let began_ms = (io_mode == IoMode::Blocking).then(now_ms);
     stats::attempt::begin();
     let mut effect = match job.run(&mut snapshot, reply) {
         Err(Interrupted::WouldBlock) => return Ok(Outcome::WouldBlock(snapshot.into_misses())),
@@ -296,7 +295,8 @@ fn read<J: Job>(
     clock: ClockTrust,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
-    read_from(job, (store, None), sequencer, now_ms, io_mode, clock, reply)
+    let began_ms = (io_mode == IoMode::Blocking).then(now_ms);
+    read_from(job, (store, None), sequencer, (now_ms, began_ms), io_mode, clock, reply)
 }
 
 fn distrusted<E>(doubt: ClockDoubt) -> Outcome<E> {

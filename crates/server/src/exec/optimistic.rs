@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use abreast_log::Sequencer;
 use abreast_resp::Reply;
-use abreast_store::{IoMode, Reservation, Store, Undeclared};
+use abreast_store::{IoMode, Reservation, Store, ToldTime, Undeclared};
 use abreast_view::{Interrupted, View};
 
 use super::{Job, Limits, Outcome, commit};
@@ -45,6 +45,22 @@ pub(super) fn transact<J: Job>(
     store: &Store,
     sequencer: &Sequencer,
     now_ms: impl Fn() -> u64,
+    limits: Limits<'_>,
+    reply: &mut Reply<'_>,
+) -> Result<Outcome<J::Effect>, Interrupted> {
+    let mut told_time = ToldTime::default();
+    let outcome = run_and_commit(job, (store, sequencer), &now_ms, &mut told_time, limits, reply)?;
+    if matches!(outcome, Outcome::Tentative(..)) && told_time.latest_ms() > 0 {
+        std::thread::sleep(Duration::from_millis(told_time.latest_ms().saturating_sub(now_ms())));
+    }
+    Ok(outcome)
+}
+
+fn run_and_commit<J: Job>(
+    job: &J,
+    (store, sequencer): (&Store, &Sequencer),
+    now_ms: impl Fn() -> u64,
+    told_time: &mut ToldTime,
     limits: Limits<'_>,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
@@ -79,7 +95,7 @@ pub(super) fn transact<J: Job>(
         let lead = (outdated >= AIM_AFTER).then(|| allow(running) + allow(committing));
         let (began, aim_ms) = (Instant::now(), lead.map(|it| now_ms() + it.as_millis() as u64));
         if let Some(aim_ms) = aim_ms {
-            transaction.postpone(aim_ms);
+            transaction.postpone(aim_ms, *told_time);
         }
         // The cluster's clock may run a little slow.
         let give_up = began + lead.unwrap_or_default() * 5 / 4 + AIM_SLACK;
@@ -92,6 +108,7 @@ pub(super) fn transact<J: Job>(
         let ran = job.run(&mut transaction, reply);
         let ran = ran.and_then(|effect| transaction.check_pins().map(|()| effect));
         transaction.swap_undeclared(&mut undeclared);
+        *told_time = transaction.told_time();
         let keys = all_keys(job, &undeclared);
         needs_everything |= transaction.depends_on_all_keys();
         let effect = match ran {
@@ -100,12 +117,18 @@ pub(super) fn transact<J: Job>(
         };
         if transaction.is_bulky() || are_very_many(keys) {
             if reservation.is_none() {
-                late_reservation = store.reserve(sequencer, keys)?;
+                late_reservation = store.reserve(sequencer, |visit| {
+                    keys(visit);
+                    transaction.keys_of_counts(visit);
+                })?;
                 if !transaction.rely_on_if_unchanged(&late_reservation, keys) {
                     continue;
                 }
             }
-            transaction.encode_early();
+            match transaction.encode_early() {
+                Err(Interrupted::Retry) => continue,
+                encoded => encoded?,
+            }
         }
         running = began.elapsed();
         wait_for(allow(committing));
@@ -118,6 +141,10 @@ pub(super) fn transact<J: Job>(
         if transaction.check_reservations().is_err() {
             // It takes its turn after the other. A wipe has to wait for all of them.
             needs_everything |= transaction.has_wiped();
+            if transaction.note_reserved(&mut undeclared)? {
+                drop(transaction);
+                reservation = None;
+            }
             continue;
         }
         let counts = transaction.take_counts();

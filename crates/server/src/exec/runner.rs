@@ -40,6 +40,8 @@ pub(crate) enum Pause {
     Lock(Instant),
     /// The next request needs a thread of its own.
     Thread,
+    /// The same, for a write. That may wait there for others' keys, so writes cannot have every thread.
+    WriteThread,
     /// The next request is parked until these have been read from the disk.
     Disk(Misses),
     /// It has had its thread for long enough.
@@ -61,6 +63,14 @@ pub(crate) enum Pause {
 }
 
 impl Pause {
+    fn for_thread(writes: bool) -> Self {
+        if writes { Self::WriteThread } else { Self::Thread }
+    }
+
+    pub(crate) fn is_for_thread(&self) -> bool {
+        matches!(self, Self::Thread | Self::WriteThread)
+    }
+
     /// Whether it may last for as long as the client has asked, or as something outside the node takes.
     pub(crate) fn may_be_long(&self) -> bool {
         matches!(
@@ -83,6 +93,7 @@ impl Pause {
                 | Self::Memory
                 | Self::Lock(_)
                 | Self::Thread
+                | Self::WriteThread
                 | Self::Disk(_)
                 | Self::Position(..)
                 | Self::NextService
@@ -98,6 +109,8 @@ impl Pause {
 pub(crate) struct RequestFlags {
     /// [`IoMode::Blocking`] if this thread may block.
     pub(crate) patience: IoMode,
+    /// The thread is one of those that slow writes may have.
+    pub(crate) may_write_slowly: bool,
     /// All of it had come by then.
     pub(crate) arrival: Moment,
     /// It has just been found too slow for [`IoMode::NonBlocking`], which is not worth trying again.
@@ -110,6 +123,12 @@ pub(crate) struct RequestFlags {
     pub(crate) misplaced: bool,
     /// If the service ends, the connection goes on with the node's next, rather than close.
     pub(crate) outlasts_service: bool,
+}
+
+impl RequestFlags {
+    fn has_thread_for(self, writes: bool) -> bool {
+        self.patience == IoMode::Blocking && (self.may_write_slowly || !writes)
+    }
 }
 
 /// When a connection's requests began to be held back, for each reason that still applies.
@@ -295,12 +314,11 @@ impl Runner<'_> {
         let (offset, drawn) = (self.output.end(), self.account.drawn());
         let (writes, own_writes) = (job.writes(), self.output.last_held());
         let must_drain = must_drain_first(self.account, self.output);
-        let refusal = self.refusal(writes, how)?;
-        let mut reply = self.output.reply(self.protocol);
-        if let Some(error) = refusal {
-            reply.error(error);
+        if let Some(error) = self.refusal(writes, how)? {
+            self.output.reply(self.protocol).error(error);
             return Ok(None);
         }
+        let mut reply = self.output.reply(self.protocol);
         if self.account.must_wait() {
             return Err(Pause::Memory);
         }
@@ -338,11 +356,12 @@ impl Runner<'_> {
         let first_wait_for = own_writes.filter(|_| !writes);
         if matches!(outcome, Outcome::TooSlow)
             && first_wait_for.is_none()
-            && how.patience == IoMode::Blocking
+            && how.has_thread_for(writes)
         {
             outcome = attempt(IoMode::Blocking);
             self.held_back.lock = None;
             backoff::note_patient_attempt(writes);
+            await_own_writes(&outcome, own_writes)?;
         }
         let HeldBack { overload, clock, check, spent, .. } = self.held_back;
         clock.take_if(|_| outcome.is_answer());
@@ -392,7 +411,7 @@ impl Runner<'_> {
             (Outcome::TooSlow | Outcome::Locked, Some(last)) => {
                 return Err(Pause::Position(last, None));
             }
-            (Outcome::TooSlow | Outcome::Locked, None) => return Err(Pause::Thread),
+            (Outcome::TooSlow | Outcome::Locked, None) => return Err(Pause::for_thread(writes)),
         };
         self.finish(offset, done, drawn, tentative);
         Ok(Some((done, effect)))
@@ -431,6 +450,17 @@ impl Runner<'_> {
                 self.output.count_write(self.account.drawn() - drawn);
             }
         }
+    }
+}
+
+/// A slow write first runs on a snapshot, which lacks the connection's `own_writes` that have yet to
+/// commit. If it went over a limit, it runs again after them, since they may have made it smaller.
+fn await_own_writes<E>(outcome: &Outcome<E>, own_writes: Option<Position>) -> Result<(), Pause> {
+    match (outcome, own_writes) {
+        (Outcome::OverBudget(OverBudget::Request | OverBudget::Cpu), Some(last)) => {
+            Err(Pause::Position(last, None))
+        }
+        _ => Ok(()),
     }
 }
 

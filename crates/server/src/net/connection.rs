@@ -201,7 +201,7 @@ impl Connection {
                 true => Pause::Close,
                 false => session.work(input, IoMode::NonBlocking),
             };
-            if !matches!(pause, Pause::Thread) {
+            if !pause.is_for_thread() {
                 session.output.waits.begin(pause);
             }
         }
@@ -225,10 +225,10 @@ impl Connection {
         (link.reading, link.event) = (Reading::Nothing, None);
         if sent > 0 && matches!(state.pause, Pause::Output) {
             state.pause = Pause::Turn;
-        } else if matches!(state.pause, Pause::Thread) {
+        } else if state.pause.is_for_thread() {
             state.review(&mut link.tenure)?;
         }
-        if matches!(state.pause, Pause::Thread) {
+        if state.pause.is_for_thread() {
             return Ok(self.begin_errand(State::work_patiently));
         }
         if sent > 0 {
@@ -398,7 +398,9 @@ impl Link {
                 self.event = Some(Box::pin(async move { server.primary_watch.settled().await }));
             }
             Pause::NextService | Pause::AdminTask(_) => {}
-            Pause::Turn | Pause::Thread | Pause::Disk(_) => unreachable!("these are no waits"),
+            Pause::Turn | Pause::Thread | Pause::WriteThread | Pause::Disk(_) => {
+                unreachable!("these are no waits")
+            }
         }
         let context = &mut Context::from_waker(&self.waker);
         match self.event.as_mut().map(|event| event.as_mut().poll(context)) {

@@ -2,6 +2,7 @@
 //! [memory budget](abreast_budget). There is no socket here, so this part can go to another thread.
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_budget::{EvictionTimer, FREE_BYTES, OverBudget, ThreadWait, Verdict};
@@ -59,12 +60,20 @@ impl State {
 
     /// Runs the paused request on a thread that may block.
     pub(super) async fn work_patiently(mut self: Box<Self>) -> Box<Self> {
+        let permit = match self.pause {
+            Pause::WriteThread => {
+                Arc::clone(&self.session.client.server.write_threads).acquire_owned().await.ok()
+            }
+            _ => None,
+        };
+        self.session.has_write_thread = permit.is_some();
         let writes = self.session.may_write(&self.input);
         let patience = if writes { WRITE_THREAD_WAIT } else { READ_THREAD_WAIT };
         let wait = ThreadWait::begin(self.session.account.budget(), patience);
         let work = tokio::task::spawn_blocking(move || {
             drop(wait);
             self.pause = self.session.work(&mut self.input, IoMode::Blocking);
+            drop(permit);
             self.session.output.waits.begin(&self.pause);
             self
         });

@@ -54,6 +54,8 @@ struct Team {
 /// Starts `count` workers, and returns where to hand them connections.
 pub(crate) fn start(server: &Arc<Server>, count: usize) -> io::Result<Vec<Arc<Inbox>>> {
     let patient_threads = (server.memory / MEMORY_A_PATIENT_THREAD) as usize;
+    let write_threads = patient_threads.clamp(2 * count, 32 * count);
+    server.write_threads.add_permits(write_threads);
     let is_first = AtomicBool::new(true);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .enable_all()
@@ -61,7 +63,8 @@ pub(crate) fn start(server: &Arc<Server>, count: usize) -> io::Result<Vec<Arc<In
             String::from(if is_first.swap(false, Relaxed) { "client-tasks" } else { "patient" })
         })
         .worker_threads(1)
-        .max_blocking_threads(patient_threads.clamp(2 * count, 32 * count))
+        // Some are left for reads even while every write waits for a reservation.
+        .max_blocking_threads(write_threads + write_threads.div_ceil(8))
         .build()?;
     let polls = (0..count).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
     let inboxes = polls.iter().map(|poll| mio::Waker::new(poll.registry(), INBOX).map(Inbox::new));

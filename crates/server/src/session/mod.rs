@@ -75,6 +75,8 @@ pub(crate) struct Session {
     pub(crate) used_primary: bool,
     /// The client has sent what will never be answered, since the connection is closing.
     pub(crate) overruns: bool,
+    /// The thread that it was last given is one of those that slow writes may have.
+    pub(crate) has_write_thread: bool,
     multi: Multi,
     queue: Queue,
     watched: Watched,
@@ -127,6 +129,7 @@ impl Session {
             met_primary: false,
             used_primary: false,
             overruns: false,
+            has_write_thread: false,
             multi,
             queue,
             watched,
@@ -180,8 +183,16 @@ impl Session {
         let (slow, may_park) = (patience == IoMode::Blocking, self.parks < MAX_PARKS);
         let (misplaced, outlasts_service) = (self.is_misplaced(), false);
         let arrival = self.arrived.1;
-        let flags =
-            RequestFlags { patience, arrival, slow, may_park, late, misplaced, outlasts_service };
+        let flags = RequestFlags {
+            patience,
+            may_write_slowly: self.has_write_thread,
+            arrival,
+            slow,
+            may_park,
+            late,
+            misplaced,
+            outlasts_service,
+        };
         let turn = if patience == IoMode::NonBlocking { QUICK_TURN } else { PATIENT_TURN };
         let _reports = OwnReports::keep();
         let pause = self.take_turn(input, flags, now + turn);

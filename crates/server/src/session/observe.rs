@@ -52,7 +52,11 @@ impl Stopwatch {
                 self.spent = took;
                 self.runs_in_pause = matches!(
                     pause,
-                    Pause::Disk(_) | Pause::Lock(_) | Pause::Memory | Pause::Thread
+                    Pause::Disk(_)
+                        | Pause::Lock(_)
+                        | Pause::Memory
+                        | Pause::Thread
+                        | Pause::WriteThread
                 );
                 None
             }

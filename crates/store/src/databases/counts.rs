@@ -5,6 +5,9 @@
 //! has locked a key has therefore locked its count, and writes both in one record. Space 0 has what
 //! is left of the totals, so its keys cost nothing more.
 //!
+//! A slow transaction runs with no locks, and others may change a count meanwhile. So it keeps its own
+//! changes, and *settles* them just before it commits, by adding them to the newest counts.
+//!
 //! | key | field | value |
 //! | --- | --- | --- |
 //! | `0xff`, the shard's number | eight bytes of `0xff`, `0xfe`, the tag, 0, the space's number in four bytes | two varints: keys, and keys with deadlines |
@@ -20,8 +23,8 @@ use std::ops::ControlFlow;
 
 use abreast_log::{Position, Sequencer, varint};
 use abreast_view::{
-    Catalog, Database, Direction, HashSecret, HashedKey, Interrupted, SPACE_MARKER, Space,
-    SpaceTotals, Totals, View,
+    Borrower, Catalog, Database, Direction, HashSecret, HashedKey, Interrupted, SPACE_MARKER,
+    Space, SpaceTotals, Totals, View,
 };
 use parking_lot::Mutex;
 
@@ -95,20 +98,28 @@ impl Uncounted {
         }
     }
 
-    /// Writes the new counts.
-    pub(crate) fn save(self, view: &mut dyn View) -> Result<(), Interrupted> {
+    /// Moves all of `other` here.
+    pub(crate) fn absorb(&mut self, other: Self) {
+        other.0.into_iter().for_each(|((shard, space), change)| self.add(shard, space, change));
+    }
+
+    /// Shows `visit` the key of each of its counts.
+    pub(crate) fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.0.keys().for_each(|(shard, _)| visit(&IndexShard(*shard).key()));
+    }
+
+    /// Writes the new counts, given how to `read` the old.
+    pub(crate) fn save<V: View>(&self, view: &mut V, read: Read<V>) -> Result<(), Interrupted> {
         if !view.catalog()?.has_prefixed_keys {
             let mut catalog = view.catalog()?.clone();
             catalog.has_prefixed_keys = true;
             view.set_catalog(catalog)?;
         }
         let mut value = Vec::new();
-        for ((shard, space), mut sum) in self.0 {
+        for (&(shard, space), &(mut sum)) in &self.0 {
             let (key, field) = (IndexShard(shard).key(), field(view.hash_secret(), space));
             let key = HashedKey::new(view.hash_secret(), &key);
-            // A slow transaction has no locks, and must notice if another changes the count.
-            view.declare(key)?;
-            view.read(key, &field, &mut |old| sum = sum + decode(old))?;
+            read(view, key, &field, &mut |old| sum = sum + decode(old))?;
             value.clear();
             [sum.keys, sum.expiring].into_iter().for_each(|it| varint::put(&mut value, it as u64));
             if sum.keys == 0 { view.erase(key, &field) } else { view.write(key, &field, &[&value]) }
@@ -116,6 +127,9 @@ impl Uncounted {
         Ok(())
     }
 }
+
+/// As [`View::read`].
+type Read<V> = fn(&mut V, HashedKey<'_>, &[u8], &mut Borrower<'_>) -> Result<bool, Interrupted>;
 
 /// Whether any shard may have a count.
 pub(super) fn has_counts(view: &mut dyn View) -> Result<bool, Interrupted> {

@@ -12,6 +12,7 @@ pub(crate) mod pins;
 pub(crate) mod reservations;
 pub(crate) mod snapshot;
 mod table;
+pub(crate) mod told_time;
 pub(crate) mod transaction;
 pub(crate) mod undeclared;
 pub(crate) mod writes;

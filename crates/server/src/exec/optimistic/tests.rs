@@ -1,5 +1,7 @@
 //! Slow jobs, with other requests staged in the middle of their runs.
 
+mod counts;
+
 use std::cell::Cell;
 use std::sync::Arc;
 

@@ -4,21 +4,43 @@ use abreast_log::{ClockOffset, Draft, Position, Refusal, Totals};
 use abreast_view::Interrupted;
 
 use super::Transaction;
-use crate::KeyId;
 use crate::cache::reader::Reader;
+use crate::key::{IndexShard, Key};
 use crate::mvcc::rows::Context;
+use crate::{KeyId, Undeclared};
 
 impl Transaction<'_> {
     /// Whether it must give way, since it has written a key that another has [reserved](crate::Store::reserve).
     /// If it tries to commit instead, it is outdated.
     #[inline]
     pub fn check_reservations(&self) -> Result<(), Interrupted> {
-        let hashes = || (!self.has_wiped()).then(|| self.writes.keys().map(|(key, _)| key.hash));
+        let hashes = || (!self.has_wiped()).then(|| self.contested_keys().map(|key| key.hash));
         let reservations = &self.reader.store.reservations;
         match reservations.has_any_of(hashes, self.reservation) && !self.writes.is_empty() {
             true => Err(Interrupted::Locked),
             false => Ok(()),
         }
+    }
+
+    /// The keys that it has written. Those of the expiry index are reserved only for their counts,
+    /// since each entry there belongs to one key.
+    fn contested_keys(&self) -> impl Iterator<Item = Key<'_>> + Clone {
+        let has_count = |shard: IndexShard| self.counted_shards.binary_search(&shard.0).is_ok();
+        let keys = self.writes.keys().map(|(key, _)| key);
+        keys.filter(move |key| IndexShard::of_reserved_key(key.bytes).is_none_or(has_count))
+    }
+
+    /// After [`Self::check_reservations`] has failed: adds the store's keys that were in its way to `undeclared`,
+    /// so that a new reservation waits for them. Says whether there were any.
+    pub fn note_reserved(&self, undeclared: &mut Undeclared) -> Result<bool, Interrupted> {
+        let reservations = &self.reader.store.reservations;
+        let is_reserved = |key: &Key<'_>| {
+            reservations.has_any_of(|| Some([key.hash].into_iter()), self.reservation)
+        };
+        let of_store = self.contested_keys().filter(|key| abreast_view::is_reserved(key.bytes));
+        Ok(of_store
+            .filter(is_reserved)
+            .try_fold(false, |_, key| undeclared.add(key.bytes).and(Ok(true)))?)
     }
 
     /// Logs the writes and returns their position or, if there are none, the position that was

@@ -55,9 +55,33 @@ impl<'a> Transaction<'a> {
         is_unchanged
     }
 
-    /// Makes its record now. It must write nothing more. If that fails, so does the commit.
-    pub fn encode_early(&mut self) {
+    /// Shows `visit` the keys of the counts that it has changed, which [`Self::encode_early`] reserves.
+    pub fn keys_of_counts(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.unsettled.keys(visit);
+    }
+
+    /// Makes its record now. It must have a reservation, and write nothing more. If the record is too
+    /// large, the commit fails.
+    pub fn encode_early(&mut self) -> Result<(), Interrupted> {
+        let reservation = self.reservation.expect("its counts must not change from here on");
+        let (memory, mut widened) = (&self.reader.store.memory, Ok(()));
+        self.keys_of_counts(&mut |key| {
+            let widen = |()| reservation.widen(memory, self.sequencer, memory.key(key).hash);
+            widened = widened.and_then(widen);
+        });
+        widened?;
+        self.settle_counts()?;
         _ = self.annotations.encode(&mut self.writes, &self.catalog);
+        Ok(())
+    }
+
+    /// Writes its counts again, on top of the newest. They must be locked or reserved.
+    fn settle_counts(&mut self) -> Result<(), Interrupted> {
+        if self.unsettled.is_empty() {
+            return Ok(());
+        }
+        std::mem::take(&mut self.unsettled)
+            .save(self, |this, key, field, take| this.reader.get_newest(key.into(), field, take))
     }
 
     /// Locks `lock_set` for a rehearsal that is over, and says whether it may commit: whether the keys are
@@ -95,6 +119,7 @@ impl<'a> Transaction<'a> {
         let valid_before_ms = self.reader.valid_before_ms;
         self.reader = Reader::new(store, Some(locks), IoMode::Blocking);
         self.reader.valid_before_ms = valid_before_ms;
+        self.settle_counts()?;
         Ok(true)
     }
 

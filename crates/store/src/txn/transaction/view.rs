@@ -41,6 +41,10 @@ impl Versioned for Transaction<'_> {
         self.reader.is_reading_ahead = true;
     }
 
+    fn tell_time(&mut self, clock_ms: u64) -> Result<u64, Interrupted> {
+        self.told_time.as_mut().map_or(Ok(clock_ms.max(self.now_ms)), |told| told.tell(clock_ms))
+    }
+
     fn defer_count(&mut self, tag: usize) -> bool {
         let defers = self.may_defer_counts && self.reader.locks.is_none() && !self.writes.wiped;
         self.counts.extend(defers.then_some((tag, self.change.keys)));
@@ -285,7 +289,13 @@ impl View for Transaction<'_> {
         } else {
             self.uncounted.add_to(&mut self.counted);
             self.uncounted.add_shards_to(&mut self.counted_shards);
-            std::mem::take(&mut self.uncounted).save(self)
+            let changes = std::mem::take(&mut self.uncounted);
+            changes.save(self, Self::read)?;
+            // After a wipe the counts are all its own.
+            if self.reader.locks.is_none() && !self.writes.wiped {
+                self.unsettled.absorb(changes);
+            }
+            Ok(())
         }
     }
 
@@ -340,7 +350,7 @@ impl View for Transaction<'_> {
 
     fn clear_all(&mut self) {
         self.writes.wipe();
-        (self.change, self.uncounted, self.counted) = Default::default();
+        (self.change, self.uncounted, self.unsettled, self.counted) = Default::default();
         if let Some(catalog) = self.catalog.after_wipe(self.reader.store) {
             self.write_catalog(catalog);
         }
