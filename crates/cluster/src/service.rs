@@ -115,6 +115,14 @@ impl Service {
         self.sequencer.is_some() && clock::now() < valid_until + RENEWAL_WAIT
     }
 
+    /// Whether every write that any primary had acknowledged by `moment` is readable. A backup knows that
+    /// only once a later heartbeat has been answered.
+    pub fn has_all_acknowledged_by(&self, moment: Moment) -> bool {
+        let (age, valid_until) = (moment.elapsed(), self.valid_until.load(SeqCst));
+        let is_fresh_since = || Duration::from_nanos(valid_until) + age > clock::now() + MAX_LAG;
+        self.check_current().is_ok() && (self.sequencer.is_some() || is_fresh_since())
+    }
+
     /// Whether the lease or the freshness holds, which is enough for work that uses no data.
     pub(crate) fn check_current(&self) -> Result<(), Unavailable> {
         let is_void = self.clock.may_have_paused() || self.is_void.load(SeqCst);

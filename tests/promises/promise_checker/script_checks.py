@@ -84,27 +84,13 @@ def publications(h: History) -> dict[str, Event]:
     return {op["id"]: op for op in h["transfer"] + h["publish"]}
 
 
-def subscribed_from(h: History, subscriber: Event, requests: list[Event]) -> float:
-    """When it was confirmed; or, if its node was loading then, when that first served a read (docs/pubsub.md)."""
-    confirmed = float(subscriber["time"])
-    starts = h["start"] + [e for e in h["log"] if e["message"] == "starting"]  # a node may also restart by itself
-    loading = [e["time"] for e in starts if e["node"] == subscriber["node"]]
-    loading += [op["sent"] for op in requests if op.get("error", "").startswith("LOADING")]
-    loaded_after = max((time for time in loading if time < confirmed), default=0)
-    served = (op["time"] for op in requests if op["outcome"] == "ok" and op["sent"] > loaded_after)
-    return max(confirmed, min(served, default=math.inf))
-
-
 def inboxes(h: History) -> Iterator[tuple[Event, list[str]]]:
     """Each subscription, with the ids of its messages in the order in which they came."""
-    received, requests = collections.defaultdict(list), collections.defaultdict(list)
+    received = collections.defaultdict(list)
     for message in h["message"]:
         received[message["conn"]].append(message["id"])
-    for op in h.requests:
-        requests[op["node"]].append(op)
     for subscriber in h["listening"]:
-        began = subscribed_from(h, subscriber, requests[subscriber["node"]])
-        yield {**subscriber, "from": began}, received[subscriber["conn"]]
+        yield subscriber, received[subscriber["conn"]]
 
 
 def messages_once(h: History) -> Iterator[str]:
@@ -125,7 +111,7 @@ def messages_once(h: History) -> Iterator[str]:
         shown = [op["position"] for op in h.answered if op["node"] == subscriber["node"] and op["time"] < due]
         reached = max([0, *shown, *(sent[op_id].get("position", 0) for op_id in got & sent.keys())])
         owed = acked[: bisect.bisect_right(acked, reached, key=lambda op: op["position"])]
-        if missed := [op for op in owed if op["sent"] > subscriber["from"] and op["id"] not in got]:
+        if missed := [op for op in owed if op["sent"] > subscriber["time"] and op["id"] not in got]:
             yield f"{h.tell(subscriber)} missed {len(missed)} messages, from {h.tell(missed[0])}"
 
 
@@ -138,7 +124,7 @@ def messages_in_order(h: History) -> Iterator[str]:
         for first, second in itertools.pairwise(acked):
             if second["position"] < first["position"]:
                 yield f"{h.tell(subscriber)} got {h.tell(first)} before {h.tell(second)}"
-        owed = (n for n, op_id in enumerate(ids) if op_id in sent and sent[op_id]["sent"] > subscriber["from"])
+        owed = (n for n, op_id in enumerate(ids) if op_id in sent and sent[op_id]["sent"] > subscriber["time"])
         for one, following in itertools.pairwise(ids[next(owed, len(ids)) :]):
             if follower.setdefault(one, following) != following:
                 yield f"{following} followed {one} for {h.tell(subscriber)}, but {follower[one]} did for another"

@@ -7,10 +7,7 @@ NEW = [0, 0, ""]
 
 
 def sound_history() -> dict[str, Event]:
-    """Three transfers from a to b, of which t2 gets no answer; three grants of the lock; and two subscribers.
-
-    Both subscribe while their nodes are loading.
-    """
+    """Three transfers from a to b, of which t2 gets no answer; three grants of the lock; and two subscribers."""
     events: dict[str, Event] = {"settings": dict(event="settings", time=0, seed=1, memory=64)}
 
     def request(label: str, event: str, time: float, position: int, **fields: Any) -> None:
@@ -22,8 +19,6 @@ def sound_history() -> dict[str, Event]:
 
     for conn, node in ("x", 1), ("y", 2):
         events[conn] = dict(event="listening", time=0.5, conn=conn, node=node)
-        events[f"start {conn}"] = dict(event="start", time=0.1, node=node)
-        request(f"first read {conn}", "probe", 0.7, 1, node=node, kind="read")
     for n in 1, 2, 3:
         request(f"t{n}", "transfer", n, 10 * n, accounts=["a", "b"], amount=5, saw=accounts(n - 1))
         request(f"audit{n}", "audit", n + 0.2, 10 * n + 1, node=1, kind="read", saw=accounts(n), after=f"t{n}")

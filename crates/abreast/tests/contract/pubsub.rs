@@ -91,6 +91,56 @@ fn on_the_primary_a_published_message_comes_before_a_later_ping_or_unsubscribe()
 }
 
 #[test]
+fn on_a_backup_an_acknowledged_message_comes_before_the_end_of_its_subscription() {
+    let cluster = Cluster::start(3);
+    let (mut publisher, mut listener) = (cluster.connect_primary(), cluster.connect_backup());
+    let ways = [
+        ("SUBSCRIBE news", "PUBLISH", "UNSUBSCRIBE news", "[unsubscribe news 0]"),
+        ("PSUBSCRIBE n*", "PUBLISH", "PUNSUBSCRIBE", "[punsubscribe n* 0]"),
+        ("SSUBSCRIBE news", "SPUBLISH", "SUNSUBSCRIBE", "[sunsubscribe news 0]"),
+        ("SUBSCRIBE news", "PUBLISH", "RESET", "RESET"),
+    ];
+    for (begin, publish, end, confirmation) in ways.repeat(5) {
+        listener.ask(begin);
+        write(&mut publisher, &[publish, "news", "text"]).int();
+        assert_eq!(next_text(listener.queue(end)), "text", "{end}");
+        assert_eq!(listener.receive(), confirmation);
+    }
+}
+
+#[test]
+fn a_node_that_cannot_tell_where_a_subscription_begins_or_ends_closes_the_connection() {
+    let mut cluster = Cluster::start(2);
+    let mut listener = subscriber(&cluster, 1, "SUBSCRIBE news");
+    cluster.kill(0);
+    assert_eq!(listener.ask("UNSUBSCRIBE").code(), "MASTERDOWN");
+    assert_eq!(listener.read_to_end().unwrap(), "");
+
+    cluster.kill(1);
+    cluster.start_node(1);
+    let mut listener = subscriber(&cluster, 1, "SUBSCRIBE +switch-master");
+    assert_eq!(listener.ask("SUBSCRIBE news").code(), "LOADING");
+    assert!(!listener.read_to_end().unwrap().contains("news"));
+}
+
+#[test]
+fn a_ping_whose_reply_is_dropped_takes_no_message_with_it() {
+    let cluster = Cluster::start(2);
+    let mut listener = subscriber(&cluster, cluster.primary(), "SUBSCRIBE news");
+    let mut publisher = cluster.connect_primary();
+    listener.queue("CLIENT REPLY OFF");
+    for first in (0..30_000).step_by(100) {
+        let numbers = first..first + 100;
+        numbers.clone().for_each(|number| _ = publisher.queue(&format!("PUBLISH news {number}")));
+        // The feed is at work on the rest when the first is acknowledged.
+        publisher.receive().int();
+        listener.queue_raw("PING\r\n".repeat(500)).flush().unwrap();
+        numbers.clone().skip(1).for_each(|_| _ = publisher.receive().int());
+        numbers.for_each(|number| assert_eq!(next_text(&mut listener), number.to_string()));
+    }
+}
+
+#[test]
 fn a_burst_that_overfills_the_output_still_comes_before_a_later_unsubscribe() {
     let cluster = Cluster::start(2);
     let (mut listener, text) = (cluster.connect_primary(), "x".repeat(40_000));
@@ -148,8 +198,12 @@ fn a_subscriber_hears_each_message_once_through_failovers_and_a_restart_repeats_
     // This one subscribes while its node is loading, and has the four messages still to replay.
     [1, 2].into_iter().for_each(|node| cluster.kill(node));
     cluster.start_node(1);
-    let mut early = subscriber(&cluster, 1, "SUBSCRIBE news");
+    let mut early = cluster.connect(1);
+    early.queue("SUBSCRIBE news").flush().unwrap();
     cluster.start_all();
+    if early.receive().code() == "LOADING" {
+        early = subscriber(&cluster, 1, "SUBSCRIBE news");
+    }
     write(&mut cluster.connect_primary(), &["PUBLISH", "news", "restarted"]).int();
     assert_eq!(next_text(&mut early), "restarted");
 }
@@ -188,7 +242,7 @@ fn subscribers_that_do_not_read_are_disconnected_in_bounded_memory() {
 }
 
 /// Trying the patterns on all these messages takes about a minute. Whoever had to wait for that at
-/// every tenth subscription would hear the last before finishing.
+/// every twentieth subscription would hear the last before finishing.
 #[test]
 fn slow_patterns_do_not_hold_up_other_subscriptions() {
     const MESSAGES: usize = 100;
@@ -201,9 +255,11 @@ fn slow_patterns_do_not_hold_up_other_subscriptions() {
     publisher.pipeline(&vec![format!("PUBLISH {} text", "a".repeat(1024)); MESSAGES]);
     publisher.ask("PUBLISH news last");
     assert_eq!(next_text(&mut other), "first");
-    for _ in 0..10 * MESSAGES {
-        assert_eq!(other.ask("SUBSCRIBE more"), "[subscribe more 2]");
-        assert_eq!(other.ask("UNSUBSCRIBE more"), "[unsubscribe more 1]");
+    for count in 2..2 + 20 * MESSAGES {
+        assert_eq!(
+            other.ask(&format!("SUBSCRIBE {count}")),
+            format!("[subscribe {count} {count}]")
+        );
     }
     drop(slow);
     assert_eq!(next_text(&mut other), "last");

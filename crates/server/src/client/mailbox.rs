@@ -231,6 +231,11 @@ impl Mailbox {
         self.is_closed.load(Relaxed)
     }
 
+    /// Whether it has a push other than an invalidation that was made by `time`.
+    pub(crate) fn has_message_from(&self, time: Instant) -> bool {
+        self.queue.lock().others.front().is_some_and(|push| push.made <= time)
+    }
+
     /// When the older of the two kinds' first pushes was made.
     pub(crate) fn waiting_since(&self) -> Option<Instant> {
         let queue = self.queue.lock();

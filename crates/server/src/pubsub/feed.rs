@@ -37,14 +37,11 @@ pub(crate) fn run(server: &Arc<Server>) {
     });
 }
 
-/// A cursor at the first position that anybody is owed. Those who came while the node was loading
-/// are owed what follows once it serves, and not the old log that it has replayed.
+/// A cursor at the first position that anybody is owed.
 async fn open_cursor(server: &Server) -> LogCursor {
     let service = server.service().await;
     let readable = service.store.readable().position;
-    let start = |after| if after == Position::ZERO { service.began_at } else { after };
-    let owed =
-        server.broker.collect(|it| it.after.filter(|_| !it.entry.mailbox.is_closed()).map(start));
+    let owed = server.broker.collect(|it| it.after.filter(|_| !it.entry.mailbox.is_closed()));
     server.node.log_cursor(&service, owed.into_iter().fold(readable, Position::min))
 }
 
@@ -93,7 +90,7 @@ async fn wait_for_room(server: &Server, delay: &mut Delay) {
 }
 
 /// Whether the mailboxes have no room for more.
-pub(crate) fn is_full(server: &Server) -> bool {
+fn is_full(server: &Server) -> bool {
     server.broker.backlog.bytes() > MAX_BACKLOG_BYTES
 }
 

@@ -33,8 +33,7 @@ const MOST_WAITING_MISSES: usize = 8192;
 /// One connection's subscription to one name.
 pub(crate) struct Listener {
     pub(crate) entry: Arc<Entry>,
-    /// It is owed the log's messages after this position, which is zero if the node was still
-    /// loading. With None it gets only Sentinel's news.
+    /// It is owed the log's messages after this position. With None it gets only Sentinel's news.
     pub(crate) after: Option<Position>,
 }
 

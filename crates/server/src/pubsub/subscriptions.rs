@@ -1,10 +1,9 @@
 //! One connection's subscriptions: `SUBSCRIBE`, `UNSUBSCRIBE` and their relatives.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
 
+use abreast_cluster::Service;
 use abreast_commands::{MAX_CHANNEL_BYTES, Subscription, is_sentinel_channel};
-use abreast_log::Position;
 use abreast_resp::Reply;
 use bytes::Bytes;
 
@@ -24,10 +23,6 @@ const MAX_PATTERNS: usize = 1 << 10;
 pub(crate) struct Subscriptions {
     names: [BTreeSet<Bytes>; 3],
     bytes: usize,
-    /// The position whose messages the last `UNSUBSCRIBE` or `PING` has waited for.
-    pub(crate) awaited: Position,
-    /// When that wait for the feed ended. Messages that are made later are not waited for.
-    pub(crate) awaited_until: Option<Instant>,
 }
 
 /// The memory of one subscription, here and in the broker. A compiled pattern is larger than its text.
@@ -42,11 +37,6 @@ impl Subscriptions {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.bytes == 0
-    }
-
-    /// Whether any of them gets messages from the log.
-    pub(crate) fn reads_log(&self) -> bool {
-        self.names.iter().flatten().any(|name| !is_sentinel_channel(name))
     }
 
     /// The memory that they take.
@@ -91,28 +81,36 @@ impl Subscriptions {
 }
 
 impl Client {
+    /// Whether its subscription to `name` gets messages from the log, and not only Sentinel's news.
+    pub(crate) fn reads_log_for(&self, name: &[u8]) -> bool {
+        self.port != Port::Sentinel && !is_sentinel_channel(name)
+    }
+
+    /// Whether any of its subscriptions does.
+    pub(crate) fn reads_log(&self) -> bool {
+        self.subscriptions.names.iter().flatten().any(|name| self.reads_log_for(name))
+    }
+
     /// Adds `names`, which are not [refused](Subscriptions::refusal), and confirms each with `word`.
+    /// If any [reads the log](Self::reads_log_for), the node must have a `service`.
     pub(crate) fn subscribe(
         &mut self,
         (kind, word): (Subscription, &str),
         names: &[&[u8]],
+        service: Option<&Service>,
         reply: &mut Reply<'_>,
     ) {
         for name in names.iter().map(|name| Bytes::copy_from_slice(name)) {
             if self.subscriptions.names[kind as usize].insert(name.clone()) {
                 self.subscriptions.bytes += subscription_bytes(kind, &name);
-                let reads_log = self.port != Port::Sentinel && !is_sentinel_channel(&name);
+                let service = service.filter(|_| self.reads_log_for(&name));
                 self.server.broker.add(kind, name.clone(), || Listener {
                     entry: self.entry.clone(),
-                    after: reads_log.then(|| self.readable()),
+                    after: service.map(|it| it.store.readable().position),
                 });
             }
             self.subscriptions.confirm(kind, word, Some(&name), reply);
         }
-    }
-
-    fn readable(&self) -> Position {
-        self.server.node.service().map_or(Position::ZERO, |it| it.store.readable().position)
     }
 
     /// Undoes [`Self::subscribe`]. No names means all of that kind.

@@ -117,6 +117,7 @@ impl Session {
             }
             ServerCommand::Wait => self.wait(&args[1..]),
             ServerCommand::Reset => {
+                self.await_last_messages(flags)?;
                 self.end_block();
                 self.client.reset();
                 self.reply_mode = ReplyMode::On;
@@ -127,10 +128,11 @@ impl Session {
                 self.subscribe((kind, command), &args[1..], flags.patience)
             }
             ServerCommand::Unsubscribe(kind) => {
+                self.await_last_messages(flags)?;
                 self.unsubscribe((kind, command), &args[1..], flags.patience)
             }
             ServerCommand::Ping if self.client.is_subscribed() => {
-                self.take_earlier_messages(flags.patience)?;
+                self.await_earlier_messages(flags)?;
                 self.answer_locally(command, request, args, flags)
             }
             ServerCommand::Tracking(TrackingCommand::Switch) => {
@@ -147,6 +149,7 @@ impl Session {
             ServerCommand::ReplConf => self.replconf(&args[1..]),
             ServerCommand::Sync => self.begin_sync(),
             ServerCommand::Quit => {
+                self.await_earlier_messages(flags)?;
                 self.client.entry.details.lock().has_quit = true;
                 self.ok().and(Err(Pause::Close))
             }

@@ -84,6 +84,9 @@ pub(crate) struct Session {
     parked: Option<Box<blocking::Parked>>,
     /// The position that an invalidation was found to wait for, in this visit.
     pub(crate) push_awaits: Option<Position>,
+    fence: Option<Box<subscribing::Fence>>,
+    /// When the last requests had come that gave up waiting for such a fence.
+    gave_up: Option<Moment>,
     backup: HeldBackup,
     sync: sync::SyncState,
     /// When the current request, an `AT` or a `WAIT`, gives up.
@@ -136,6 +139,8 @@ impl Session {
             prefixes: Prefixes::default(),
             parked: None,
             push_awaits: None,
+            fence: None,
+            gave_up: None,
             backup: HeldBackup::default(),
             sync: sync::SyncState::Unused,
             deadline: None,

@@ -1,19 +1,58 @@
 //! The beginning and the end of subscriptions.
+//!
+//! A subscriber is owed every message that is published after its `SUBSCRIBE` is confirmed, and is acknowledged
+//! before it sends `UNSUBSCRIBE`. So each of those waits until the node knows where in the log that is. If the
+//! node cannot find out, it closes the connection, which every client library takes for a gap.
 
 use std::time::{Duration, Instant};
 
+use abreast_cluster::{Moment, Service};
 use abreast_commands::{Command, Subscription};
+use abreast_log::Position;
 use abreast_store::IoMode;
 
 use super::pushes::needs_thread;
 use super::{Handled, QUICK_ARGS, Session};
-use crate::commands::sentinel::Port;
-use crate::exec::runner::{Pause, wait_or_refuse};
-use crate::pubsub::subscriptions::{Subscriptions, subscription_bytes};
-use crate::pubsub::{MAX_SUBSCRIBER_LAG, feed};
+use crate::errors;
+use crate::exec::runner::{Pause, RequestFlags, wait_or_refuse};
+use crate::pubsub::MAX_SUBSCRIBER_LAG;
+use crate::pubsub::subscriptions::subscription_bytes;
 
-/// How often a request that waits for earlier messages looks for them.
+/// How long a `SUBSCRIBE` waits for a node that is loading.
+const LOADING_WAIT: Duration = Duration::from_secs(3);
+/// How long the end of a subscription waits for its last messages to reach the mailbox.
+const LAST_MESSAGES_WAIT: Duration = Duration::from_secs(10);
+/// How often a request looks whether the node has caught up, and whether its feed has.
+const NODE_POLL: Duration = Duration::from_millis(5);
 const FEED_POLL: Duration = Duration::from_millis(1);
+const TOO_FAR_BEHIND: &str =
+    "MASTERDOWN this node is too far behind to deliver the messages that came before this request";
+
+/// Where the messages end that must come before a request's reply. Requests that came together share one.
+pub(super) struct Fence {
+    /// When the request had come, and where the connection had last written.
+    request: (Moment, Position),
+    position: Position,
+    /// When the feed was seen to have passed that.
+    passed: Option<Instant>,
+}
+
+/// What keeps those messages from the output.
+enum Obstacle {
+    Node,
+    Feed,
+    Client,
+}
+
+impl Obstacle {
+    fn pause(self) -> Pause {
+        match self {
+            Self::Node => Pause::Blocked(Some(Instant::now() + NODE_POLL)),
+            Self::Feed => Pause::Blocked(Some(Instant::now() + FEED_POLL)),
+            Self::Client => Pause::Output,
+        }
+    }
+}
 
 impl Session {
     pub(super) fn subscribe(
@@ -26,13 +65,17 @@ impl Session {
         if let Some(error) = self.client.subscriptions.refusal(kind, names) {
             return self.error(error);
         }
+        let service = self.client.server.node.service();
+        if service.is_none() && names.iter().any(|name| self.client.reads_log_for(name)) {
+            return self.wait_or_close(Obstacle::Node, LOADING_WAIT, errors::LOADING);
+        }
         // That is more than the subscriptions and their confirmations take together.
         let bytes = names.iter().map(|name| 2 * subscription_bytes(kind, name)).sum();
         if let Err(why) = self.grow_block(bytes) {
             return self.error(wait_or_refuse(&self.account, why)?);
         }
         let reply = &mut self.output.reply(self.client.protocol);
-        self.client.subscribe((kind, command.name), names, reply);
+        self.client.subscribe((kind, command.name), names, service.as_deref(), reply);
         Ok(())
     }
 
@@ -42,7 +85,6 @@ impl Session {
         names: &[&[u8]],
         io_mode: IoMode,
     ) -> Handled {
-        self.take_earlier_messages(io_mode)?;
         let count =
             if names.is_empty() { self.client.subscriptions.count(kind) } else { names.len() };
         needs_thread(count > QUICK_ARGS, io_mode)?;
@@ -55,43 +97,69 @@ impl Session {
         Ok(())
     }
 
-    /// On the primary, sends a subscriber the messages whose `PUBLISH` has been acknowledged, or was sent
-    /// on this connection. Otherwise its `UNSUBSCRIBE` would drop them, and its `PING` overtake them.
-    ///
-    /// It gives up if the feed or the client is far behind, since `UNSUBSCRIBE` is how a flood is ended.
-    pub(super) fn take_earlier_messages(&mut self, io_mode: IoMode) -> Handled {
-        let reads_log = self.client.subscriptions.reads_log() && self.client.port != Port::Sentinel;
-        let Some(service) = self.service.as_ref().filter(|_| reads_log && self.is_on_primary())
-        else {
-            return Ok(());
-        };
-        if let Some(own_write) = self.output.last_held() {
-            return Err(Pause::Position(own_write, None));
-        }
-        let (delivered, now) = (self.client.server.broker.delivered(), Instant::now());
-        let Subscriptions { awaited, awaited_until, .. } = &mut self.client.subscriptions;
-        // If an earlier request has given up, later ones do not wait until the feed has got that far.
-        if self.deadline.is_none() && delivered >= *awaited {
-            (*awaited, *awaited_until) = (service.store.readable().position, None);
-            self.deadline = Some(now + MAX_SUBSCRIBER_LAG);
-        }
-        if delivered < *awaited && self.deadline.is_some_and(|deadline| now < deadline) {
-            return Err(Pause::Blocked(Some(now + FEED_POLL)));
-        }
-        let until = *awaited_until.get_or_insert(now);
-        match self.take_mail(io_mode) {
-            Err(Pause::Output) if self.can_await_mail(until, now) => {
-                Err(Pause::Blocked(Some(now + FEED_POLL)))
-            }
-            Err(Pause::Output) => Ok(()),
-            handled => handled,
+    /// Holds a request that may end subscriptions until the earlier messages are in the output.
+    pub(super) fn await_last_messages(&mut self, flags: RequestFlags) -> Handled {
+        match self.find_obstacle(flags.arrival)? {
+            None => Ok(()),
+            // It waits for its client as any reply does.
+            Some(Obstacle::Client) => Err(Pause::Output),
+            Some(obstacle) => self.wait_or_close(obstacle, LAST_MESSAGES_WAIT, TOO_FAR_BEHIND),
         }
     }
 
-    /// Whether the mailbox still has a push from before `until`, and its client is not far behind.
-    fn can_await_mail(&self, until: Instant, now: Instant) -> bool {
-        let oldest = self.client.entry.mailbox.waiting_since();
-        oldest.is_some_and(|made| made <= until && now - made < MAX_SUBSCRIBER_LAG)
-            && !feed::is_full(&self.client.server)
+    /// The same for a request that loses nothing unnoticed if it overtakes them. So it soon gives up.
+    pub(super) fn await_earlier_messages(&mut self, flags: RequestFlags) -> Handled {
+        let is_stale = |it: &Service| it.may_read().is_err() && !it.expects_renewal();
+        let Some(obstacle) = self.find_obstacle(flags.arrival)? else { return Ok(()) };
+        if self.gave_up != Some(flags.arrival)
+            && !self.service.as_deref().is_none_or(is_stale)
+            && self.may_wait(MAX_SUBSCRIBER_LAG)
+        {
+            return Err(obstacle.pause());
+        }
+        self.gave_up = Some(flags.arrival);
+        Ok(())
+    }
+
+    /// None once the output has every message whose `PUBLISH` was acknowledged by `arrival`, or was sent
+    /// on this connection.
+    fn find_obstacle(&mut self, arrival: Moment) -> Result<Option<Obstacle>, Pause> {
+        if !self.client.reads_log() {
+            return Ok(None);
+        }
+        if let Some(own_write) = self.output.last_held() {
+            return Err(Pause::Position(own_write, None));
+        }
+        let (server, request) = (&self.client.server, (arrival, self.client.written));
+        let fence = match &mut self.fence {
+            Some(fence) if fence.request == request => fence,
+            outdated => {
+                let service = server.node.service();
+                let Some(service) = service.filter(|it| it.has_all_acknowledged_by(arrival)) else {
+                    return Ok(Some(Obstacle::Node));
+                };
+                let position = service.store.readable().position;
+                outdated.insert(Box::new(Fence { request, position, passed: None }))
+            }
+        };
+        if fence.passed.is_none() && server.broker.delivered() < fence.position {
+            return Ok(Some(Obstacle::Feed));
+        }
+        let passed = *fence.passed.get_or_insert_with(Instant::now);
+        Ok(self.client.entry.mailbox.has_message_from(passed).then_some(Obstacle::Client))
+    }
+
+    /// Whether the request has waited for less than `limit`.
+    fn may_wait(&mut self, limit: Duration) -> bool {
+        let now = Instant::now();
+        now < *self.deadline.get_or_insert(now + limit)
+    }
+
+    /// Has the request wait. After `limit` it gets `error`, and is the connection's last.
+    fn wait_or_close(&mut self, obstacle: Obstacle, limit: Duration, error: &str) -> Handled {
+        if self.may_wait(limit) {
+            return Err(obstacle.pause());
+        }
+        self.error(error).and(Err(Pause::Close))
     }
 }
