@@ -11,7 +11,7 @@ use crate::key_spec::KeySpec;
 use crate::key_usage::Counting;
 use crate::layout::{Hint, Key, stored_key};
 use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
-use crate::notifications::{note_misses, run_and_notify};
+use crate::notifications::{noting_misses, run_and_notify};
 use crate::request::{Args, keep_hash};
 use crate::server_command::{ScriptCommand, ServerCommand};
 use crate::{absent, key_usage};
@@ -302,13 +302,11 @@ impl Command {
         let catalog = view.catalog()?;
         let is_observed =
             catalog.notifications != 0 || (catalog.sole_writer.is_some() && is_others);
-        let outcome = match is_observed && view.is_writable() {
+        let run = |view: &mut dyn View| match is_observed && view.is_writable() {
             true => run_and_notify((self, handler), view, args, reply),
             false => handler(view, args, reply),
         };
-        if self.access == Access::Read && outcome.is_ok() {
-            note_misses(self, view, args)?;
-        }
+        let outcome = noting_misses(self, view, args, run);
         if !matches!(outcome, Err(Failure::Interrupted(_))) {
             view.save_counts()?;
         }

@@ -68,10 +68,10 @@ pub fn halve_frequencies() {
     }
 }
 
-/// Holds for this thread's lookups from now on.
+/// Holds for this thread's lookups from now on. Returns what held before.
 #[inline]
-pub(crate) fn count(counting: Counting) {
-    OWN.with(|own| own.counting.set(counting));
+pub(crate) fn count(counting: Counting) -> Counting {
+    OWN.with(|own| own.counting.replace(counting))
 }
 
 #[inline(always)]

@@ -14,6 +14,7 @@ use crate::failure::{Outcome, SYNTAX, WRONG_TYPE, error};
 use crate::key_spec::KeyPlaces;
 use crate::layout::{Entry, Head, Interval, Key, Kind, List, Map, Rows, Selection};
 use crate::limits::MAX_KEY_BYTES;
+use crate::notifications::note_miss;
 use crate::request::Args;
 
 /// The source, and the word after the last `STORE`.
@@ -80,16 +81,21 @@ impl<'a> Pattern<'a> {
         args.context().note_use(&key, false);
         match field {
             None => {
-                let entry = Entry::load(view, key)?;
-                if entry.exists() && entry.kind == Kind::String {
+                let entry = Entry::load(view, key.clone())?;
+                if !entry.exists() {
+                    note_miss(view, args, &key)?;
+                } else if entry.kind == Kind::String {
                     taken = Some(entry.read_string(view, 0..entry.string_len(), take)?);
                 }
             }
-            Some(field) if Head::load(view, key.clone())?.kind() == Some(Kind::Hash) => {
-                let hash = (key, Kind::Hash);
-                Map::look_up(view, hash, &[field], |value| taken = value.map(&mut take))?;
-            }
-            Some(_) => {}
+            Some(field) => match Head::load(view, key.clone())?.kind() {
+                Some(Kind::Hash) => {
+                    let hash = (key, Kind::Hash);
+                    Map::look_up(view, hash, &[field], |value| taken = value.map(&mut take))?;
+                }
+                Some(_) => {}
+                None => note_miss(view, args, &key)?,
+            },
         }
         taken.transpose()
     }

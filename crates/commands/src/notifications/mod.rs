@@ -15,7 +15,7 @@ use abreast_view::{Annotation, Database, HashedKey, Interrupted, Space, View};
 
 pub use self::classes::Classes;
 pub use self::misses::KeyMiss;
-pub(crate) use self::misses::note_misses;
+pub(crate) use self::misses::{note_miss, noting_misses};
 use self::observer::Observer;
 use crate::command::{Command, Handler};
 use crate::events::{MAX_CHANNEL_BYTES, Message, NOTIFIED};

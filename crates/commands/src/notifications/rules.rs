@@ -28,21 +28,24 @@ enum Rule {
     SetsWithDeadline,
 }
 
+/// Whether any of these options is among the words `from` a place on.
+pub(super) fn has_option(args: &Args, from: usize, options: &[&str]) -> bool {
+    let mut words = args[from..].iter().map(|word| keyword(word));
+    while let Some(word) = words.next() {
+        match &word[..] {
+            // The value to compare with may look like an option.
+            b"ifeq" | b"ifne" => _ = words.next(),
+            word if options.iter().any(|it| it.as_bytes() == word) => return true,
+            _ => {}
+        }
+    }
+    false
+}
+
 /// The rule of a command that treats all its keys alike.
 fn rule(name: &'static str, args: &Args) -> Option<Rule> {
     use Rule::{Edits, Replaces, SetsWithDeadline, Touches};
-    let has = |from: usize, options: &[&str]| {
-        let mut words = args[from..].iter().map(|word| keyword(word));
-        while let Some(word) = words.next() {
-            match &word[..] {
-                // The value to compare with may look like an option.
-                b"ifeq" | b"ifne" => _ = words.next(),
-                word if options.iter().any(|it| it.as_bytes() == word) => return true,
-                _ => {}
-            }
-        }
-        false
-    };
+    let has = |from, options| has_option(args, from, options);
     let (generic, string, list) = (Classes::GENERIC, Classes::STRING, Classes::LIST);
     let (set, hash, sorted, stream) =
         (Classes::SET, Classes::HASH, Classes::SORTED_SET, Classes::STREAM);

@@ -1,12 +1,13 @@
 //! Random requests get the same replies here as from a real `redis-server`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 
 use crate::common::{Local, Remote, Target, Value};
 use crate::newer_commands::for_redis_7;
 use abreast_commands::limits::{Sizes, sizes};
-use abreast_commands::{Access, Classes, Command, Notification};
+use abreast_commands::{Access, Classes, Command, KeyMiss, Message, Notification};
 use abreast_log::Event;
 use abreast_resp::Protocol;
 use abreast_test_redis::RedisServer;
@@ -219,10 +220,7 @@ fn compare(redis: &mut impl Target, us: &mut impl Target, args: &[&str]) -> Resu
     if name == "spop" {
         redis.call(&["copy", args.get(1).unwrap_or(&""), "backup"]);
     }
-    if name.starts_with("sort") {
-        // Redis's SORT trips over the `errno` of an earlier command. Parsing a score clears that.
-        redis.line("zadd absent xx 0.5 m");
-    }
+    prepare(redis, &name);
     let (ours, theirs) =
         (us.call_without_waiting(args), redis.call_without_waiting(&for_redis_7(args)));
     if name == "spop" && redis.line("exists backup") == "1" {
@@ -246,6 +244,13 @@ fn compare(redis: &mut impl Target, us: &mut impl Target, args: &[&str]) -> Resu
         Ok(())
     } else {
         Err(format!("{args:?}\n ours: {ours:?}\nRedis: {theirs:?}"))
+    }
+}
+
+/// Redis's `SORT` trips over the `errno` of an earlier command. Parsing a score clears that.
+fn prepare(redis: &mut impl Target, command: &str) {
+    if command.to_lowercase().starts_with("sort") {
+        redis.line("zadd absent xx 0.5 m");
     }
 }
 
@@ -399,6 +404,53 @@ fn keyspace_notifications_match() {
         }
     }
     assert!(failures.is_empty() && count > 10_000, "{}", failures.join("\n"));
+}
+
+#[test]
+fn commands_tell_of_the_same_misses() {
+    let mut redis = Redis::start();
+    let mut listener = Remote::new(redis.server.connect());
+    redis.client.line("config set notify-keyspace-events Em");
+    listener.line("psubscribe __key*");
+    let (mut ours, mut failures, mut count) = (Local::at_present(), BTreeMap::new(), 0);
+    ours.map.catalog.notifications = (Classes::KEYEVENT | Classes::KEY_MISS).bits();
+    for seed in 0..SEEDS {
+        let mut requests =
+            Requests { rng: StdRng::seed_from_u64(seed), shapes: shapes(), members: 6, clock: 0 };
+        assert_eq!(redis.client.line("flushall"), ours.line("flushall"));
+        for _ in 0..REQUESTS {
+            let args = requests.next();
+            let args: Vec<_> = args.iter().map(String::as_str).collect();
+            // Redis would pop other members, and has to be given other commands for those that it lacks.
+            if args[0].eq_ignore_ascii_case("spop") || for_redis_7(&args) != args {
+                continue;
+            }
+            prepare(&mut redis.client, args[0]);
+            let reply = ours.call_without_waiting(&args);
+            // `XREADGROUP` says the same of a missing group.
+            let lacks_key = reply.texts().concat().to_lowercase().contains("no such key")
+                && !args[0].eq_ignore_ascii_case("xreadgroup");
+            let is_refused = redis.client.call_without_waiting(&args).is_error() && !lacks_key;
+            let (mut heard, mut noted) = (BTreeSet::new(), BTreeSet::new());
+            let mut message = listener.call(&["ping"]).texts();
+            while message[0] != "pong" {
+                heard.insert(message[3].clone());
+                message = listener.receive().texts();
+            }
+            for miss in KeyMiss::take_all().unwrap_or_default() {
+                let note = |it: Message<'_>| _ = noted.insert(it.text.escape_ascii().to_string());
+                miss.notification().messages(note);
+            }
+            count += noted.len();
+            if heard != noted && !is_refused {
+                failures.insert(
+                    args[0].to_lowercase(),
+                    format!("{args:?}: ours {noted:?}, Redis's {heard:?}"),
+                );
+            }
+        }
+    }
+    assert!(failures.is_empty() && count > 1000, "{count}: {failures:#?}");
 }
 
 // Off by default, since it empties a cluster. It checks the server and the real store too, so run
