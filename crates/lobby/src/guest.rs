@@ -54,10 +54,12 @@ impl Session {
 }
 
 impl Guest {
-    pub(crate) async fn open(socket: Metered) -> io::Result<Self> {
-        Ok(Self(match socket.ticket.shared.tls.clone() {
-            None => Stream::Plain(socket),
-            Some(tls) => Stream::Tls(Box::new(Box::pin(tls.accept(socket)).await?)),
+    /// `session` is the TLS of one that has been admitted before.
+    pub(crate) async fn open(socket: Metered, session: Option<Session>) -> io::Result<Self> {
+        Ok(Self(match (session, socket.ticket.shared.tls.clone()) {
+            (None, None) => Stream::Plain(socket),
+            (None, Some(tls)) => Stream::Tls(Box::new(Box::pin(tls.accept(socket)).await?)),
+            (Some(tls), _) => Stream::Tls(Box::new(Box::pin(tls.resume(socket)).await?)),
         }))
     }
 

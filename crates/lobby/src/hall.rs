@@ -179,13 +179,33 @@ impl Hall {
         if self.admitted + self.seats.len() >= self.limits.places {
             self.evict(now, |_| 1)?;
         }
+        self.last_id += 1;
+        Some((self.last_id, self.show_to_seat(self.last_id, address, stage, now)))
+    }
+
+    /// Makes one that was admitted a guest again, in the place that it has.
+    pub(crate) fn take_back(
+        &mut self,
+        id: u64,
+        address: IpAddr,
+        now: Duration,
+    ) -> oneshot::Receiver<()> {
+        self.admitted -= 1;
+        self.show_to_seat(id, address, Stage::Answered, now)
+    }
+
+    fn show_to_seat(
+        &mut self,
+        id: u64,
+        address: IpAddr,
+        stage: Stage,
+        now: Duration,
+    ) -> oneshot::Receiver<()> {
         let (address, (stay, evicted)) = (origin(address), oneshot::channel());
         let is_known = self.known.iter().any(|known| known.contains(&address));
-        let bytes = SILENT_BYTES;
-        self.last_id += 1;
-        self.seat(self.last_id, Seat { address, is_known, stage, arrived: now, bytes, stay });
+        self.seat(id, Seat { address, is_known, stage, arrived: now, bytes: SILENT_BYTES, stay });
         self.keep_within_memory(now);
-        Some((self.last_id, evicted))
+        evicted
     }
 
     pub(crate) fn is_vouched_for(&self, id: u64) -> bool {

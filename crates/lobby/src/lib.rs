@@ -110,7 +110,14 @@ impl Lobby {
             return None;
         };
         let pass = Pass(Arc::new(Ticket { shared: Arc::clone(&self.shared), id }));
-        Some(Arrival { lobby: self, socket, pass, evicted })
+        Some(Arrival { lobby: self, socket, pass, evicted, is_new: true, session: None })
+    }
+
+    /// Makes a connection that has logged out a guest again, with all of a guest's limits.
+    pub fn take_back(&self, admitted: Admitted, from: SocketAddr) -> Arrival<'_> {
+        let (Admitted { socket, session, pass }, mut hall) = (admitted, self.shared.hall.lock());
+        let evicted = hall.take_back(pass.0.id, from.ip(), self.shared.opened.elapsed());
+        Arrival { lobby: self, socket, pass, evicted, is_new: false, session }
     }
 
     /// How many callers it has hung up on for want of room.
@@ -168,6 +175,9 @@ pub struct Arrival<'a> {
     pass: Pass,
     /// Fails if the guest is to go, and fires if it is admitted.
     evicted: oneshot::Receiver<()>,
+    /// Otherwise it has been taken back, with any TLS that it had.
+    is_new: bool,
+    session: Option<Session>,
 }
 
 impl Arrival<'_> {
@@ -182,14 +192,18 @@ impl Arrival<'_> {
     where
         F: Future<Output = io::Result<()>> + Send + 'static,
     {
-        let Self { lobby, socket, pass: Pass(ticket), evicted } = self;
+        let Self { lobby, socket, pass: Pass(ticket), evicted, is_new, session } = self;
         let visit = async move {
             let Ok(socket) = Metered::new(socket, Arc::clone(&ticket)) else { return };
             let work = pin!(async {
-                socket.first_word().await?;
+                if is_new {
+                    socket.first_word().await?;
+                }
                 // Boxed, so that the silent do not carry room for it.
-                in_turns(&ticket, || Box::pin(async { talk(Guest::open(socket).await?).await }))
-                    .await
+                in_turns(&ticket, || {
+                    Box::pin(async { talk(Guest::open(socket, session).await?).await })
+                })
+                .await
             });
             let patience = async {
                 let Shared { limits, hall, .. } = &*ticket.shared;

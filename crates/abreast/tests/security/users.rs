@@ -39,6 +39,20 @@ fn a_stranger_can_do_nothing_but_sign_in() {
 }
 
 #[test]
+fn a_client_that_has_logged_out_is_a_stranger_until_it_signs_in_again() {
+    let cluster = start_guarded(2, &[]);
+    let (mut client, long) = (stranger(&cluster), "x".repeat(300_000));
+    for _ in 0..3 {
+        assert_eq!(client.ask("AUTH rae sesame-r"), "OK");
+        assert!(client.ask(&format!("ECHO {long}")) == long);
+        assert_eq!(client.queue("RESET").queue_raw("*1\r\n$4\r\nPI").receive(), "RESET");
+        assert_eq!(client.queue_raw("NG\r\n").receive().code(), "NOAUTH");
+    }
+    client.queue_raw("*2\r\n$4\r\nECHO\r\n$300000\r\n");
+    assert!(client.read_to_end().unwrap().starts_with("-ERR Protocol error"));
+}
+
+#[test]
 fn only_an_administrator_redirects_invalidations_to_another_user() {
     let cluster = start_guarded(2, &[]);
     let (mut target, mut client) = (stranger(&cluster), stranger(&cluster));

@@ -147,6 +147,11 @@ impl Input {
         self.skip(1);
     }
 
+    /// The bytes of the requests that have yet to be answered.
+    pub(crate) fn unanswered(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+
     /// Goes past `count` requests, and returns their length.
     #[inline]
     pub(crate) fn skip(&mut self, count: usize) -> usize {

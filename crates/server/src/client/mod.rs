@@ -168,6 +168,12 @@ impl Client {
         self.settings = settings;
     }
 
+    /// Whether it has left the lobby, and has no user any more.
+    #[inline]
+    pub(crate) fn has_logged_out(&self) -> bool {
+        self.role.is_none() && self.pass.is_some()
+    }
+
     pub(crate) fn is_subscribed(&self) -> bool {
         !self.subscriptions.is_empty()
     }

@@ -61,7 +61,7 @@ fn admit(
         let Some(arrival) = lobby.receive(socket, address) else { return Ok(()) };
         let (client, worker) = (client(arrival.socket())?, worker.clone());
         let id = client.entry.id;
-        let task = arrival.greet(|guest| handshake::enter(guest, client, worker));
+        let task = arrival.greet(|guest| handshake::enter(guest, client, Vec::new(), worker));
         server.clients.attach_in_lobby(id, task);
         return Ok(());
     }

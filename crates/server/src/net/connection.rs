@@ -14,6 +14,7 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -28,10 +29,11 @@ use crate::client::memory::KEEP_BYTES;
 use crate::client::registry::Entry;
 use crate::commands::admin;
 use crate::exec::runner::{Pause, time_for_check};
-use crate::net::closing;
 use crate::net::commit_watch::CommitWatch;
+use crate::net::inbox::Inbox;
 use crate::net::state::State;
 use crate::net::stream::Stream;
+use crate::net::{closing, handshake};
 use crate::session::Session;
 use crate::stats::counters::Event;
 
@@ -95,7 +97,7 @@ enum Reading {
 /// The socket, and what is remembered of it from one visit to the next.
 struct Link {
     stream: Stream,
-    entry: std::sync::Arc<Entry>,
+    entry: Arc<Entry>,
     waker: Waker,
     reading: Reading,
     /// The client has closed its sending side, and all before that has been read.
@@ -116,6 +118,8 @@ struct Link {
     /// had stepped down.
     unread_since: Option<Instant>,
     deposed_since: Option<Instant>,
+    /// Since when it has been waiting to go back to the lobby, which it does once its replies have left.
+    logged_out_since: Option<Instant>,
     /// The readable position, and since when a reply has been held with it there.
     held_since: Option<(Position, Instant)>,
     tenure: EvictionTimer,
@@ -138,6 +142,7 @@ impl Connection {
             failure: None,
             unread_since: None,
             deposed_since: None,
+            logged_out_since: None,
             held_since: None,
             tenure: EvictionTimer::new(client.server.budget),
         };
@@ -259,9 +264,19 @@ impl Connection {
         Next::Round
     }
 
-    /// Ends it in good order, after [`Next::Close`].
-    pub(super) fn close(self) {
+    /// Ends it in good order, after [`Next::Close`]. If it has only logged out, it may come back to `worker`.
+    pub(super) fn close(self, worker: &Arc<Inbox>) {
         let Self { state: Some(state), link, .. } = self else { return };
+        if !link.closing {
+            let State { input, session: Session { mut client, met_primary, .. }, .. } = *state;
+            client.may_seek_primary |= met_primary;
+            return handshake::send_back(
+                link.stream,
+                client,
+                input.unanswered(),
+                Arc::clone(worker),
+            );
+        }
         let will_reconnect = link.is_deposed || state.session.has_lost_primary();
         if will_reconnect || !link.input_ended || !link.stream.is_plain() {
             closing::spawn(link.stream, state.session.client, will_reconnect);
@@ -343,13 +358,16 @@ impl Link {
         let Next::Wait(position, deadline) = self.await_pause(state, visit.now) else {
             return Ok(Next::Round);
         };
-        if self.closing && state.session.output.backlog() == 0 {
+        let has_logged_out = state.session.client.has_logged_out();
+        let is_done = self.closing || has_logged_out && matches!(state.pause, Pause::Input);
+        if is_done && state.session.output.backlog() == 0 {
             return Ok(Next::Close);
         }
         if visit.is_crowded {
             state.trim();
         }
         self.reading = match self.takes_no_input() {
+            false if has_logged_out => Reading::Nothing,
             // A request that waits still listens a little, so as to notice when the client goes.
             false if has_room || state.input.backlog() < FREE_BYTES => Reading::Requests,
             true if !self.input_ended => Reading::Discard,
@@ -364,6 +382,7 @@ impl Link {
             state.input.note_idle();
         }
         let leave_by = self.is_deposed.then(|| self.time_to_leave(visit.now)).transpose()?;
+        let leave_by = earlier(leave_by, self.time_to_log_in(has_logged_out, visit.now)?);
         let position = earlier(position, state.session.output.waiting_for());
         let position = earlier(position, state.session.push_awaits.take());
         if self.has_more_to_do(state, visit, position) {
@@ -455,6 +474,20 @@ impl Link {
             return Duration::ZERO;
         }
         now - *self.unread_since.get_or_insert(now)
+    }
+
+    /// When a connection that `has_logged_out` fails, unless it has left for the lobby by then.
+    #[inline]
+    fn time_to_log_in(
+        &mut self,
+        has_logged_out: bool,
+        now: Instant,
+    ) -> io::Result<Option<Instant>> {
+        self.logged_out_since = has_logged_out.then(|| self.logged_out_since.unwrap_or(now));
+        match self.logged_out_since.map(|since| since + handshake::PATIENCE) {
+            Some(until) if until <= now => Err(io::ErrorKind::TimedOut.into()),
+            until => Ok(until),
+        }
     }
 
     /// When a connection whose primary has stepped down fails, unless its client takes a reply first.

@@ -3,6 +3,7 @@
 //! Until it is through, a stranger is a guest of the [lobby](abreast_lobby), on the lobby's threads.
 //! It has no session, one small request and one reply at a time, and a few seconds in all. So the
 //! code that serves data is never reached without a password, and pays nothing for these limits.
+//! A connection that logs out becomes a guest again.
 
 use std::io;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ pub(super) const NO_ROOM: &[u8] = b"-ERR max number of clients reached\r\n";
 const STRANGER_LIMITS: Limits = Limits { max_request_bytes: 16 << 10, max_args: 16 };
 /// How many requests a stranger may make, and how long it may take.
 const MAX_REQUESTS: usize = 1000;
-const PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 /// Strangers share a sixteenth of `--memory` within these bounds, or a hundredth if that is more.
 /// The upper one holds 10,000 clients that are all in mid-handshake, as after a failover.
 const LOBBY_BYTES: (usize, usize) = (64 << 20, 128 << 20);
@@ -51,13 +52,30 @@ pub(crate) fn lobby(options: &Options) -> io::Result<Option<Lobby>> {
     is_needed.then(|| Lobby::new("gate", limits, options.tls.clone())).transpose()
 }
 
-/// Sends a guest on to `worker`, if it earns that.
+/// Sends a client that has logged out back to the lobby, with the `unanswered` beginning of a request.
+pub(super) fn send_back(stream: Stream, mut client: Client, unanswered: &[u8], worker: Arc<Inbox>) {
+    let (server, entry) = (Arc::clone(&client.server), Arc::clone(&client.entry));
+    let fits = unanswered.len() <= STRANGER_LIMITS.max_request_bytes;
+    let (Some(lobby), Some(pass)) = (&server.lobby, client.pass.take_if(|_| fits)) else {
+        return closing::spawn(stream, client, false);
+    };
+    let ((socket, session), unanswered) = (stream.into_parts(), unanswered.to_vec());
+    let arrival = lobby.take_back(Admitted { socket, session, pass }, entry.address);
+    let task = arrival.greet(|guest| enter(guest, client, unanswered, worker));
+    server.clients.attach(entry.id, task);
+}
+
+/// Sends a guest on to `worker`, if it earns that. Its input begins with `unanswered`.
 pub(super) async fn enter(
     mut guest: Guest,
     mut client: Client,
+    unanswered: Vec<u8>,
     worker: Arc<Inbox>,
 ) -> io::Result<()> {
     let mut input = Input::new(STRANGER_LIMITS);
+    if !unanswered.is_empty() {
+        input.buffer().extend(unanswered);
+    }
     if !sign_in(&mut client, &mut input, &mut guest).await? {
         drop(input);
         return Box::pin(closing::close(guest)).await;

@@ -215,6 +215,7 @@ impl Worker {
     /// Visits as many of the connections that are `due` as can share one prefetch.
     fn visit_group(&mut self, due: &mut impl Iterator<Item = usize>, now: Instant) {
         let Self { team, poll, watch, slots, period, .. } = self;
+        let inbox = &team.inboxes[self.number];
         let visit = Visit { watch, now, is_crowded: slots.all.len() > MANY_CONNECTIONS };
         let mut prefetch = watch.service().map(|service| service.store.prefetch());
         let mut group = ArrayVec::<_, MAX_GROUP>::new();
@@ -243,7 +244,7 @@ impl Worker {
         for (number, moves_to) in group {
             match (slots.all[number].connection.finish(&visit), moves_to) {
                 (Err(error), _) => slots.fail(number, poll, &error),
-                (Ok(Next::Close), _) => slots.remove(number, poll).close(),
+                (Ok(Next::Close), _) => slots.remove(number, poll).close(inbox),
                 (Ok(_), Some(to)) => {
                     team.server.connection_moves.fetch_add(1, Relaxed);
                     team.inboxes[to].hand_over(slots.remove(number, poll));
