@@ -51,4 +51,4 @@ Only the pusher's thread can hold the reply meanwhile. A script repeated the cha
 | an idle expiry sweep leaves a report alone for one pause | 1,572 of 16,986 |
 | and a waiter that another thread has served takes no report (`0326f485`) | 1 of 11,563 |
 
-The sweep was the first guess, from 5 of 6,023 on four cores, and it was not the main cause. It still passes on any report that nobody has taken. Other clients' commands can still take one, so the manual says "usually".
+The sweep was the first guess, from 5 of 6,023 on four cores, and it was not the main cause. It still passes on any report that nobody has taken. Other clients' commands can still take one, so the manual said "usually". [A later change](a-turn-for-all-keys.md) ended that.

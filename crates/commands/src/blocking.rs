@@ -13,8 +13,8 @@ pub enum Attempt {
     Only,
     /// It has just arrived.
     First,
-    /// It has waited, and the key at this place among its words has been written.
-    Ready(u32),
+    /// It has waited, with this place in the order of arrival, and one of its keys has been written.
+    Again(u64),
 }
 
 /// What a blocking command asks for when it has nothing to give yet. The writes of its first
@@ -26,6 +26,9 @@ pub struct Wait {
     /// Waiters on one key that have the same label compete for the same items, and are served one at a
     /// time in order of arrival. With None it takes nothing, so every write wakes it.
     pub label: Option<Vec<u8>>,
+    /// The place of a key that has an item, which earlier waiters must be offered first. If they leave
+    /// it, it is this one's, so the keys that follow do not count yet.
+    pub behind: Option<usize>,
     /// The place of a key that it does not wait for, since it would only write there.
     pub destination: Option<usize>,
     /// Places among its words, and what later attempts are to find there.
@@ -35,7 +38,7 @@ pub struct Wait {
 impl Wait {
     /// A wait that takes nothing away from others.
     pub fn new(timeout: Option<Duration>) -> Self {
-        Self { timeout, label: None, destination: None, new_words: Vec::new() }
+        Self { timeout, label: None, behind: None, destination: None, new_words: Vec::new() }
     }
 
     /// Sets its [`label`](Self::label).

@@ -38,8 +38,9 @@ pub trait Audience: std::fmt::Debug + Sync {
     /// How many subscriptions `message` is for. Trying the patterns counts as the request's work.
     fn receivers(&self, message: Message<'_>) -> Result<usize, OverBudget>;
 
-    /// Whether a blocked command with this [label](crate::Wait::label) waits for `key`.
-    fn waits_for(&self, key: HashedKey<'_>, label: &[u8]) -> bool;
+    /// Whether a blocked command with this [label](crate::Wait::label) waits for `key`, and came before
+    /// the one that is running in `context`.
+    fn waits_ahead(&self, context: &crate::Context, key: HashedKey<'_>, label: &[u8]) -> bool;
 
     /// A [tracked](crate::Tracked) client's command is about to use `key`.
     fn note_use(&self, client: Author, name: &[u8], key: HashedKey<'_>, writes: bool);

@@ -159,20 +159,17 @@ pub fn kept_hashes<'a>(
 
 /// For blocking commands.
 impl Args<'_> {
-    /// The place of the key whose write has led to this attempt. The handler must look at no other
-    /// source. None unless it has waited.
-    pub fn ready_key(&self) -> Option<usize> {
-        match self.context().attempt {
-            Attempt::Ready(place) => Some(place as usize),
-            Attempt::Only | Attempt::First => None,
-        }
+    /// Whether this attempt follows a wait. It must then take from the first of its keys that has an item.
+    pub fn has_waited(&self) -> bool {
+        matches!(self.context().attempt, Attempt::Again(_))
     }
 
-    /// Whether this command has just arrived, and earlier ones with this `label` are waiting for the key
-    /// at `place`. It must then take nothing from that key, and wait behind them.
+    /// Whether this command may wait, and earlier ones with this `label` are waiting for the key at
+    /// `place`. It must then take nothing from that key, and wait [behind](crate::Wait::behind) them.
     pub fn others_wait(&self, place: usize, label: &[u8]) -> bool {
-        let audience = self.context().audience.filter(|_| self.context().attempt == Attempt::First);
-        audience.is_some_and(|audience| audience.waits_for(self.key(place).hashed(), label))
+        let context = self.context();
+        let audience = context.audience.filter(|_| context.attempt != Attempt::Only);
+        audience.is_some_and(|it| it.waits_ahead(context, self.key(place).hashed(), label))
     }
 }
 

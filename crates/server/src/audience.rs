@@ -1,7 +1,7 @@
 //! What a command's handler can ask about the node's clients.
 
 use abreast_budget::OverBudget;
-use abreast_commands::{Audience, Message};
+use abreast_commands::{Audience, Context, Message};
 use abreast_view::{Author, HashedKey};
 
 use crate::blocking::Blocked;
@@ -19,8 +19,8 @@ impl Audience for NodeAudience {
         self.broker.receivers(message)
     }
 
-    fn waits_for(&self, key: HashedKey<'_>, label: &[u8]) -> bool {
-        self.blocked.lock().must_defer(key.into(), label)
+    fn waits_ahead(&self, context: &Context, key: HashedKey<'_>, label: &[u8]) -> bool {
+        self.blocked.lock().must_defer(context, key.into(), label)
     }
 
     fn note_use(&self, client: Author, name: &[u8], key: HashedKey<'_>, writes: bool) {

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::net::Shutdown;
+use std::time::Instant;
 
 use crate::common::{Cluster, Connection, Value, wait_until};
 use crate::{after, noise, write};
@@ -59,6 +60,78 @@ fn of_keys_that_are_filled_together_a_waiter_gets_the_one_that_it_named_first() 
     let mut waiters = blocked(&cluster, ["BLPOP high low 0"; 3]);
     cluster.connect_primary().pipeline(&["MULTI", "RPUSH low c d", "RPUSH high a b", "EXEC"]);
     assert_eq!(waiters.each_mut().map(|it| it.receive()), ["[high a]", "[high b]", "[low c]"]);
+}
+
+#[test]
+fn a_waiter_gets_its_first_key_even_from_behind_another_waiter() {
+    let cluster = Cluster::start(2);
+    let mut writer = cluster.connect_primary();
+    let read = "XREADGROUP GROUP g c COUNT 1 BLOCK 0 STREAMS";
+    for (first, second, add) in [
+        ("BLPOP high 0", "BLPOP high low 0", "RPUSH key item"),
+        ("BZPOPMIN high 0", "BZMPOP 0 2 high low MIN", "ZADD key 1 item"),
+        (&format!("{read} high >"), &format!("{read} high low > >"), "XADD key * f item"),
+        // This one is too long for the writer's thread, which goes on to the second.
+        (&format!("BLPOP high {}0", "other ".repeat(600)), "BLPOP high low 0", "RPUSH key item"),
+    ] {
+        for key in ["high", "low"].iter().filter(|_| first.starts_with(read)) {
+            writer.ask(&format!("XGROUP CREATE {key} g $ MKSTREAM"));
+        }
+        let mut waiters = blocked(&cluster, [first, second]);
+        let [a, b, c] = [("low", "a"), ("high", "b"), ("high", "c")]
+            .map(|(key, item)| add.replace("key", key).replace("item", item));
+        writer.pipeline(&["MULTI", &a, &b, &c, "EXEC"]);
+        assert_eq!(
+            waiters.each_mut().map(|it| it.receive().to_string().contains("high")),
+            [true; 2],
+            "{add}"
+        );
+        writer.ask("DEL high low");
+    }
+}
+
+#[test]
+fn a_newcomer_waits_for_the_rest_of_its_first_key_however_short_its_timeout() {
+    let cluster = Cluster::start(2);
+    let [mut waiter] = blocked(&cluster, [&format!("BLPOP high {}0", "other ".repeat(600))]);
+    let requests = ["RPUSH low c", "RPUSH high a b", "BLPOP high low 0.001"];
+    let began = Instant::now();
+    let reply = cluster.connect_primary().pipeline(&requests).list()[2].clone();
+    assert!(reply == "[high b]" || reply == "nil" && began.elapsed().as_secs() >= 1, "{reply}");
+    assert_eq!(waiter.receive(), "[high a]");
+}
+
+#[test]
+fn a_group_that_is_named_like_a_type_has_its_own_queue() {
+    let cluster = Cluster::start(2);
+    let (_pops, mut writer) =
+        (blocked(&cluster, ["BLPOP q 0", "BZPOPMIN q 0"]), cluster.connect_primary());
+    for (group, id) in [("list", "1-0"), ("zset", "2-0")] {
+        let mut reader = cluster.connect_primary();
+        reader.ask(&format!("XGROUP CREATE q {group} $ MKSTREAM"));
+        reader.queue(&format!("XREADGROUP GROUP {group} c BLOCK 0 STREAMS q >")).flush().unwrap();
+        wait_for_blocked(&mut writer, 3);
+        writer.ask(&format!("XADD q {id} f v"));
+        assert_eq!(reader.receive(), format!("[[q [[{id} [f v]]]]]"));
+    }
+}
+
+/// With a turn for each of its keys, the flushes would keep it from ever reaching the last.
+#[test]
+fn a_waiter_for_thousands_of_keys_is_served_among_flushes() {
+    let cluster = Cluster::start(2);
+    let keys = Vec::from_iter((0..4000).map(|nth| format!("q{nth}"))).join(" ");
+    let [mut waiter] = blocked(&cluster, [&format!("BLPOP {keys} 0")]);
+    let (mut writer, mut flusher) = (cluster.connect_primary(), cluster.connect_primary());
+    let mut flush = || flusher.pipeline(&["SELECT 9", "SET k v", "FLUSHDB"]);
+    writer.ask("SET kept v");
+    flush();
+    writer.ask("RPUSH q3999 job");
+    wait_until("it is served", || {
+        flush();
+        writer.ask("LLEN q3999") == "0"
+    });
+    assert_eq!(waiter.receive(), "[q3999 job]");
 }
 
 #[test]

@@ -28,30 +28,32 @@ fn wait(view: &dyn View, kind: Kind, timeout: &[u8]) -> Outcome<Wait> {
     Ok(Wait::new(timeout).taking(kind.name().as_bytes()))
 }
 
-/// The first of the keys at `places` that this attempt may pop from.
+/// The first of the keys at `places` that has an item. It waits if there is none, or others come first there.
 fn source<'a>(
     view: &mut dyn View,
     args: &Args<'a>,
     places: Range<usize>,
     kind: Kind,
-) -> Outcome<Option<Key<'a>>> {
-    for place in args.ready_key().map_or(places, |ready| ready..ready + 1) {
+    wait: Wait,
+) -> Outcome<Key<'a>> {
+    for place in places {
         match Head::load(view, args.key(place))?.kind() {
-            Some(found) if found == kind && !args.others_wait(place, kind.name().as_bytes()) => {
-                return Ok(Some(args.key(place)));
+            Some(found) if found == kind && args.others_wait(place, kind.name().as_bytes()) => {
+                return Err(Wait { behind: Some(place), ..wait }.into());
             }
+            Some(found) if found == kind => return Ok(args.key(place)),
             // A command that is already waiting goes on until the key has the right type.
-            Some(found) if found != kind && args.ready_key().is_none() => return Err(WRONG_TYPE),
+            Some(_) if !args.has_waited() => return Err(WRONG_TYPE),
             _ => {}
         }
     }
-    Ok(None)
+    Err(wait.into())
 }
 
-/// The same for a command whose words are keys and then a timeout. It waits if there is none.
+/// The same for a command whose words are keys and then a timeout.
 fn source_or_wait<'a>(view: &mut dyn View, args: &Args<'a>, kind: Kind) -> Outcome<Key<'a>> {
     let wait = wait(view, kind, args[args.len() - 1])?;
-    Ok(source(view, args, 1..args.len() - 1, kind)?.ok_or(wait)?)
+    source(view, args, 1..args.len() - 1, kind, wait)
 }
 
 /// For `BLMPOP` and `BZMPOP`: the key to pop from, the end and the count. It waits if there is no such key.
@@ -63,7 +65,7 @@ fn counted_source<'a>(
 ) -> Outcome<(Key<'a>, Direction, usize)> {
     let (keys, end, count) = multi_pop(&args[1..], end)?;
     let wait = wait(view, kind, args[1])?;
-    Ok((source(view, args, keys.start + 1..keys.end + 1, kind)?.ok_or(wait)?, end, count))
+    Ok((source(view, args, keys.start + 1..keys.end + 1, kind, wait)?, end, count))
 }
 
 pub(crate) fn blpop(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
@@ -94,7 +96,7 @@ pub(crate) fn blmove(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
     words[3..].iter().try_for_each(|word| lists::end(word).map(drop))?;
     let wait = Wait { destination: Some(2), ..wait(view, Kind::List, timeout)? };
     if args.context().attempt != Attempt::Only {
-        source(view, args, 1..2, Kind::List)?.ok_or(wait)?;
+        source(view, args, 1..2, Kind::List, wait)?;
     }
     lists::lmove(view, &Args::new(words, args.context()), reply)
 }

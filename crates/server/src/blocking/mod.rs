@@ -22,7 +22,7 @@ use abreast_store::{IoMode, LockSet, Store, Versioned, Written};
 use abreast_view::Interrupted;
 use parking_lot::{Mutex, MutexGuard};
 
-pub(crate) use self::queues::{Next, Queues, Turn};
+pub(crate) use self::queues::{InVain, Next, Queues, Turn};
 use crate::client::memory::QUICK_LIMIT;
 use crate::client::registry::Entry;
 use crate::exec::jobs::Single;
@@ -133,8 +133,7 @@ pub(crate) enum Ending {
 /// What came of a turn.
 enum Attempted {
     Served(Served),
-    /// There was nothing for it at this position.
-    InVain(Position),
+    InVain(InVain),
     NeedsItsConnection,
 }
 
@@ -149,12 +148,11 @@ impl BlockedRequest {
         take(&BlockingJob(Single { command: self.command, args: Args::new(&words, &context) }))
     }
 
-    fn attempt(&self, server: &Server, place: u32) -> Attempted {
+    fn attempt(&self, server: &Server, attempt: Attempt) -> Attempted {
         let (mut account, mut bytes) = (Account::new(server.budget), Vec::new());
         let space = server.spaces.get(self.context.database);
         // This thread may still hold the tracked reads of its own client's request.
-        let context =
-            Context { attempt: Attempt::Ready(place), space, tracked: None, ..self.context };
+        let context = Context { attempt, space, tracked: None, ..self.context };
         let (outcome, writes) = account.track(QUICK_LIMIT, || {
             abreast_budget::limit_cpu(Some(QUICK_CPU));
             let reply = &mut Reply::new(&mut bytes, self.protocol);
@@ -172,7 +170,7 @@ impl BlockedRequest {
         });
         match outcome {
             Outcome::Read(position, wait) | Outcome::Tentative(position, wait) => match wait {
-                Some(_) => Attempted::InVain(position),
+                Some(wait) => Attempted::InVain(InVain { position, behind: wait.behind }),
                 None => {
                     let done = Done { position, writes };
                     Attempted::Served(Served { reply: bytes, done, _memory: account })
@@ -209,15 +207,15 @@ impl Blocked {
         while let Some((request, turn)) = queues.claim_next(attempts < MOST_ATTEMPTS) {
             attempts += request.words.len().div_ceil(WORDS_AN_ATTEMPT);
             let id = request.entry.id;
-            let attempt = || (request.attempt(server, turn.place), more());
-            let (attempted, written) = MutexGuard::unlocked(&mut queues, attempt);
+            let attempt = || (request.attempt(server, turn.attempt), more());
+            let (attempted, written) = Queues::unlocked(&mut queues, attempt);
             written.inspect(|written| queues.note(written));
             match attempted {
                 Attempted::Served(served) => {
                     last = Some(served.done.position);
                     queues.end_turn_served(id, served);
                 }
-                Attempted::InVain(position) => queues.end_turn(id, turn, position),
+                Attempted::InVain(found) => queues.end_turn(id, turn, found),
                 Attempted::NeedsItsConnection => queues.hand_over(id),
             }
         }

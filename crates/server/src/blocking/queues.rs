@@ -1,18 +1,21 @@
 //! Who waits for which key, and whose turn it is. No command runs here.
 //!
 //! A key has a queue for each group of waiters that compete for the same items. A queue is *due* if its
-//! key has been written since its first waiter last found nothing. That waiter then has a *turn*.
+//! key has been written since its first waiter last found nothing. That waiter then has a *turn*, in which it
+//! looks at all its keys in order. If it comes to an item that earlier waiters have yet to be offered, it
+//! stays *behind* them, and has no turn until they have had theirs. The earliest waiter is behind nobody.
 //!
-//! Invariant: the first waiter of each due queue is running, or has been woken, or its queue is in
-//! `due`. So whoever ends a turn or removes a waiter looks at all of that waiter's queues again.
+//! Invariant: the first waiter of each due queue is running, or has been woken, or is listed in
+//! `due` or in a queue's `held_up`. So whoever ends a turn or removes a waiter looks at all of that waiter's queues again.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use abreast_commands::{Args, Context, Key};
+use abreast_commands::{Args, Attempt, Context, Key};
 use abreast_log::Position;
 use abreast_store::{KeyId, Written};
-use abreast_view::Space;
+use abreast_view::{Database, Space};
+use parking_lot::MutexGuard;
 
 use super::{BlockedRequest, Ending, Served};
 
@@ -24,31 +27,56 @@ enum Group {
     Alone(u64),
 }
 
+/// Waiters' clients, by their tickets.
+type Line = BTreeMap<u64, u64>;
+
 #[derive(Default)]
 struct Queue {
-    /// By ticket: each waiter's client, and the place of the key among its words.
-    waiters: BTreeMap<u64, (u64, u32)>,
+    waiters: Line,
+    /// Those of them that would have a turn for another key, but are behind others here.
+    held_up: Line,
     written_at: Position,
     /// Where a waiter last found nothing.
     tried_at: Position,
 }
 
 impl Queue {
-    /// The client whose turn it is, if the queue is due.
-    fn turn(&self, key: KeyId) -> Option<(u64, Turn)> {
-        let &(id, place) =
-            self.waiters.values().next().filter(|_| self.written_at > self.tried_at)?;
-        Some((id, Turn { key, place, written_at: self.written_at }))
+    fn is_first(&self, ticket: u64) -> bool {
+        self.waiters.keys().next() == Some(&ticket)
+    }
+
+    fn is_due(&self) -> bool {
+        self.written_at > self.tried_at
+    }
+
+    /// The ticket and the client whose turn it is, if the queue is due.
+    fn next_up(&self) -> Option<(u64, u64)> {
+        self.waiters.first_key_value().filter(|_| self.is_due()).map(|(ticket, id)| (*ticket, *id))
+    }
+
+    /// Notes that its key may have had an item at `position`, and says whose turn it is.
+    fn note(&mut self, position: Position) -> Option<(u64, u64)> {
+        self.written_at = self.written_at.max(position);
+        self.next_up()
     }
 }
 
-/// A waiter's right to try one of its keys. Those behind it wait until the turn ends.
+/// A waiter's right to try its keys. Those behind it wait until the turn ends.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Turn {
-    key: KeyId,
-    pub(crate) place: u32,
+    pub(crate) attempt: Attempt,
     /// The attempt must see this position.
     pub(crate) written_at: Position,
+    /// How often the waiter had moved to another space.
+    moves: u64,
+}
+
+/// What an attempt that has to wait has found.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct InVain {
+    pub(crate) position: Position,
+    /// As [`Wait::behind`](abreast_commands::Wait::behind).
+    pub(crate) behind: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,11 +96,21 @@ struct Waiter {
     ticket: u64,
     group: Group,
     space: Space,
-    /// Those whose queues it is in.
-    keys: Vec<KeyId>,
+    moves: u64,
+    /// Those whose queues it is in, in order, each with its first place among the words.
+    keys: Vec<(KeyId, usize)>,
+    /// One of them that had an item for earlier waiters, and where.
+    behind: Option<(KeyId, Position)>,
     state: State,
     /// Unless it is running, a waiter that has this is in no queue.
     ending: Option<Ending>,
+}
+
+impl Waiter {
+    fn stay_behind(&mut self, found: InVain) {
+        let key = found.behind.and_then(|place| self.keys.iter().find(|it| it.1 == place));
+        self.behind = key.map(|(key, _)| (*key, found.position));
+    }
 }
 
 /// What a blocked connection is to do.
@@ -89,21 +127,21 @@ pub(crate) struct Queues {
     /// By their clients' ids.
     waiters: HashMap<u64, Waiter>,
     by_key: HashMap<KeyId, BTreeMap<Group, Queue>>,
-    /// Queues that may be due.
-    due: VecDeque<(KeyId, Group)>,
+    /// How many waiters of each database are in the queues of each space.
+    homes: HashMap<(Database, Space), usize>,
+    /// Waiters that may have a turn. Whoever adds one sees to it, and leaves none here for another thread.
+    due: Line,
     last_ticket: u64,
-    /// How often a newcomer has been told to leave a key to those before it.
-    pub(crate) deferrals: u64,
 }
 
 impl BlockedRequest {
     /// Shows `visit` the place of each key that it waits for, and that key in `space`.
-    pub(crate) fn awaited_keys(&self, space: Space, mut visit: impl FnMut(u32, &Key<'_>)) {
+    pub(crate) fn awaited_keys(&self, space: Space, mut visit: impl FnMut(usize, &Key<'_>)) {
         let words = Vec::from_iter(self.words.iter().map(Vec::as_slice));
         let context = Context { space, ..self.context };
         self.command.key_names(&Args::new(&words, &context), |place, name| {
             if Some(place) != self.wait.destination {
-                visit(place as u32, &Key::new(name, &context));
+                visit(place, &Key::new(name, &context));
             }
         });
     }
@@ -122,24 +160,28 @@ impl Queues {
         self.by_key.len()
     }
 
-    /// Whether a newcomer with this `label` must leave `key` to others.
-    pub(crate) fn must_defer(&mut self, key: KeyId, label: &[u8]) -> bool {
-        let queues = self.by_key.get(&key);
-        let defers = queues.is_some_and(|it| it.contains_key(&Group::Labelled(label.into())));
-        self.deferrals += u64::from(defers);
-        defers
+    /// Whether the command that is running in `context`, with this `label`, must leave `key` to others.
+    pub(crate) fn must_defer(&mut self, context: &Context, key: KeyId, label: &[u8]) -> bool {
+        self.catch_up(context.database, context.space);
+        let ticket = if let Attempt::Again(ticket) = context.attempt { ticket } else { u64::MAX };
+        let queue = self.by_key.get(&key).and_then(|it| it.get(&Group::Labelled(label.into())));
+        queue.is_some_and(|queue| queue.waiters.range(..ticket).next().is_some())
     }
 
-    /// Puts `request` at the end of its keys' queues.
-    pub(crate) fn add(&mut self, request: Arc<BlockedRequest>, space: Space) {
+    /// Puts `request` at the end of its keys' queues. It has found nothing at `position`. If it is behind
+    /// others, that key must then be [noted](Self::note).
+    pub(crate) fn add(&mut self, request: Arc<BlockedRequest>, space: Space, position: Position) {
+        self.catch_up(request.context.database, space);
         self.last_ticket += 1;
         let (id, ticket, label) =
             (request.entry.id, self.last_ticket, request.wait.label.as_deref());
         let group = label.map_or(Group::Alone(ticket), |label| Group::Labelled(label.into()));
-        let (keys, state) = (Vec::new(), State::Parked);
-        self.waiters
-            .insert(id, Waiter { request, ticket, group, space, keys, state, ending: None });
+        let (found, state) = (InVain { position, behind: request.wait.behind }, State::Parked);
+        let (moves, keys, behind, ending) = Default::default();
+        let waiter = Waiter { request, ticket, group, space, moves, keys, behind, state, ending };
+        self.waiters.insert(id, waiter);
         self.join_queues(id);
+        self.waiters.entry(id).and_modify(|waiter| waiter.stay_behind(found));
     }
 
     /// Forgets a client's command, whatever state that is in.
@@ -154,25 +196,33 @@ impl Queues {
         else {
             return;
         };
+        *self.homes.entry((request.context.database, *space)).or_default() += 1;
         request.awaited_keys(*space, |place, key| {
             let key = KeyId::from(key.hashed());
             let queue = self.by_key.entry(key).or_default().entry(group.clone()).or_default();
-            queue.waiters.entry(*ticket).or_insert_with(|| {
+            if queue.waiters.insert(*ticket, id).is_none() {
                 request.service.store.awaited().add(key);
-                keys.push(key);
-                (id, place)
-            });
+                keys.push((key, place));
+            }
         });
     }
 
     fn leave_queues(&mut self, id: u64) {
-        let Some(waiter) = self.waiters.get_mut(&id) else { return };
-        for key in waiter.keys.drain(..) {
+        let Some(waiter) = self.waiters.get_mut(&id).filter(|it| !it.keys.is_empty()) else {
+            return;
+        };
+        let home = (waiter.request.context.database, waiter.space);
+        if *self.homes.entry(home).and_modify(|count| *count -= 1).or_default() == 0 {
+            self.homes.remove(&home);
+        }
+        waiter.behind = None;
+        for (key, _) in waiter.keys.drain(..) {
             waiter.request.service.store.awaited().remove(key);
             let queues = self.by_key.get_mut(&key).expect("it waits for the key");
             let queue = queues.get_mut(&waiter.group).expect("it is in the queue");
             queue.waiters.remove(&waiter.ticket);
-            self.due.extend(queue.turn(key).map(|_| (key, waiter.group.clone())));
+            queue.held_up.remove(&waiter.ticket);
+            self.due.extend(queue.next_up());
             if queue.waiters.is_empty() {
                 queues.remove(&waiter.group);
             }
@@ -184,47 +234,72 @@ impl Queues {
 
     /// Makes the queues of the `written` keys due. [`Self::claim_next`] must follow, until it finds none.
     pub(super) fn note(&mut self, written: &Written) {
-        let mut all = Vec::new();
         if let Some(position) = written.everything {
             self.follow_databases();
-            all.extend(self.by_key.keys().map(|key| (*key, position)));
+            let queues = self.by_key.values_mut().flat_map(BTreeMap::values_mut);
+            self.due.extend(queues.filter_map(|queue| queue.note(position)));
         }
-        for &(key, position) in written.keys.iter().chain(&all) {
-            for (group, queue) in self.by_key.get_mut(&key).into_iter().flatten() {
-                let was_due = queue.turn(key).is_some();
-                queue.written_at = queue.written_at.max(position);
-                self.due.extend((!was_due).then(|| (key, group.clone())));
-            }
+        for &(key, position) in &written.keys {
+            let queues = self.by_key.get_mut(&key).into_iter().flat_map(BTreeMap::values_mut);
+            self.due.extend(queues.filter_map(|queue| queue.note(position)));
+        }
+    }
+
+    /// A command has found `database` in `space`. If that is by a swap or a flush that has yet to be noted,
+    /// the waiters move first, or it would overtake them.
+    fn catch_up(&mut self, database: Database, space: Space) {
+        if self.homes.keys().any(|home| (home.0 == database) != (home.1 == space)) {
+            self.follow_databases();
+            self.wake_due();
         }
     }
 
     /// Moves each waiter to the space that its database has now. It keeps its ticket.
     fn follow_databases(&mut self) {
-        let mut moved = Vec::new();
-        for (id, waiter) in self.waiters.iter_mut().filter(|(_, waiter)| !waiter.keys.is_empty()) {
-            let space = waiter.request.newest_space();
-            moved.extend((std::mem::replace(&mut waiter.space, space) != space).then_some(*id));
+        // One look for each database, so that another swap cannot part its waiters.
+        let (mut spaces, mut moved) = (HashMap::new(), Vec::new());
+        for (id, waiter) in self.waiters.iter().filter(|(_, waiter)| !waiter.keys.is_empty()) {
+            let Waiter { request, space, .. } = waiter;
+            let place = (Arc::as_ptr(&request.service.store), request.context.database);
+            let newest = *spaces.entry(place).or_insert_with(|| request.newest_space());
+            moved.extend((newest != *space).then_some((*id, newest)));
         }
-        moved.iter().for_each(|id| self.leave_queues(*id));
-        moved.iter().for_each(|id| self.join_queues(*id));
+        moved.iter().for_each(|(id, _)| self.leave_queues(*id));
+        for (id, space) in moved {
+            self.waiters.entry(id).and_modify(|it| (it.space, it.moves) = (space, it.moves + 1));
+            self.join_queues(id);
+        }
     }
 
-    fn turn_in(&self, key: KeyId, group: &Group) -> Option<(u64, Turn)> {
-        self.by_key.get(&key)?.get(group)?.turn(key)
+    fn queues_of<'a>(&'a self, waiter: &'a Waiter) -> impl Iterator<Item = &'a Queue> {
+        waiter.keys.iter().map(|(key, _)| &self.by_key[key][&waiter.group])
     }
 
-    /// A waiter's next turn. Of several keys, it gets the one that it has named first.
-    fn turn_of(&self, id: u64) -> Option<Turn> {
-        let waiter = &self.waiters[&id];
-        let mut turns = waiter.keys.iter().filter_map(|key| self.turn_in(*key, &waiter.group));
-        turns.find_map(|(first, turn)| (first == id).then_some(turn))
+    /// Whether one of a client's keys has been written, and it is not yet known whether it gets anything.
+    pub(crate) fn may_soon_serve(&self, id: u64) -> bool {
+        self.waiters.get(&id).is_some_and(|waiter| self.queues_of(waiter).any(Queue::is_due))
+    }
+
+    /// A waiter's next turn. If it is only held up, it is listed for when that may have ended.
+    fn turn_of(&mut self, id: u64) -> Option<Turn> {
+        let waiter @ &Waiter { ticket, moves, .. } = self.waiters.get(&id)?;
+        let own = self.queues_of(waiter).filter(|queue| queue.is_due() && queue.is_first(ticket));
+        let written_at = own.map(|queue| queue.written_at).max()?;
+        if let Some((key, position)) = waiter.behind {
+            let queue = self.by_key.get_mut(&key)?.get_mut(&waiter.group)?;
+            if queue.tried_at < position && !queue.is_first(ticket) {
+                queue.held_up.insert(ticket, id);
+                return None;
+            }
+        }
+        Some(Turn { attempt: Attempt::Again(ticket), written_at, moves })
     }
 
     /// Starts the next turn that the caller can run for its client, if it `may_run` any. It wakes the
     /// connections of the others.
     pub(super) fn claim_next(&mut self, may_run: bool) -> Option<(Arc<BlockedRequest>, Turn)> {
-        while let Some((key, group)) = self.due.pop_front() {
-            let Some((id, _)) = self.turn_in(key, &group) else { continue };
+        while let Some((_, id)) = self.due.pop_first() {
+            let Some(turn) = self.turn_of(id) else { continue };
             let Waiter { request, state, .. } =
                 self.waiters.get_mut(&id).expect("it is in a queue");
             match state {
@@ -232,7 +307,7 @@ impl Queues {
                     if may_run && !request.is_large && !request.entry.mailbox.is_closed() =>
                 {
                     *state = State::Running { wake_after: false };
-                    return Some(Arc::clone(request)).zip(self.turn_of(id));
+                    return Some((Arc::clone(request), turn));
                 }
                 State::Parked => request.entry.mailbox.wake(),
                 State::HandedOver | State::Running { .. } => {}
@@ -241,18 +316,38 @@ impl Queues {
         None
     }
 
+    /// Does `work` without the lock, and keeps the turns that the caller has yet to claim from other threads.
+    /// Only the thread that answers a write can hold its reply until they have been taken.
+    pub(super) fn unlocked<T>(queues: &mut MutexGuard<'_, Self>, work: impl FnOnce() -> T) -> T {
+        let mut due = std::mem::take(&mut queues.due);
+        let result = MutexGuard::unlocked(queues, work);
+        queues.due.append(&mut due);
+        result
+    }
+
     /// Leaves every turn to its own connection.
     pub(crate) fn wake_due(&mut self) {
         self.claim_next(false);
     }
 
-    /// Ends a `turn` that found nothing at `position`.
-    pub(crate) fn end_turn(&mut self, id: u64, turn: Turn, position: Position) {
-        let group = self.waiters.get(&id).map(|waiter| &waiter.group);
-        if let Some(queue) = group.and_then(|group| self.by_key.get_mut(&turn.key)?.get_mut(group))
-        {
-            // A later write may be a swap, after which the waiter has looked at another key than this.
-            queue.tried_at = queue.tried_at.max(position.min(turn.written_at));
+    /// Ends a `turn` that has not served its waiter.
+    pub(crate) fn end_turn(&mut self, id: u64, turn: Turn, found: InVain) {
+        // If it has moved meanwhile, the writes to its new keys may not all have been reported.
+        if let Some(waiter) = self.waiters.get_mut(&id).filter(|it| it.moves == turn.moves) {
+            waiter.stay_behind(found);
+            for (key, place) in &waiter.keys {
+                let queues = self.by_key.get_mut(key).expect("it waits for the key");
+                let queue = queues.get_mut(&waiter.group).expect("it is in the queue");
+                if found.behind == Some(*place) {
+                    self.due.extend(queue.note(found.position));
+                    break;
+                }
+                if queue.is_first(waiter.ticket) {
+                    // A later write may be a swap, after which the waiter has looked at other keys than these.
+                    queue.tried_at = queue.tried_at.max(found.position.min(turn.written_at));
+                    self.due.extend(std::mem::take(&mut queue.held_up));
+                }
+            }
         }
         self.stop_running(id, State::Parked);
     }
@@ -278,7 +373,7 @@ impl Queues {
         }
         match waiter.ending {
             Some(_) => self.leave_queues(id),
-            None => self.due.extend(waiter.keys.iter().map(|key| (*key, waiter.group.clone()))),
+            None => _ = self.due.insert(waiter.ticket, id),
         }
     }
 

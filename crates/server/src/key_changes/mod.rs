@@ -18,14 +18,23 @@ pub(crate) fn pass_on(server: &Server, service: &Service) -> Option<Position> {
     act_on(server, service, service.store.awaited().take_written()?)
 }
 
-/// The same, starting with `written`. Blocked commands that are served write more, and their clients too
-/// must have their invalidations before their replies.
-pub(crate) fn act_on(server: &Server, service: &Service, written: Written) -> Option<Position> {
+/// The same, starting with `written`.
+fn act_on(server: &Server, service: &Service, written: Written) -> Option<Position> {
+    server.tracking.table.lock().note(server, &written);
+    serve_waiters(server, service, &written)
+}
+
+/// The same for blocked commands alone. Those that are served write more, and their clients too must have
+/// their invalidations before their replies.
+pub(crate) fn serve_waiters(
+    server: &Server,
+    service: &Service,
+    written: &Written,
+) -> Option<Position> {
     let _reports = OwnReports::keep();
     let invalidate = |written: &Written| server.tracking.table.lock().note(server, written);
-    invalidate(&written);
     let more = || service.store.awaited().take_written().inspect(invalidate);
-    server.blocked.serve(server, &written, more)
+    server.blocked.serve(server, written, more)
 }
 
 /// The last write that a request on this node could be made to see.

@@ -11,7 +11,7 @@ use abreast_store::{KeyId, Written};
 
 use super::dispatch::load_of;
 use super::{Handled, MAX_WAIT, Session};
-use crate::blocking::{BlockedRequest, BlockingJob, Ending, Next, TimedOut, Turn};
+use crate::blocking::{BlockedRequest, BlockingJob, Ending, InVain, Next, TimedOut, Turn};
 use crate::client::request::Request;
 use crate::exec::jobs::Single;
 use crate::exec::runner::{Done, Load, Pause, RequestFlags, wait_or_refuse};
@@ -26,6 +26,10 @@ const KEY_BYTES: usize = 1024;
 const WORD_BYTES: usize = 64;
 /// How often a command under `ONCE` looks whether a copy of it on another connection has been answered.
 const TICKET_POLL: Duration = Duration::from_secs(1);
+/// How long past its timeout a command waits for the turns that a write to one of its keys has begun, since
+/// it must not answer nil while there is an item for it. And how often it looks meanwhile.
+const LAST_TURNS_WAIT: Duration = Duration::from_secs(1);
+const LAST_TURNS_POLL: Duration = Duration::from_millis(1);
 const DEMOTED: &str =
     "UNBLOCKED force unblock from blocking operation, instance state changed (master -> replica?)";
 
@@ -111,7 +115,6 @@ impl Session {
 
     /// Makes the first attempt on the session's service, and joins the queues if that finds nothing.
     fn run_or_park(&mut self, job: &BlockingJob<'_>, load: Load, flags: RequestFlags) -> Handled {
-        let deferrals = self.client.server.blocked.lock().deferrals;
         let Some((position, mut wait)) = self.attempt(job, load, flags)? else { return Ok(()) };
         let first_deadline = wait.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         let deadline = self.parked.take().map_or(first_deadline, |parked| parked.deadline);
@@ -141,7 +144,7 @@ impl Session {
         let server = Arc::clone(&self.client.server);
         let _feed =
             request.service.sequencer.is_none().then(|| Interest::new(&server, Feed::Awaited));
-        join_queues(&server, &request, position, deferrals);
+        join_queues(&server, &request, position);
         self.parked = Some(
             Parked {
                 server,
@@ -163,11 +166,15 @@ impl Session {
         let (request, id) = (Arc::clone(&parked.request), self.client.entry.id);
         let has_ended = request.service.has_ended();
         let has_gone = self.max_wait < MAX_WAIT && !has_ended || request.entry.mailbox.is_closed();
+        let overdue = parked.deadline.and_then(|it| Instant::now().checked_duration_since(it));
         let timed_out = parked.has_timed_out.then_some(Next::End(Ending::TimedOut));
         let next = timed_out.or(parked.turn.map(Next::Run)).unwrap_or_else(|| {
-            let is_over = parked.deadline.is_some_and(|it| it <= Instant::now())
-                || request.ticket.is_some_and(|it| once::is_used(&it, &request.service.store));
+            let is_used =
+                request.ticket.is_some_and(|it| once::is_used(&it, &request.service.store));
             let mut queues = parked.server.blocked.lock();
+            let is_over = is_used
+                || overdue
+                    .is_some_and(|time| time >= LAST_TURNS_WAIT || !queues.may_soon_serve(id));
             if has_ended || has_gone || is_over {
                 queues.release(
                     id,
@@ -177,6 +184,9 @@ impl Session {
             queues.next_for(id)
         });
         match next {
+            Next::Wait if overdue.is_some() => {
+                return Err(Pause::Blocked(Some(Instant::now() + LAST_TURNS_POLL)));
+            }
             Next::Wait => {
                 let poll = request.ticket.map(|_| Instant::now() + TICKET_POLL);
                 return Err(Pause::Blocked(parked.deadline.into_iter().chain(poll).min()));
@@ -219,13 +229,13 @@ impl Session {
         if request.command.access == Access::Read && is_unreadable && !request.service.has_ended() {
             return Err(Pause::Position(turn.written_at, None));
         }
-        let context = Context { attempt: Attempt::Ready(turn.place), ..self.client.context() };
-        if let Some((position, _)) =
+        let context = Context { attempt: turn.attempt, ..self.client.context() };
+        if let Some((position, wait)) =
             request.with_job(context, |job| self.attempt(job, load, flags))?
         {
             self.parked.as_mut().expect("it has not been answered").turn = None;
             let mut queues = self.client.server.blocked.lock();
-            queues.end_turn(self.client.entry.id, turn, position);
+            queues.end_turn(self.client.entry.id, turn, InVain { position, behind: wait.behind });
             queues.wake_due();
         }
         Ok(())
@@ -263,17 +273,14 @@ impl Session {
 }
 
 /// Adds a request that found nothing at `position`, and tries the keys that may have something by now.
-/// `deferrals` is that count from before the attempt.
-fn join_queues(server: &Server, request: &Arc<BlockedRequest>, position: Position, deferrals: u64) {
+fn join_queues(server: &Server, request: &Arc<BlockedRequest>, position: Position) {
     let (service, space) = (&request.service, request.newest_space());
-    let mut queues = server.blocked.lock();
-    queues.add(Arc::clone(request), space);
-    // It may have left a key to others, who have gone since without taking anything.
-    let may_have_deferred = queues.deferrals != deferrals;
-    drop(queues);
+    server.blocked.lock().add(Arc::clone(request), space, position);
     let mut changed = Vec::new();
-    request.awaited_keys(space, |_, key| {
-        if may_have_deferred || service.store.may_have_changed(key.hashed(), position) {
+    request.awaited_keys(space, |place, key| {
+        // Those that it has left a key to may have gone since, and it has not looked at its later keys.
+        let is_open = request.wait.behind.is_some_and(|behind| place >= behind);
+        if is_open || service.store.may_have_changed(key.hashed(), position) {
             changed.push(KeyId::from(key.hashed()));
         }
     });
@@ -283,6 +290,6 @@ fn join_queues(server: &Server, request: &Arc<BlockedRequest>, position: Positio
         let keys = changed.into_iter().map(|key| (key, newest)).collect();
         let written =
             Written { keys, everything: has_moved.then_some(newest), ..Written::default() };
-        key_changes::act_on(server, service, written);
+        key_changes::serve_waiters(server, service, &written);
     }
 }

@@ -209,24 +209,29 @@ impl<'a> Read<'a> {
     }
 
     fn run(mut self, view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-        let mut places = self.keys.clone();
-        if let Some(place) = args.ready_key() {
-            places = place..place + usize::from(self.is_still_stream(view, args, place)?);
-            if self.limit == usize::MAX {
-                self.limit = USUAL_COUNT_AFTER_WAIT;
-            }
+        let has_waited = args.has_waited();
+        if has_waited && self.limit == usize::MAX {
+            self.limit = USUAL_COUNT_AFTER_WAIT;
         }
         // Every stream is checked before any is served. Only the first stays open, since a key may come twice.
         let mut first = None;
-        for place in places.clone() {
+        for place in self.keys.clone().filter(|_| !has_waited) {
             first.get_or_insert(self.open(view, args, place)?);
         }
         let is_map = reply.protocol() == Protocol::Resp3;
         let streams = reply.begin(if is_map { Aggregate::Map } else { Aggregate::Array });
-        let mut served = 0;
-        for place in places {
+        let (mut served, mut behind) = (0, None);
+        for place in self.keys.clone() {
+            // A wait ends with one stream's entries.
+            if has_waited && (served > 0 || behind.is_some()) {
+                break;
+            }
+            if has_waited && !self.is_still_stream(view, args, place)? {
+                continue;
+            }
             let mut source = first.take().map_or_else(|| self.open(view, args, place), Ok)?;
             if self.must_queue(view, args, place, &mut source)? {
+                behind.get_or_insert(place);
                 continue;
             }
             let start = reply.mark();
@@ -240,7 +245,9 @@ impl<'a> Read<'a> {
             }
         }
         match (served, self.block_ms) {
-            (0, Some(timeout_ms)) => return Err(self.wait(view, args, timeout_ms)?.into()),
+            (0, Some(timeout_ms)) => {
+                return Err(Wait { behind, ..self.wait(view, args, timeout_ms)? }.into());
+            }
             (0, None) => reply.null_array(),
             _ => reply.end(streams, served),
         }
@@ -270,14 +277,14 @@ impl<'a> Read<'a> {
         Ok(self.block_ms.is_some()
             && *after == Id::MAX
             && first_entry(view, stream, (start..=Id::MAX, Backward), None)?.is_some()
-            && args.others_wait(place, name))
+            && args.others_wait(place, &label(name)))
     }
 
     /// From now on `$` stands for what is the last ID now.
     fn wait(&self, view: &mut dyn View, args: &Args, timeout_ms: u64) -> Outcome<Wait> {
         let mut wait = Wait::new((timeout_ms > 0).then(|| Duration::from_millis(timeout_ms)));
         if let Some((group, _)) = self.member {
-            return Ok(wait.taking(group));
+            return Ok(wait.taking(&label(group)));
         }
         let mut charge = Charge::default();
         for (key, id) in self.keys.clone().zip(self.keys.end..).filter(|(_, id)| args[*id] == b"$")
@@ -288,6 +295,11 @@ impl<'a> Read<'a> {
         }
         Ok(wait)
     }
+}
+
+/// The [label](Wait::label) of a group's consumers. That of a pop is the name of a kind, as a group's name may be.
+fn label(group: &[u8]) -> Vec<u8> {
+    [Kind::Stream.name().as_bytes(), b":", group].concat()
 }
 
 fn timeout_ms(arg: &[u8]) -> Outcome<u64> {
