@@ -5,7 +5,6 @@ from __future__ import annotations
 import bisect
 import collections
 import itertools
-import math
 from collections.abc import Iterator
 from typing import Any
 
