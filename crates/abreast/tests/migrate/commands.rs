@@ -37,6 +37,19 @@ fn a_command_is_named_only_if_redis_leaves_its_result_open_for_the_data_that_it_
 }
 
 #[test]
+fn a_sort_is_named_only_if_its_patterns_can_lead_to_the_clusters_own_keys() {
+    let cluster = Cluster::start(2);
+    let redis = source(&cluster, &[]);
+    write(&mut cluster.connect_primary(), ["HSET user:a:info age 1"]);
+    let (mut client, mut running) = (redis.connect(), follow(&redis, &cluster, &[]));
+    write(&mut client, ["RPUSH l a b", "SORT l BY user:*:rank GET photo:*:info->age STORE s"]);
+    running.signal(Signal::TERM).wait().success();
+    write(&mut client, ["SORT l BY user:*:info->age STORE s"]);
+    let complaint = follow(&redis, &cluster, &[]).signal(Signal::TERM).wait().failure();
+    assert_has(&complaint, &["SORT \"l\""]);
+}
+
+#[test]
 fn separate_writes_that_are_too_large_together_are_applied_once_each() {
     let cluster = Cluster::start_with(2, &["--memory", "1GiB"]);
     let redis = source(&cluster, &[]);

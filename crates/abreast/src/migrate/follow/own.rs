@@ -1,6 +1,6 @@
 //! Keeps the source's commands away from the cluster's own keys and libraries.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use abreast_commands::{Args, Command, Context, keyword};
 use abreast_rdb::payload::Payload;
@@ -10,9 +10,11 @@ use anyhow::{Context as _, bail, ensure};
 use super::translate::is_any;
 use crate::migrate::cluster::block::Block;
 use crate::migrate::cluster::lane::Destination;
-use crate::migrate::cluster::records::{KeySet, List, Writers, WrittenKey};
+use crate::migrate::cluster::records::{KeyName, KeySet, List, Writers, WrittenKey};
 use crate::migrate::report::{command_in, key_in};
 use crate::migrate::survey::{libraries_in, library_names};
+
+const MAX_PATTERNS: usize = 1 << 16;
 
 pub(crate) struct Own<'a> {
     to: Destination<'a>,
@@ -23,7 +25,9 @@ pub(crate) struct Own<'a> {
     /// How many others the source has replaced.
     replaced: usize,
     /// Those that clients have created since. An earlier run may have written to them too.
-    new_keys: KeySet,
+    new_keys: HashSet<KeyName>,
+    /// Whether each recent pattern of `SORT` matches any of all those keys.
+    patterns: HashMap<KeyName, bool>,
     /// The names of the libraries that came from the source, as of the last command.
     copied: BTreeSet<Vec<u8>>,
     /// Those too whose deletion may not be saved yet.
@@ -43,8 +47,17 @@ impl<'a> Own<'a> {
             replaced += 1;
             Ok(())
         })?;
-        let (copied, new_keys) = (records.libraries()?, KeySet::default());
-        Ok(Self { to, is_replaced, keys, replaced, new_keys, ever_copied: copied.clone(), copied })
+        let (copied, (new_keys, patterns)) = (records.libraries()?, Default::default());
+        Ok(Self {
+            to,
+            is_replaced,
+            keys,
+            replaced,
+            new_keys,
+            patterns,
+            ever_copied: copied.clone(),
+            copied,
+        })
     }
 
     /// Fails unless clients are known to have written only keys of their own.
@@ -56,7 +69,7 @@ impl<'a> Own<'a> {
             if !self.keys.contains(database, name) {
                 let key = key_in(database.into(), name);
                 ensure!(is_new, "a client has written {key}, which may be a part of the copy");
-                self.new_keys.insert(database, name);
+                self.new_keys.insert((database, name.clone()));
             }
         }
         Ok(())
@@ -73,12 +86,15 @@ impl<'a> Own<'a> {
         if self.keys.is_empty() && self.new_keys.is_empty() {
             return Ok(None);
         }
-        let is_pattern =
-            |pair: &[&[u8]]| is_any(pair[0], &["BY", "GET"]) && pair[1].contains(&b'*');
-        let mut may_differ = is_any(words[0], &["SORT"]) && words.windows(2).any(is_pattern);
+        let mut may_differ = false;
+        if is_any(words[0], &["SORT"]) {
+            for option in words.windows(2).filter(|pair| is_any(pair[0], &["BY", "GET"])) {
+                may_differ |= self.matches_own_key(database, option[1])?;
+            }
+        }
         for (place, name) in named_keys(database, words) {
             let (is_old, is_new) =
-                (self.keys.contains(place, name), self.new_keys.contains(place, name));
+                (self.keys.contains(place, name), self.new_keys.contains(&(place, name.to_vec())));
             ensure!(
                 self.is_replaced || !(is_old || is_new),
                 "the import has stopped before the source's {}, since {} is one of the cluster's own keys. \
@@ -97,6 +113,30 @@ impl<'a> Own<'a> {
             }
         }
         Ok(may_differ.then_some("it may have read what the cluster's clients wrote"))
+    }
+
+    /// Whether a pattern of `SORT` can lead to one of the cluster's own keys.
+    fn matches_own_key(&mut self, database: u8, pattern: &[u8]) -> anyhow::Result<bool> {
+        let Some(star) = memchr::memchr(b'*', pattern) else { return Ok(false) };
+        if let Some(matches) = self.patterns.get(&(database, pattern.to_vec())) {
+            return Ok(*matches);
+        }
+        let (prefix, rest) = (&pattern[..star], &pattern[star + 1..]);
+        let arrow = rest.windows(3).position(|bytes| bytes.starts_with(b"->"));
+        let suffix = &rest[..arrow.unwrap_or(rest.len())];
+        let is_match = |(place, name): &KeyName| {
+            *place == database && name.strip_prefix(prefix).is_some_and(|it| it.ends_with(suffix))
+        };
+        let mut matches = self.new_keys.iter().any(is_match);
+        self.to.records().read_list(List::Own, |page| {
+            matches |= page.iter().any(|key| is_match(key) && self.keys.contains(key.0, &key.1));
+            Ok(())
+        })?;
+        if self.patterns.len() == MAX_PATTERNS {
+            self.patterns.clear();
+        }
+        self.patterns.insert((database, pattern.to_vec()), matches);
+        Ok(matches)
     }
 
     /// Adds what a `FUNCTION` command does to the source's libraries to `block`. Returns why not, if that
