@@ -14,7 +14,7 @@ Commands were joined by their size on the wire, and any lasting refusal of a blo
 
 A block knows where the source's commands and transactions end, and the mark at each. If it is refused, it is sent again in those parts. Estimating what a command writes was rejected: for `ZUNIONSTORE` or `COPY` that depends on the data.
 
-**Cost.** The importer encodes a mark for each command, and not only for each block. See [the redesign](../decisions/import-goes-on-only-on-proof.md).
+**Cost.** The first form encoded a mark for each command, which took the importer from 1.0 to 2.5 s of CPU time for two million `INCR`s. So a part's mark is worked out only when a block is divided. See [the redesign](../decisions/import-goes-on-only-on-proof.md).
 
 ## Test
 

@@ -45,8 +45,11 @@ pub(crate) struct Cut {
     count: usize,
     /// The one that is selected there.
     database: u8,
-    mark: String,
+    mark: MarkFromLater,
 }
+
+/// Works a mark out from a later one of the same block. Few blocks are ever divided.
+type MarkFromLater = Box<dyn FnOnce(&str) -> String + Send>;
 
 pub(super) fn encode(out: &mut Vec<u8>, words: &[&[u8]], more_words: usize) {
     // A request has the form of a reply that is an array of strings.
@@ -72,10 +75,10 @@ impl Block {
     }
 
     /// Lets it be divided after the commands that it has so far, which end in `database`.
-    pub(crate) fn allow_cut(&mut self, database: u8, mark: impl FnOnce() -> String) {
+    pub(crate) fn allow_cut(&mut self, database: u8, mark: MarkFromLater) {
         if self.count > self.cuts.last().map_or(0, |cut| cut.count) {
             let (bytes, count) = (self.commands.len(), self.count);
-            self.cuts.push(Cut { bytes, count, database, mark: mark() });
+            self.cuts.push(Cut { bytes, count, database, mark });
         }
     }
 
@@ -88,6 +91,7 @@ impl Block {
         let mut parts = Vec::new();
         self.cuts.retain(|cut| cut.count < self.count);
         while let Some(Cut { bytes, count, database, mark }) = self.cuts.pop() {
+            let mark = mark(&self.mark);
             parts.push(Self {
                 database,
                 commands: self.commands.split_off(bytes),

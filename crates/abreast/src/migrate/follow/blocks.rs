@@ -68,7 +68,7 @@ impl<'a> Blocks<'a> {
             if self.open.is_full() {
                 self.close();
             } else if !self.in_transaction {
-                self.open.allow_cut(self.open_database, || self.state.encode());
+                self.allow_cut();
             }
         }
         input.drain(..used);
@@ -141,6 +141,16 @@ impl<'a> Blocks<'a> {
             self.open.push(&[b"SELECT", database.to_string().as_bytes()]);
         }
         self.open_database = database;
+    }
+
+    fn allow_cut(&mut self) {
+        let (bytes, database) = (self.state.offset.bytes, self.state.database);
+        let mark = move |later: &str| {
+            let mut state: Following = serde_json::from_str(later).expect("it was encoded here");
+            (state.offset.bytes, state.database) = (bytes, database);
+            state.encode()
+        };
+        self.open.allow_cut(self.open_database, Box::new(mark));
     }
 
     /// Ends the open block, unless that would divide a transaction. An empty one still saves the offset.
