@@ -41,6 +41,8 @@ A test of `--replace` showed that passing a command on is not replacing: `MOVE` 
 
 ## Costs
 
+[The checks](../measurements/imports-against-real-servers.md) have what was measured.
+
 - While an import's hold is in force and the list has room, clients' writes also lock the tables of holds and of listed keys, so they run one at a time.
 - The sweeper reads the table of holds once for each shard that it sweeps, and not only once a lap.
 - Each followed block has one more small write. A server's import into a cluster with keys reads its snapshot once more, and stores its names until the load ends.
