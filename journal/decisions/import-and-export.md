@@ -89,7 +89,7 @@ The lag peaked at 35 s, which is ten times a session's life, and took 90 s to go
 
 ## Left open
 
-- A client's command on the primary can delete an expired key that the import is holding. A Redis replica's clients cannot.
+- A client's write can delete an expired key that the import is holding. A Redis replica's clients cannot.
 - After a clean stop, keys that the source renewed meanwhile are only named. They could be fetched again, with `DUMP` and the source's offset in one transaction.
 - An export uses the log's mark for `verify`, so every node digests all its data. A mark that only asks for a checkpoint would spare that.
 - Following is serial. Lanes by key would be faster, but the cluster would then show states that the source never had.

@@ -160,6 +160,45 @@ fn a_key_that_the_source_renewed_outlives_its_old_deadline_however_late_the_rene
 }
 
 #[test]
+fn reading_a_key_on_the_primary_as_it_expires_does_not_lose_its_renewal() {
+    let cluster = Cluster::start(2);
+    let mut primary = cluster.connect_primary();
+    let block = |commands: &str| format!("MULTI;IMPORT BEGIN name 0  0;{commands};EXEC");
+    write(&mut primary, block("IMPORT CLAIM name;IMPORT HOLD name 600000").split(';'));
+    for read in ["EXISTS session", "MULTI;EXISTS session;EXEC"].repeat(10) {
+        write(&mut primary, block("SET session 1 PX 30").split(';'));
+        while primary.pipeline(&Vec::from_iter(read.split(';'))).to_string().contains('1') {}
+        write(&mut primary, block("PERSIST session").split(';'));
+        assert_eq!(primary.ask("GET session"), "1", "{read}");
+    }
+}
+
+/// The source's clients never pause, so the import falls behind unless it is the faster.
+#[test]
+fn a_source_that_writes_at_its_full_rate_is_caught_up_with() {
+    const BURST: &str =
+        "for i = 1, 500 do redis.call('RPUSH', 'r' .. i, redis.call('INCR', 'all')) end";
+    let cluster = Cluster::start(2);
+    let redis = source(&cluster, &[]);
+    fill(&mut redis.connect());
+    let mut import = follow(&redis, &cluster, &[]);
+    std::thread::scope(|scope| {
+        for (seed, mut client) in (0..4).map(|seed| (seed, redis.connect())) {
+            scope.spawn(move || {
+                let mut rng = StdRng::seed_from_u64(seed);
+                for _ in 0..250 {
+                    write_at_random(&mut client, &mut rng, false);
+                    assert_eq!(client.queue_words(&["EVAL", BURST, "0"]).receive(), "nil");
+                }
+            });
+        }
+    });
+    write(&mut redis.connect(), (2..=9).map(|n| format!("PERSIST brief{n}")));
+    assert_has(&import.signal(Signal::INT).wait().success(), &["caught up"]);
+    assert_same(&redis, &cluster);
+}
+
+#[test]
 fn a_source_that_has_restarted_does_not_empty_the_cluster() {
     let cluster = Cluster::start(2);
     let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());

@@ -23,7 +23,7 @@ use abreast_resp::Reply;
 use abreast_store::{
     CheckpointSource, IoMode, LockSet, Misses, Store, Transaction, Undeclared, Versioned,
 };
-use abreast_view::Interrupted;
+use abreast_view::{Interrupted, View};
 
 use crate::exec::admission::Admission;
 use crate::exec::backoff::poll_interval;
@@ -264,6 +264,10 @@ fn read_from<J: Job>(
         && snapshot.valid_before_ms().is_some_and(|ms| ms <= time_ms())
         && !job.lock_set(store).is_everything()
     {
+        // An import may yet renew the key, so this takes the slow way, which deletes nothing.
+        if began_ms.is_none() && snapshot.catalog()?.sole_writer.is_some() {
+            return Err(Interrupted::TooMuchWork);
+        }
         drop((snapshot, effect));
         reply.rewind(start);
         if !began_ms.is_some_and(|began_ms| move_time_on(store, sequencer, began_ms)) {
