@@ -15,7 +15,7 @@ Each thread wrote its own lines, and blocked. Nothing watched the threads that s
 One thread writes standard error, from a queue of 1 MiB. Lines beyond that are dropped, and their number is logged later. A fatal error and a panic use the same queue and wait for it for 1 s, so a stalled reader cannot keep a failed node alive either.
 Whoever logs waits for its line while the output keeps up, but all threads together for at most 20 ms a second, and not at all during a stall.
 
-A watchdog counts each worker's steps. One that neither sleeps nor moves for 10 s fails all four health checks, and counts for a leader as a hanging read of its store does, so the role moves. `status` then names the store, and the node's log has the real reason.
+A watchdog counts each worker's steps, and wakes one that is idle. One that takes none for 10 s fails all four health checks, and counts for a leader as a hanging read of its store does, so the role moves. `status` then names the store, and the node's log has the real reason.
 
 ## Rejected
 
@@ -24,7 +24,7 @@ A watchdog counts each worker's steps. One that neither sleeps nor moves for 10 
 
 ## Test
 
-The unit tests in `logging/outlet.rs` and `net/watchdog.rs`, and `stalled_log_reader_hangs_primary.py`.
+The unit tests in `logging/outlet.rs` and `net/watchdog.rs`, `stalled_log_reader_hangs_primary.py`, and `stuck_worker_passes_checks.py`, which stops one thread of a real node.
 
 ## Cost
 

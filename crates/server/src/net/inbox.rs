@@ -60,7 +60,7 @@ impl Inbox {
         }
     }
 
-    fn ring(&self) {
+    pub(super) fn ring(&self) {
         self.bell.wake().expect("an eventfd can be written");
     }
 }

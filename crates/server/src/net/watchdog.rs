@@ -22,7 +22,11 @@ pub(super) fn start(node: Arc<Node>, workers: Vec<Arc<Inbox>>) -> io::Result<()>
             std::thread::sleep(INTERVAL);
             let mut is_stuck = false;
             for (watch, worker) in watches.iter_mut().zip(&workers) {
-                is_stuck |= watch.look(worker.steps.load(Relaxed), worker.is_asleep.load(Relaxed));
+                is_stuck |= watch.look(worker.steps.load(Relaxed));
+                // One that only has nothing to do then takes a step.
+                if watch.vain_looks > 0 {
+                    worker.ring();
+                }
             }
             if is_stuck && !node.are_clients_stuck() {
                 tracing::error!("a thread that serves clients has been stuck for 10 s");
@@ -41,8 +45,8 @@ struct Watch {
 
 impl Watch {
     /// Says whether the worker is stuck.
-    fn look(&mut self, steps: u64, is_asleep: bool) -> bool {
-        let is_well = std::mem::replace(&mut self.steps, steps) != steps || is_asleep;
+    fn look(&mut self, steps: u64) -> bool {
+        let is_well = std::mem::replace(&mut self.steps, steps) != steps;
         self.vain_looks = if is_well { 0 } else { self.vain_looks.saturating_add(1) };
         self.vain_looks >= STUCK_AFTER_LOOKS
     }
@@ -53,11 +57,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_worker_is_stuck_only_while_it_neither_sleeps_nor_moves_on() {
+    fn a_worker_is_stuck_only_while_it_has_long_taken_no_step() {
         let mut watch = Watch::default();
-        assert!(!(0..100).any(|_| watch.look(0, true)));
-        assert!(!(1..=100).any(|steps| watch.look(steps, false)));
-        assert_eq!((1..100).find(|_| watch.look(100, false)), Some(STUCK_AFTER_LOOKS));
-        assert!(!watch.look(101, false));
+        assert!(!(0..=500).any(|look| watch.look(look / 5)));
+        assert_eq!((1..100).find(|_| watch.look(100)), Some(STUCK_AFTER_LOOKS));
+        assert!(!watch.look(101));
     }
 }
