@@ -15,6 +15,9 @@ A batch had only the log's time, which stops 0.15 s after a peer's last reading.
 The cluster clock notes the last moment at which it held the log's time back. The sealer asks for it once a batch is closed. If the batch's time is earlier, its first record gets an event with that moment, at which every write in it had been sent and none had been acknowledged.
 A restore, the list of flushes and both ends of what an archive covers go by that time.
 
+The same goes for a log's time that is ahead of a corrected clock, which would leave out an acknowledged write. That case is from reading.
+The first version followed the clock any distance, so a primary whose clock jumped by an hour could have dated a write an hour late. The event is now at most 0.5 s from the log's time, since the lease ends before a right clock gets that far.
+
 A batch without writes gets no event, since admission control relies on telling those. So the search does not let such a batch pull in a later write.
 0.3 skips events of unknown kinds, so the format level stays. A log that a primary of 0.3 wrote has no such events, and keeps the error.
 

@@ -1,5 +1,6 @@
 //! Gives the primary's records their positions, and gathers them into batches.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
@@ -262,18 +263,18 @@ impl Sequencer {
 
     /// Takes every record appended so far, in batches, the last of which ends in `point`.
     pub fn seal(&self, point: Point) -> Vec<Batch> {
-        self.seal_with(point, usize::MAX, || 0)
+        self.seal_with(point, usize::MAX, || 0..=u64::MAX)
     }
 
     /// The same, and each batch of `huge_bytes` or more ends in a checkpoint, if in nothing more.
     ///
-    /// `held_until_ms` gives the last time at which the log's time was behind the clock. It is asked once
-    /// the batches are closed, and becomes the [true time](Batch::true_time_ms) of those that are earlier.
+    /// `true_times_ms` is asked once the batches are closed. One whose time lies outside that range is
+    /// given the nearest in it as its [true time](Batch::true_time_ms).
     pub fn seal_with(
         &self,
         point: Point,
         huge_bytes: usize,
-        held_until_ms: impl FnOnce() -> u64,
+        true_times_ms: impl FnOnce() -> RangeInclusive<u64>,
     ) -> Vec<Batch> {
         let mut sealer = lock(&self.sealer);
         let ends = {
@@ -286,7 +287,7 @@ impl Sequencer {
             }
             ends
         };
-        let batches = sealer.gather(&ends, point, huge_bytes, held_until_ms());
+        let batches = sealer.gather(&ends, point, huge_bytes, &true_times_ms());
         sealer.append_buffers.iter_mut().for_each(AppendBuffer::clear);
         batches
     }
@@ -356,7 +357,7 @@ impl Sealer {
         ends: &[Mark],
         point: Point,
         huge_bytes: usize,
-        held_until_ms: u64,
+        true_times_ms: &RangeInclusive<u64>,
     ) -> Vec<Batch> {
         let Some(last) = ends.last() else { return Vec::new() };
         let first = self.sealed.next().0;
@@ -371,9 +372,8 @@ impl Sealer {
             let own = own.iter().map(|record| record.expect("it is in some append_buffer"));
             let point = if end == last { point } else { Point::Plain };
             // An archive begins at a point to verify. Any other batch without writes must stay one.
-            let is_stamped = end.time_ms < held_until_ms
-                && (point == Point::Verify || own.clone().any(|record| record.size() > 0));
-            let stamp = is_stamped.then(|| true_time::stamp(held_until_ms));
+            let needs_time = point == Point::Verify || own.clone().any(|record| record.size() > 0);
+            let stamp = true_time::stamp(end.time_ms, true_times_ms).filter(|_| needs_time);
             let mut stamp = stamp.as_ref().map(RecordBuilder::record);
             for record in own {
                 let events = stamp.take().unwrap_or_default();

@@ -36,8 +36,8 @@ pub(super) struct Sources<'a> {
     has_begun: bool,
     /// Whether an earlier run has reached the cluster, so that nodes which do not answer are merely down.
     is_resumed: bool,
-    /// Why each node failed, and since when, if none has given any log since then.
-    failures: BTreeMap<String, Failure>,
+    /// Why and when each node last failed, and when the first did, if none has given any log since then.
+    failures: BTreeMap<String, (Failure, Instant)>,
     failing_since: Option<Instant>,
     pace: Pace,
     /// What the user was last told, unless the follower has caught up since.
@@ -120,14 +120,18 @@ impl<'a> Sources<'a> {
         (self.failures, self.failing_since) = Default::default();
     }
 
-    /// Why each node has failed, if all have, and none has given any log for so long.
+    /// Why each node has failed, if none has given any log for so long, and each has been asked since.
     pub(super) fn outage(&self, length: Duration) -> Option<String> {
-        let is_long = self.failing_since.is_some_and(|since| since.elapsed() > length);
-        (is_long && self.failures.len() == self.addresses.len()).then(|| self.list_failures())
+        let deadline = self.failing_since? + length;
+        let late = self.failures.values().filter(|(_, at)| *at > deadline);
+        (late.count() == self.addresses.len()).then(|| self.list_failures())
     }
 
     fn list_failures(&self) -> String {
-        self.failures.iter().map(|(address, it)| format!("\n  {address}: {}", it.why)).collect()
+        self.failures
+            .iter()
+            .map(|(address, (it, _))| format!("\n  {address}: {}", it.why))
+            .collect()
     }
 
     fn ask(&mut self, writer: &LogWriter) -> Result<LogPiece, Failure> {
@@ -175,12 +179,12 @@ impl<'a> Sources<'a> {
     fn move_on(&mut self, failure: Failure) -> anyhow::Result<()> {
         // The address that the user gave must be right, though its node need not have the most log.
         let is_mistake = !self.has_begun && self.failures.is_empty();
-        self.failures.insert(self.addresses[0].clone(), failure);
+        self.failures.insert(self.addresses[0].clone(), (failure, Instant::now()));
         self.addresses.rotate_left(1);
         self.connection = None;
         self.pace.change_node();
         let waited = self.failing_since.get_or_insert_with(Instant::now).elapsed();
-        let refusals = self.failures.values().filter(|failure| failure.is_refusal).count();
+        let refusals = self.failures.values().filter(|(it, _)| it.is_refusal).count();
         if refusals > 0 && (is_mistake || refusals == self.addresses.len() || waited > PATIENCE) {
             bail!(
                 "cannot follow the log. The backup keeps all that it had.{}",

@@ -1,5 +1,6 @@
 //! The cluster clock of a running node: [`Agreement`] on the real clocks, shared between threads.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime};
 
@@ -73,13 +74,15 @@ impl ClusterClock {
         to_ms(self.estimate.load().best(monotonic()))
     }
 
-    /// The last time, up to the present, at which [`Self::now_ms`] was behind [`Self::estimate_ms`].
-    pub(crate) fn held_until_ms(&self) -> u64 {
+    /// The earliest and the latest time that a batch can truly have if it is closed now. The earliest is the
+    /// last at which [`Self::now_ms`] was behind [`Self::estimate_ms`], and the latest is the present.
+    pub(crate) fn true_times_ms(&self) -> RangeInclusive<u64> {
         let agreement = self.agreement.lock();
         let (estimate, now) = (agreement.estimate(), monotonic());
         self.note_hold(estimate, now);
+        let present = estimate.best(now);
         // The clock may have been corrected since.
-        to_ms(self.held_until.load(Ordering::Relaxed).min(estimate.best(now)))
+        to_ms(self.held_until.load(Ordering::Relaxed).min(present))..=to_ms(present)
     }
 
     fn note_hold(&self, estimate: Estimate, now: Micros) {

@@ -81,8 +81,8 @@ impl Seal {
     pub(crate) fn run(self) -> Sealed {
         let tick = self.tick_ms.and_then(|ms| self.sequencer.append(Draft::tick(ms)).ok());
         let filled_bytes = self.sequencer.filled_bytes();
-        let held_until_ms = || self.cluster_clock.held_until_ms();
-        let batches = self.sequencer.seal_with(self.point, self.huge_bytes, held_until_ms);
+        let true_times_ms = || self.cluster_clock.true_times_ms();
+        let batches = self.sequencer.seal_with(self.point, self.huge_bytes, true_times_ms);
         Sealed { seal: self, ticked: tick.map(|slot| slot.position), filled_bytes, batches }
     }
 }

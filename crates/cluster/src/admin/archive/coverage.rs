@@ -17,8 +17,8 @@ impl TimeOfDay {
         Self::of(Mark { time_ms: batch.true_time_ms(), ..batch.end() })
     }
 
-    /// Whether the time of a `batch` that comes `after` a mark counts even if it is earlier than the last.
-    /// One without writes has only the log's time, which may be behind, unless it is of `reset-clock`.
+    /// Whether the time of a `batch` that comes `after` a mark can be relied on. One without writes has only
+    /// the log's time, which may be off, and counts only if `reset-clock` has made it.
     pub(super) fn is_told_by(batch: &Batch, after: Mark) -> bool {
         batch.header().has_writes() || batch.end().clock_offset_ms != after.clock_offset_ms
     }

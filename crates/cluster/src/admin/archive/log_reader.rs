@@ -45,8 +45,13 @@ impl ArchivedLog {
         if let Some(state) = LogState::read(&storage.vfs, dir)?
             && state.end.position >= copy.mark.position
         {
-            (log.coverage.positions[1], log.coverage.times[1]) =
-                (state.end.position, state.complete_at);
+            log.coverage.positions[1] = state.end.position;
+            // It covers its copy's time at least, unless the clock has been set back since.
+            if state.complete_at > copy.time()
+                || state.end.clock_offset_ms != copy.mark.clock_offset_ms
+            {
+                log.coverage.times[1] = state.complete_at;
+            }
         }
         Ok(log)
     }

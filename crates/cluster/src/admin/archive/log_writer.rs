@@ -172,8 +172,7 @@ impl LogWriter {
             if TimeOfDay::is_told_by(batch, state.end) {
                 state.complete_at = TimeOfDay::of_batch(batch);
             }
-            (state.end, state.complete_at) =
-                (batch.end(), state.complete_at.max(TimeOfDay::of(batch.end())));
+            state.end = batch.end();
         }
         state.complete_at = piece.complete_at.into_iter().fold(state.complete_at, Ord::max);
         state.format = state.format.max(piece.format);
