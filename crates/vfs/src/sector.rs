@@ -11,6 +11,9 @@ use std::time::Duration;
 pub(crate) const PAUSE: Duration = Duration::from_millis(500);
 /// How many must fail in a row, each just after the disk was seen to work.
 pub(crate) const TRIES: u32 = 16;
+/// A block that fails this near to a bad one is part of one bad stretch, if the disk gives another at
+/// once. A pause for each would be two minutes for a mebibyte.
+pub(crate) const STRETCH_BYTES: u64 = 1 << 20;
 
 #[derive(Debug)]
 struct BadSector;
