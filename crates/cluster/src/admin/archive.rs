@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::{Mark, Position};
-use abreast_replication::{FormatLevel, Name};
+use abreast_replication::{FormatLevel, LogId, Name};
 use abreast_store::{Digest, Export, ExportedFile, Inspection, Store};
 use abreast_vfs::Open;
 use abreast_view::HashSecret;
@@ -258,7 +258,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
         };
         let point = verify::mark_verify_point(shared).await?;
         let exporter = Arc::clone(shared);
-        let exporting = tokio::task::spawn_blocking(move || export(&exporter, point.position));
+        let exporting = tokio::task::spawn_blocking(move || export(&exporter, point));
         // The export itself waits for a checkpoint that is being committed, and that may hang.
         let exported = tokio::time::timeout(CHECKPOINT_LIMIT, exporting).await;
         let exported = exported.map_err(|_| BackupError::NoCheckpoint)?;
@@ -303,31 +303,39 @@ async fn time_of_batch(shared: &Shared, mark: Mark) -> Option<TimeOfDay> {
     read.await.ok()?.ok()?.first().map(TimeOfDay::of_batch)
 }
 
-/// Exports the first checkpoint that it sees at `position` or beyond.
-fn export(shared: &Shared, position: Position) -> Result<Export, BackupError> {
-    Ok(wait_for_checkpoint(shared, position)?.export().map_err(Error::from)?)
+/// Exports the first checkpoint that it sees at `point` or beyond.
+fn export(shared: &Shared, point: LogId) -> Result<Export, BackupError> {
+    Ok(wait_for_checkpoint(shared, point)?.export().map_err(Error::from)?)
 }
 
 /// Returns the store once its last checkpoint has every write acknowledged before the call.
 pub(crate) async fn fresh_checkpoint(shared: &Arc<Shared>) -> Result<Arc<Store>, BackupError> {
     let (point, shared) = (verify::mark_verify_point(shared).await?, Arc::clone(shared));
-    let waiting = tokio::task::spawn_blocking(move || wait_for_checkpoint(&shared, point.position));
+    let waiting = tokio::task::spawn_blocking(move || wait_for_checkpoint(&shared, point));
     waiting.await.map_err(io::Error::other)?
 }
 
-fn wait_for_checkpoint(shared: &Shared, position: Position) -> Result<Arc<Store>, BackupError> {
-    // A rebuild may put another in its place meanwhile.
-    let store = || shared.store();
+/// Waits for a store whose checkpoint has the committed `point`. Its position does not show that: a
+/// history that was given up may be longer than the cluster's.
+fn wait_for_checkpoint(shared: &Shared, point: LogId) -> Result<Arc<Store>, BackupError> {
     let deadline = clock::now() + CHECKPOINT_LIMIT;
-    // The old one goes on replaying until then, and is not worth a backup.
-    let is_replaced = || shared.machine(|it| it.is_being_rebuilt());
-    while is_replaced() || store().checkpointed().position < position {
+    loop {
+        // A rebuild may put another in its place meanwhile.
+        let store = shared.store();
+        let mark = store.checkpointed();
+        // The old one goes on replaying until then, and is not worth a backup.
+        if mark.position >= point.position
+            && mark.epoch >= point.epoch
+            && shared
+                .machine(|it| !it.is_being_rebuilt() && it.config().has_written(mark) == Some(true))
+        {
+            return Ok(store);
+        }
         if clock::now() > deadline || !shared.is_running() {
             return Err(BackupError::NoCheckpoint);
         }
         std::thread::sleep(Duration::from_millis(1));
     }
-    Ok(store())
 }
 
 /// This node's digest and who shares it: the primary and at least one backup. A member that is down
