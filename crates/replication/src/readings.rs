@@ -86,6 +86,8 @@ pub struct BackupReadings {
     pub is_congested: bool,
     /// Its disk has ample room.
     pub has_room: bool,
+    /// Its disk is so full that it takes no log.
+    pub leaves_log: bool,
     /// The primary is short of room, and would not be on that disk.
     pub has_more_room: bool,
 }

@@ -41,7 +41,7 @@ impl World {
             let (times, is_congested) = (self.disk_times(other), false);
             (
                 self.machines[other].name,
-                BackupReadings { times, is_congested, has_room, has_more_room },
+                BackupReadings { times, is_congested, has_room, leaves_log: false, has_more_room },
             )
         };
         let readings = Readings {

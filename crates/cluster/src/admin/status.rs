@@ -172,6 +172,7 @@ impl Gossip {
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
             room,
             leaves_log: log_receiver::should_leave_log_to_others(shared),
+            backlogs: log_receiver::backlogs(shared),
             has_log_consumers: shared.retention.has_consumers(),
             useless_endpoints: shared.useless_endpoints.lock().clone(),
             snag,

@@ -1,5 +1,6 @@
 //! The receiving end of a stream of the log: a backup saves batches, and confirms them.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -51,10 +52,29 @@ async fn save_batches(
 }
 
 /// A backup that is out of room keeps its reserve while two others can go on taking writes. If they
-/// cannot, only deletions come, and it needs those.
+/// cannot, only deletions come, and it needs those. But first comes all that it has missed, and if that
+/// does not fit, taking it would use up the reserve for nothing.
 pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
-    let is_out = shared.room.lock().is_out();
-    is_out && shared.inspect(|it| it.can_others_save_writes(|_| true))
+    let room = *shared.room.lock();
+    room.is_out()
+        && shared.inspect(|driver| {
+            let leader = driver.machine.config().leader;
+            let backlog =
+                leader.and_then(|it| driver.peers.gossip(it).backlogs.remove(&shared.name));
+            backlog.is_some_and(|bytes| !room.could_catch_up(bytes))
+                || driver
+                    .can_others_save_writes(|member| member.report.is_some_and(|it| !it.stalled))
+        })
+}
+
+/// On a leader: how many bytes of its log each member lacks that is out of room.
+pub(crate) fn backlogs(shared: &Shared) -> BTreeMap<Name, u64> {
+    let ends: Vec<_> = shared.inspect(|driver| {
+        let members = driver.leadership.iter().flat_map(|_| driver.machine.status().members);
+        let full = members.filter(|member| driver.peers.gossip(member.name).room.is_out());
+        full.filter_map(|member| Some((member.name, member.report?.durable.position))).collect()
+    });
+    ends.into_iter().map(|(name, end)| (name, shared.tail.log.backlog_after(end))).collect()
 }
 
 /// A copy is in vain if the log that follows it has been trimmed here. If that keeps happening, the

@@ -38,6 +38,7 @@ fn read(shared: &Shared, is_store_pressed: bool) -> Readings {
             BackupReadings {
                 times: DiskTimes { sync: gossip.sync_latency, store: gossip.store_times },
                 is_congested: gossip.congested,
+                leaves_log: gossip.leaves_log,
                 has_room: gossip.room.is_ample(),
                 has_more_room: room.is_tighter_than(gossip.room),
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use abreast_log::Position;
 use abreast_replay::Holdup;
-use abreast_replication::Envelope;
+use abreast_replication::{Envelope, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Stamp;
@@ -57,6 +57,8 @@ pub(crate) struct Gossip {
     pub(crate) room: DiskSpace,
     /// See [`crate::backup::log_receiver::should_leave_log_to_others`].
     pub(crate) leaves_log: bool,
+    /// See [`crate::backup::log_receiver::backlogs`].
+    pub(crate) backlogs: BTreeMap<Name, u64>,
     /// See [`crate::wal::retention`].
     pub(crate) has_log_consumers: bool,
     /// See [`crate::coordinator::endpoints`].

@@ -179,6 +179,12 @@ impl DiskSpace {
         self.lacks(0) > self.margin()
     }
 
+    /// Whether `bytes` of log, and as much again in the store, leave the room for the deletions that are
+    /// to follow. A backlog no larger than that room may be those deletions.
+    pub(crate) fn could_catch_up(self, bytes: u64) -> bool {
+        bytes <= self.for_deletions() || 2 * bytes + self.for_deletions() <= self.usable()
+    }
+
     /// How many bytes of deletions may be logged until the next measurement, unless it is [`UNLIMITED`].
     ///
     /// A deletion takes room before it gives any, and one that trims a long list takes much. So

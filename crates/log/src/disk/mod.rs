@@ -219,6 +219,16 @@ impl Log {
         segments.iter().filter(|s| s.end.position > position).map(Segment::size).sum()
     }
 
+    /// As [`Self::bytes_after`], less the groups of the first such segment that end by `position`.
+    pub fn backlog_after(&self, position: Position) -> u64 {
+        let segments = self.segments.lock();
+        let unread = |s: &Segment| {
+            let first = s.groups.partition_point(|(last, _)| *last <= position);
+            s.size().saturating_sub(s.offset_of_group(first))
+        };
+        segments.iter().filter(|s| s.end.position > position).map(unread).sum()
+    }
+
     /// The last start of a segment that has `bytes` of log after it, or else zero.
     pub fn start_of_last(&self, bytes: u64) -> Position {
         let (segments, mut size) = (self.segments.lock(), 0);
