@@ -2,8 +2,9 @@
 
 use std::error::Error;
 use std::io;
+use std::net::ToSocketAddrs;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use abreast_security::Credentials;
 use abreast_server::Report;
@@ -57,7 +58,11 @@ impl Access {
         } else {
             Client::open(format!("redis://{address}"))?
         };
-        let mut connection = despite_pauses(|| client.get_connection_with_timeout(ANSWER_WITHIN))?;
+        // The library counts its own lookup against the limit, so that gets as long as this one takes.
+        let began = Instant::now();
+        drop(address.to_socket_addrs());
+        let within = ANSWER_WITHIN + began.elapsed();
+        let mut connection = despite_pauses(|| client.get_connection_with_timeout(within))?;
         connection.set_read_timeout(Some(ANSWER_WITHIN))?;
         greet(&mut connection)?;
         connection.set_read_timeout(limit).map(|()| connection)

@@ -1,21 +1,25 @@
 //! The commands that ask something of a running cluster. Any node's client address will do.
 
 use std::process::ExitCode;
-use std::time::Duration;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 use abreast_cluster::{
     FormatLevel, MemberStatus, ScrubProgress, Status, StoreHealth, Verification, wall_ms,
 };
 use abreast_server::Report;
 use anstream::println;
-use anyhow::bail;
+use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use clap::Subcommand;
 
+use crate::access::Access;
 use crate::target::Target;
 
 /// Under load some batch is always being replayed. Only a slow one is worth a line.
 const NOTABLE_HOLDUP_MS: u64 = 100;
+/// How long `status` waits for members' own rows, with the lookups of their names.
+const ROW_WITHIN: Duration = Duration::from_secs(2);
 /// How long the cluster may take to carry out an order.
 const ORDER_LIMIT: Duration = Duration::from_secs(120);
 
@@ -78,6 +82,9 @@ pub(crate) enum Command {
         /// Really do it. Without this it only says what may be lost.
         #[arg(long)]
         yes: bool,
+        /// Give up no write up to this position [default: the last that this node has shown without --yes]
+        #[arg(long, value_name = "POSITION", requires = "yes")]
+        after: Option<u64>,
     },
 }
 
@@ -107,13 +114,21 @@ impl Target {
         let access = self.access()?;
         let mut report = access.report(&self.address)?;
         let Status { mut members, primary, .. } = report.cluster.clone();
-        let mut reachable: Vec<_> = members.iter_mut().filter(|member| member.reachable).collect();
-        reachable.sort_by_key(|member| Some(&member.name) == primary.as_ref());
-        for member in reachable {
-            let Some(address) = member.client_address.clone() else { continue };
-            let Ok(Report { cluster, .. }) = access.report(&address) else { continue };
-            if let Some(own) = cluster.member(&member.name).filter(|own| own.name == cluster.name) {
-                member.clone_from(own);
+        for is_primary in [false, true] {
+            let (sender, rows) = mpsc::channel();
+            let is_due = |it: &MemberStatus| {
+                it.reachable && (Some(&it.name) == primary.as_ref()) == is_primary
+            };
+            for (index, member) in members.iter().enumerate().filter(|(_, it)| is_due(it)) {
+                let (access, member, sender) = (access.clone(), member.clone(), sender.clone());
+                std::thread::spawn(move || {
+                    own_row(&access, &member).map(|row| sender.send((index, row)).is_ok())
+                });
+            }
+            drop(sender);
+            let deadline = Instant::now() + ROW_WITHIN;
+            while let Ok((index, row)) = rows.recv_timeout(deadline - Instant::now()) {
+                members[index] = row;
             }
         }
         report.cluster.replace_members(members);
@@ -126,6 +141,12 @@ impl Target {
         println!("{done}");
         Ok(())
     }
+}
+
+/// What `member` says of itself.
+fn own_row(access: &Access, member: &MemberStatus) -> Option<MemberStatus> {
+    let Report { cluster, .. } = access.report(member.client_address.as_ref()?).ok()?;
+    cluster.member(&member.name).filter(|own| own.name == cluster.name).cloned()
 }
 
 pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
@@ -170,24 +191,33 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             println!("Any member that is down will be compared before it serves again.");
             println!("So will any that has not lately matched {name} on all keys.");
         }
-        Command::AcceptLoss { node, yes } => {
-            let report = node.report()?;
-            print_report(&report);
-            println!(
-                "\nWrites that only the unreachable nodes hold will be lost, even if they were \
-                 acknowledged.\nThose nodes must be stopped for good first."
-            );
-            if !yes {
-                bail!("nothing was done; add --yes to go on");
-            }
-            let Some(shown) = report.cluster.loss_after else {
-                bail!("nothing was done: the cluster can go on without a loss");
-            };
-            let words = ["ACCEPT-LOSS", &shown.to_string()];
-            node.order(&words, "Going on with the best log that can be reached.")?;
-        }
+        Command::AcceptLoss { node, yes, after } => accept_loss(&node, yes, after)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// A person decides between the run without `yes` and the one with it, and meanwhile the best log may
+/// go out of reach. So the first has the node remember what it showed, and prints that for the second.
+fn accept_loss(node: &Target, yes: bool, after: Option<u64>) -> anyhow::Result<()> {
+    let access = node.access()?;
+    let order = |words: &[&str]| access.ask::<()>(&node.address, words, Some(ORDER_LIMIT));
+    let report = access.report(&node.address)?;
+    print_report(&report);
+    let Some(shown) = report.cluster.loss_after else {
+        bail!("nothing was done: the cluster can go on without a loss");
+    };
+    println!(
+        "\nWrites that only the unreachable nodes hold will be lost, even if they were \
+         acknowledged.\nThose nodes must be stopped for good first."
+    );
+    if !yes {
+        let advice = format!("nothing was done; add --yes --after {shown} to go on");
+        order(&["LOSS-SHOWN", &shown.to_string()]).context(advice.clone())?;
+        bail!(advice);
+    }
+    order(&["ACCEPT-LOSS", &after.unwrap_or(shown.0).to_string()])?;
+    println!("Going on with the best log that can be reached.");
+    Ok(())
 }
 
 fn print_report(Report { cluster, store }: &Report) {

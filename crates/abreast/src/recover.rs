@@ -14,8 +14,9 @@ pub(crate) struct Args {
     dir: PathBuf,
     #[command(flatten)]
     coordinator: Coordinator,
-    /// Each member's name and peer address. Used only if the folder has no copy of the value.
-    #[arg(long, value_name = "NAME=HOST:PORT,…", env = "ABREAST_MEMBERS")]
+    // Not from the file or the environment, which have the members that the cluster was founded with.
+    /// Each current member's name and peer address. Used only if the folder has no copy of the value.
+    #[arg(long, value_name = "NAME=HOST:PORT,…")]
     #[arg(value_delimiter = ',', value_parser = crate::parse_member)]
     members: Vec<(String, String)>,
     // Off by default, since it restarts every node for nothing if the value is sound. It keeps a

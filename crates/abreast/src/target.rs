@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use abreast_security::{FileWatch, SignIn};
-use abreast_server::Report;
 use serde::de::DeserializeOwned;
 
 use crate::access::Access;
@@ -32,10 +31,6 @@ impl Target {
         limit: Option<Duration>,
     ) -> anyhow::Result<T> {
         self.access()?.ask(&self.address, words, limit)
-    }
-
-    pub(crate) fn report(&self) -> anyhow::Result<Report> {
-        self.access()?.report(&self.address)
     }
 }
 

@@ -91,6 +91,7 @@ struct Final(Failure);
 pub struct Coordinator {
     url: Url,
     backend: Backend,
+    first_lookup: tokio::sync::OnceCell<()>,
 }
 
 #[derive(Debug)]
@@ -110,7 +111,7 @@ impl Coordinator {
                 Backend::Etcd(etcd::Etcd::new(endpoints, cluster, tls.clone()).into())
             }
         };
-        Self { url, backend }
+        Self { url, backend, first_lookup: Default::default() }
     }
 
     /// The value, unless it has not been created.
@@ -185,6 +186,11 @@ impl Coordinator {
         &self,
         call: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Unreachable> {
+        // A name's first lookup may take longer than a call may, and a tool makes no second call.
+        if let Url::Etcd { endpoints, .. } = &self.url {
+            let look_up = async || drop(abreast_resolver::resolve_all(endpoints).await);
+            self.first_lookup.get_or_init(look_up).await;
+        }
         let outcome = tokio::time::timeout(TIMEOUT, call).await.unwrap_or_else(|e| Err(e.into()));
         outcome.map_err(|error| Unreachable {
             url: self.url.clone(),

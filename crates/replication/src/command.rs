@@ -82,7 +82,10 @@ pub enum CommandError {
     #[error("the cluster can go on without a loss")]
     NotBlocked,
     /// A node has gone away since the operator looked.
-    #[error("more would be lost than was shown: any write after position {0}")]
+    #[error(
+        "more would be lost than was shown: any write after position {0}. Bring back the node that \
+         has gone, or ask again without --yes"
+    )]
     GreaterLoss(Position),
     /// A damaged log may yet be restored, which would make the loss smaller.
     #[error("the nodes are still looking for sound copies of damaged log: try again shortly")]

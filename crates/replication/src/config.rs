@@ -224,7 +224,7 @@ impl Config {
         since.map(|(_, after)| *after).min().unwrap_or(Position::MAX)
     }
 
-    fn is_unrecorded(&self, epoch: Epoch) -> bool {
+    pub(crate) fn is_unrecorded(&self, epoch: Epoch) -> bool {
         self.recorded_since.is_none_or(|since| epoch < since)
     }
 

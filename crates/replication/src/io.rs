@@ -51,14 +51,28 @@ impl Seen {
     /// Whether `config` is an older state of the cluster than the member `name` has seen here, or
     /// has gone on from one.
     pub fn outdates(&self, config: &Config, name: Name) -> bool {
+        let last_start = config.member(name).and_then(|member| member.start_id);
+        // The value may be from before this node was added, or had started.
+        if last_start.is_none() && self.is_contradicted_by(config) {
+            return true;
+        }
         if self.is_of_a_fork_of(config) {
             // If the member has run on another disk since they parted, this one is misplaced.
-            let last_start = config.member(name).and_then(|member| member.start_id);
             return last_start.is_some_and(|id| self.starts.contains(&id))
                 && config.loss_since(self.edition.epoch).is_none();
         }
         // Each start raises the version, which makes the value no newer.
         self.edition > config.edition() || config.outdated_by.get(&name) == Some(&self.edition)
+    }
+
+    /// Whether `config` has given this disk's epoch to another leader, or has put other records in the
+    /// place of its committed ones. Neither counts once an operator has accepted a loss or recovered the
+    /// value, so a member that was merely removed finds no contradiction.
+    pub fn is_contradicted_by(&self, config: &Config) -> bool {
+        let counts = |epoch| !config.is_unrecorded(epoch) && config.loss_since(epoch).is_none();
+        let LogId { epoch, position } = self.committed;
+        self.is_of_a_fork_of(config) && counts(self.edition.epoch)
+            || config.limit_of(epoch) < position && counts(epoch)
     }
 
     pub(crate) fn is_of_a_fork_of(&self, config: &Config) -> bool {
@@ -372,4 +386,33 @@ pub enum Halt {
     /// See [`Input::DiskFailed`].
     #[error("this node's disk has failed")]
     DiskFailed,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Member;
+
+    #[test]
+    fn a_node_that_is_not_listed_objects_only_if_its_saved_records_were_replaced_unasked() {
+        let [leader, stranger]: [Name; 2] = ["a", "d"].map(|it| it.parse().unwrap());
+        let at = |epoch, position| LogId { epoch: Epoch(epoch), position: Position(position) };
+        let mut config = Config::new(1, vec![Member::new(leader, String::new())]);
+        config.raise_epoch(leader, EpochId(1));
+        config.raise_floor(at(1, 1));
+        let edition = config.edition();
+        config.raise_epoch(leader, EpochId(2));
+        config.raise_floor(at(2, 11));
+        let objects = |config: &Config, position| {
+            let (epoch_id, committed) = (Some(EpochId(1)), at(1, position));
+            Seen { edition, epoch_id, committed, ..Seen::default() }.outdates(config, stranger)
+        };
+        assert!(!objects(&config, 10) && objects(&config, 11));
+
+        let mut recovered = config.recovered(None);
+        recovered.raise_epoch(leader, EpochId(3));
+        recovered.raise_floor(at(recovered.epoch.0, 5));
+        config.accept_loss(at(1, 10), Position(10));
+        assert!(!objects(&config, 11) && !objects(&recovered, 11));
+    }
 }

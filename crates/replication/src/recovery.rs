@@ -37,9 +37,20 @@ impl Config {
     pub fn recovered(&self, other: Option<&Self>) -> Self {
         let other = other.filter(|other| other.cluster == self.cluster).unwrap_or(self);
         let newest = if other.origin().basis > self.origin().basis { other } else { self };
-        let basis = newest.origin().basis;
+        self.recovered_with(other, newest)
+    }
+
+    /// As [`Self::recovered`], for an operator who has `chosen` a copy of another history than this
+    /// value's. The editions of two histories do not tell which is the newer.
+    pub fn recovered_in_favour_of(&self, chosen: &Self) -> Self {
+        self.recovered_with(chosen, chosen)
+    }
+
+    /// The members are those of `newest`, which is one of the two.
+    fn recovered_with(&self, other: &Self, newest: &Self) -> Self {
+        let (basis, bases) = (newest.origin().basis, [self, other].map(|it| it.origin().basis));
         let floor = self.origin().floor.max(other.origin().floor);
-        let known = self.outdated_by.values().chain(other.outdated_by.values()).chain([&basis]);
+        let known = self.outdated_by.values().chain(other.outdated_by.values()).chain(&bases);
         let skipped = known.map(|edition| (edition.epoch.0 + GAP, edition.version + GAP));
         let used = [self, other].map(|config| (config.epoch.0 + 1, config.version + 1));
         let (epoch, version) =

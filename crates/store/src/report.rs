@@ -123,6 +123,7 @@ impl Counter {
 
 /// Figures for operators.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Stats {
     /// What the memory layer holds.
     pub memory_bytes: u64,

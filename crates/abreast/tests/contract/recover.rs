@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Cluster, cli, run, wait_until};
+use crate::common::{Cluster, abreast, cli, eventually, run, wait_until};
 use crate::losses::{lose_value, recover, save, wait_for_status};
 
 fn members(cluster: &Cluster, size: usize) -> String {
@@ -76,6 +76,10 @@ fn a_folder_without_a_sound_copy_of_the_value_needs_the_list_of_members() {
     for node in 0..2 {
         assert!(recover(&cluster, node, &[]).failure().contains("--members"));
     }
+    let mut configured = abreast();
+    configured.env("ABREAST_MEMBERS", members(&cluster, 2)).env("ABREAST_DIR", cluster.node_dir(0));
+    let said = run(configured.args(["recover", "--coordinator", &cluster.coordinator()])).failure();
+    assert!(said.contains("--members"), "the founding members need not be the current ones");
     assert!(recover(&cluster, 0, &["--members", "x=a:1,y=a:2"]).failure().contains("including n0"));
     recover(&cluster, 0, &["--members", &members(&cluster, 2)]).success();
     cluster.start_all();
@@ -114,4 +118,33 @@ fn another_name_than_the_clusters_takes_force() {
     assert!(cli(&words[..5]).failure().contains("belongs to the cluster"));
     assert!(!value.exists());
     assert!(cli(&words).success().contains("Recovered"));
+}
+
+#[test]
+fn a_primary_writes_its_value_over_an_older_one_that_has_no_stamp() {
+    let cluster = Cluster::start(3);
+    let folder = cluster.dir().join("coordinator");
+    let newest = || {
+        eventually("the value can be read", || {
+            let names = fs::read_dir(&folder).unwrap().flatten().map(|it| it.file_name());
+            let number = names.filter_map(|name| name.to_str()?.parse::<u64>().ok()).max()?;
+            let json = fs::read(folder.join(number.to_string())).ok()?;
+            Some((number, serde_json::from_slice::<serde_json::Value>(&json).ok()?))
+        })
+    };
+    let mut old = newest().1;
+    // Release 0.2 wrote none.
+    old.as_object_mut().unwrap().remove("stamp").unwrap();
+    cluster.admin("switchover", &[]).success();
+    save(&cluster, "saved");
+
+    let draft = cluster.dir().join("old-value");
+    fs::write(&draft, old.to_string()).unwrap();
+    let restored = eventually("the old value is in place", || {
+        let number = newest().0 + 1;
+        fs::hard_link(&draft, folder.join(number.to_string())).ok().and(Some(number))
+    });
+    wait_until("it has been replaced", || newest().0 > restored);
+    cluster.wait_ready();
+    assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
 }

@@ -2,7 +2,7 @@
 
 use abreast_coordinator::{Coordinator, Inspection, Swap, Version, Watermark};
 use abreast_log::{Epoch, Position};
-use abreast_replication::{Config, Input, LogId};
+use abreast_replication::{Config, Edition, Input, LogId};
 
 use super::{Stored, decode};
 use crate::{Error, Url};
@@ -37,11 +37,23 @@ pub(super) struct Client {
     url: Url,
     /// The last value seen, which saves a read before most swaps.
     seen: Option<Found>,
+    /// A cluster, and the newest edition that its value is known to have had.
+    newest: Option<(u64, Edition)>,
 }
 
 impl Client {
     pub(super) fn new(url: &Url) -> Self {
-        Self { coordinator: Coordinator::new(url.clone()), url: url.clone(), seen: None }
+        Self {
+            coordinator: Coordinator::new(url.clone()),
+            url: url.clone(),
+            seen: None,
+            newest: None,
+        }
+    }
+
+    /// Notes that the value of `cluster` has had this `edition`.
+    pub(super) fn note(&mut self, cluster: u64, edition: Edition) {
+        self.newest = self.newest.filter(|it| it.0 == cluster).max(Some((cluster, edition)));
     }
 
     pub(super) async fn read(&mut self) -> Result<Found, Error> {
@@ -58,8 +70,14 @@ impl Client {
         Ok(self.seen.insert(found).clone())
     }
 
-    async fn inspect(&self, version: Version, stored: Stored) -> Result<Found, Error> {
-        let inspection = self.coordinator.inspect(stored.stamp.map(|it| (it, version))).await?;
+    async fn inspect(&mut self, version: Version, stored: Stored) -> Result<Found, Error> {
+        let mut inspection = self.coordinator.inspect(stored.stamp.map(|it| (it, version))).await?;
+        let (cluster, edition) = (stored.config.cluster, stored.config.edition());
+        self.note(cluster, edition);
+        // A value that 0.2 wrote has no stamp, so only its age shows that it was restored.
+        inspection.is_restored |= stored.stamp.is_none()
+            && inspection.stamp.is_some()
+            && Some((cluster, edition)) < self.newest;
         Ok(Found { version, stored, inspection })
     }
 
@@ -102,6 +120,7 @@ impl Client {
         let stored = Stored { config: new, stamp: old.inspection.stamp, ..old.stored };
         match self.coordinator.swap(old.version, stored.encode()).await {
             Ok(Swap::Done(version)) => {
+                self.note(stored.config.cluster, stored.config.edition());
                 self.seen = Some(Found { version, stored, inspection: Inspection::default() });
                 Ok(Input::ConfigSwapped)
             }

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use abreast_coordinator::{Coordinator, Stamp, Swap, Version, Versioned};
-use abreast_replication::{Config, Input, Member, SupportedLevels, Timing};
+use abreast_replication::{Config, Edition, Input, Member, SupportedLevels, Timing};
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -124,7 +124,12 @@ pub(crate) fn read_at_start(
     url: &Url,
     folder: &DataDir,
 ) -> Result<(Config, HashSecret, Option<Config>), Error> {
-    let Found { stored, inspection, .. } = block_on(first_read(url))?;
+    let mut found = block_on(first_read(url, None))?;
+    if found.stored.stamp.is_none() {
+        let cluster = found.stored.config.cluster;
+        found = block_on(first_read(url, Some((cluster, folder.seen(cluster).edition))))?;
+    }
+    let Found { stored, inspection, .. } = found;
     let copy = folder.config_copy(stored.config.cluster);
     let amended = stored.config.amended(inspection.is_restored, copy.as_ref());
     Ok((amended.unwrap_or(stored.config), stored.hash_secret, copy))
@@ -132,8 +137,12 @@ pub(crate) fn read_at_start(
 
 /// Reads the value, for as long as it takes the coordinator to answer. If it was restored, a primary
 /// gets the time to write its own back, since to start on that value would stop every node.
-pub(crate) async fn first_read(url: &Url) -> Result<Found, Error> {
+/// `seen` is a cluster, and the newest edition of its value that the node's disk has seen.
+pub(crate) async fn first_read(url: &Url, seen: Option<(u64, Edition)>) -> Result<Found, Error> {
     let (mut client, mut restored_at) = (Client::new(url), None);
+    if let Some((cluster, edition)) = seen {
+        client.note(cluster, edition);
+    }
     let mut is_left_to_primary = |found: &Found| {
         found.inspection.is_restored
             && restored_at.get_or_insert_with(Instant::now).elapsed()
@@ -149,15 +158,18 @@ pub(crate) async fn first_read(url: &Url) -> Result<Found, Error> {
     }
 }
 
-/// Gives each call exactly one answer.
+/// Gives each call exactly one answer. `known` gives the newest edition of the value of `cluster` that the node
+/// has met, on its disk or through its peers.
 pub(crate) async fn serve(
     url: Url,
+    (cluster, known): (u64, impl Fn() -> Edition),
     mut calls: mpsc::UnboundedReceiver<Call>,
     tell: impl Fn(Input),
 ) {
     let mut client = Client::new(&url);
     let (mut failing, mut is_starting) = (false, true);
     while let Some(call) = calls.recv().await {
+        client.note(cluster, known());
         let mut answer = match call {
             Call::Read => client.read().await.map(Found::into_input).map_err(Failed::Unknown),
             Call::Swap(config) => client.swap(config.version - 1, *config, false).await,

@@ -86,9 +86,15 @@ async fn attempt(
         }
         None => remains.config.clone().map_or_else(|| listed(remains, dir, members), Ok)?,
     };
+    let Remains { seen, name, .. } = remains;
+    let has_parted = seen.edition <= config.edition()
+        && (seen.outdates(&config, *name) || seen.is_contradicted_by(&config));
     // A folder's copy may be missing, or lag behind the edition that it has noted.
     config.outdated_by.entry(remains.name).or_insert(remains.seen.edition);
-    let config = config.recovered(remains.config.as_ref());
+    let config = match &remains.config {
+        Some(copy) if has_parted => config.recovered_in_favour_of(copy),
+        copy => config.recovered(copy.as_ref()),
+    };
     let (coordinator, names) = (Coordinator::new(url.clone()), names(&config));
     let stamp = coordinator.inspect(None).await?.stamp;
     let stored = Stored { format: FORMAT, hash_secret: remains.hash_secret, stamp, config };

@@ -168,7 +168,7 @@ fn a_node_keeps_what_it_has_called_durable() {
     let last = *written.last_key_value().unwrap().0;
     eventually(|| nodes.iter().all(|node| node.durable() >= last).then_some(()));
     drop(nodes.each_ref().map(|watched| watched.node.lock().take()));
-    let stored = block_on(coordinator::first_read(&url)).unwrap().stored;
+    let stored = block_on(coordinator::first_read(&url, None)).unwrap().stored;
     std::thread::scope(|scope| {
         for watched in &nodes {
             let (name, config) = (watched.name.parse().unwrap(), stored.config.clone());

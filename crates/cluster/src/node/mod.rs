@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use abreast_log::{EpochId, Mark, Position};
 use abreast_replication::{
-    Command, FormatLevel, Halt, History, Input, LogId, Name, Stamp, Start, SupportedLevels,
+    Command, Config, FormatLevel, Halt, History, Input, LogId, Name, Stamp, Start, SupportedLevels,
 };
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -62,6 +62,8 @@ pub struct Node {
     /// None once stopped.
     workers: Mutex<Option<Vec<Worker>>>,
     balancers: Balancers,
+    /// See [`Self::note_loss_shown`]. It has the floor of that time.
+    loss_shown: Mutex<Option<(LogId, Position)>>,
 }
 
 impl Node {
@@ -78,9 +80,7 @@ impl Node {
         let doorman = listener::Doorman::post(&listener, options.peer_tls.clone())?;
         let (config, hash_secret, config_copy) =
             coordinator::read_at_start(&options.coordinator, &folder)?;
-        config.member(name).ok_or(Halt::NotMember)?;
-        let levels = SupportedLevels::THIS_BUILD;
-        levels.check(config.level).map_err(Halt::Level)?;
+        admit(&config, name, &folder)?;
         folder.claim(&config, name, hash_secret)?;
         let balancers = Balancers::new(&options.dir);
 
@@ -95,11 +95,11 @@ impl Node {
             Ok((store, checkpoint))
         })?;
         events.begin_digests(&folder, name, &store)?;
-        let loss = folder.loss()?;
+        let (loss, edition_at_start) = (folder.loss()?, seen.edition);
         let start = Start {
             name,
             zone: options.zone,
-            levels,
+            levels: SupportedLevels::THIS_BUILD,
             client_address: options.client_address.clone(),
             history: outline(writer.log()),
             proven: proven && is_judged,
@@ -132,6 +132,7 @@ impl Node {
             },
             hash_secret,
             folder,
+            edition_at_start,
             clock: Arc::new(ClusterClock::new(writer.end())),
             control_lines: Default::default(),
             launcher: Launcher::start(Arc::clone(&events)),
@@ -164,7 +165,12 @@ impl Node {
         shared.replayer.start(&shared.launcher, &store);
         drop(doorman);
         let workers = start_threads(&shared, listener, calls);
-        Ok(Arc::new(Self { shared, workers: Some(workers).into(), balancers }))
+        Ok(Arc::new(Self {
+            shared,
+            workers: Some(workers).into(),
+            balancers,
+            loss_shown: Mutex::default(),
+        }))
     }
 
     /// What clients can use now. None while the node is loading, is rebuilt or has diverged.
@@ -318,8 +324,17 @@ impl Node {
     /// Acknowledged writes may be lost, and the nodes that are away must really be stopped.
     /// It is refused if a write through `after` may be: see [`Status::loss_after`].
     pub async fn accept_loss(&self, after: Position) -> Result<(), RequestError> {
+        let floor = self.shared.machine(|it| it.config().floor);
+        let shown = self.loss_shown.lock().filter(|(then, _)| *then == floor);
+        let after = shown.map_or(after, |(_, shown)| shown.max(after));
         let request = Request::Command(Command::AcceptLoss { after });
         requests::ask(&self.shared, self.shared.name, request).await.map(drop)
+    }
+
+    /// Notes that an operator has been told that a loss would spare all writes up to `after`.
+    /// [`Self::accept_loss`] keeps to that, until they are told otherwise or a leader takes office.
+    pub fn note_loss_shown(&self, after: Position) {
+        *self.loss_shown.lock() = Some((self.shared.machine(|it| it.config().floor), after));
     }
 
     /// Takes the cluster's time of day back to that of most nodes' clocks, if it is ahead of them,
@@ -392,6 +407,15 @@ impl Drop for Node {
     }
 }
 
+/// Refuses a start before the folder is touched. A node that `config` is too old to list goes on, to
+/// record its objection.
+fn admit(config: &Config, name: Name, folder: &DataDir) -> Result<(), Halt> {
+    if config.member(name).is_none() && !folder.seen(config.cluster).outdates(config, name) {
+        return Err(Halt::NotMember);
+    }
+    SupportedLevels::THIS_BUILD.check(config.level).map_err(Halt::Level)
+}
+
 impl std::fmt::Debug for Node {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("Node").field("name", &self.shared.name).finish_non_exhaustive()
@@ -431,7 +455,8 @@ async fn tick_and_coordinate(
     calls: mpsc::UnboundedReceiver<coordinator::Call>,
 ) {
     let url = shared.options.coordinator.clone();
-    let coordinate = coordinator::serve(url, calls, |answer| {
+    let known = || shared.edition_at_start.max(shared.machine(|it| it.config().edition()));
+    let coordinate = coordinator::serve(url, (shared.identity.cluster, known), calls, |answer| {
         if matches!(answer, Input::CoordinatorFailed | Input::SwapVoid) {
             // It may be a folder on this disk.
             shared.ballast.ask_for_slice();

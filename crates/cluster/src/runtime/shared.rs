@@ -32,6 +32,8 @@ pub(crate) struct Shared {
     pub(crate) identity: Identity,
     pub(crate) hash_secret: HashSecret,
     pub(crate) folder: DataDir,
+    /// The newest edition of the coordinator's value that the folder had seen then.
+    pub(crate) edition_at_start: abreast_replication::Edition,
     pub(crate) clock: Arc<ClusterClock>,
     pub(crate) control_lines: ControlLines,
     pub(crate) events: Arc<Events>,

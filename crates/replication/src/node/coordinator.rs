@@ -237,18 +237,17 @@ impl Node {
         if let Some(error) = self.level_error(&config) {
             return self.halt(Halt::Level(error));
         }
-        let later = self.later_edition_than(&config);
-        let Some(member) = config.members.iter_mut().find(|member| member.name == self.name) else {
-            return self.halt(Halt::NotMember);
-        };
         // The coordinator has gone back. It would give out used epochs, and name an old sync set.
         // The nodes of that set may know no better, so this one leaves word for them.
-        if let Some(later) = later {
+        if let Some(later) = self.later_edition_than(&config) {
             return match config.outdated_by.insert(self.name, later) {
                 Some(said) if said == later => self.halt(Halt::WrongCluster),
                 _ => self.request_first_swap(replaces, config),
             };
         }
+        let Some(member) = config.members.iter_mut().find(|member| member.name == self.name) else {
+            return self.halt(Halt::NotMember);
+        };
         config.outdated_by.remove(&self.name);
         member.incarnation = Some(Incarnation(config.version + 1));
         member.newest_level = self.levels.newest;

@@ -19,7 +19,7 @@ use crate::stats::quote::{Clip, quoted, shown};
 
 const USAGE: &str = "ERR ABREAST takes STATUS, VERIFY, SWITCHOVER [name], MEMBER-ADD name address, \
     MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS [position], RESET-CLOCK, \
-    FINISH-UPGRADE, BACKUP, BACKUP-READ file offset or BACKUP-LOG [mark]";
+    LOSS-SHOWN position, FINISH-UPGRADE, BACKUP, BACKUP-READ file offset or BACKUP-LOG [mark]";
 
 /// The subcommands that leave a line in the node's log.
 const LOGGED: [&str; 10] = [
@@ -97,6 +97,10 @@ pub(crate) fn task(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> AdminT
             ("accept-loss", [after]) => {
                 json(node.accept_loss(Position(after.parse().map_err(|_| USAGE)?)).await)
             }
+            ("loss-shown", [after]) => {
+                node.note_loss_shown(Position(after.parse().map_err(|_| USAGE)?));
+                json(Ok::<_, String>(()))
+            }
             ("reset-clock", []) => json(node.reset_clock().await),
             ("finish-upgrade", []) => json(node.finish_upgrade().await),
             ("backup", []) if held.get().is_some() => Err("ERR one backup a connection".into()),
@@ -142,5 +146,17 @@ pub(crate) fn reply(result: Answer, reply: &mut Reply<'_>) {
             count_error(&error);
             reply.error(error);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_report_of_a_node_of_0_2_can_be_read() {
+        let report: Report =
+            serde_json::from_str(include_str!("../../tests/data/status-0.2.json")).unwrap();
+        assert!(report.store.is_some() && report.cluster.primary.is_some());
     }
 }
