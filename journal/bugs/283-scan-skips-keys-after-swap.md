@@ -30,5 +30,5 @@ Two spaces share a mark only once about 240 flushed ones await deletion at the s
 
 ## Cost
 
-A scan starts again at each move of its database, so it does not end while moves come more often than it takes. Most cursors of earlier releases start again once.
+A scan starts again at each move of its database. That led to [B423](423-scan-never-ends-among-swaps.md) and [B424](424-scan-never-ends-in-mixed-cluster.md).
 A step lists one more key than it returns. There are 2^24 places to stop at, so with 2 billion keys a page has at least about 120. Not measured.

@@ -23,4 +23,4 @@ Leaving the section out of `INFO keyspace` too was rejected, since an empty repl
 
 ## Cost
 
-`INFO keyspace` can be refused, as `DBSIZE` can. A block or a script that both writes and asks for that section reserves every key, as one that lists keys does. Not measured.
+`INFO keyspace` can be refused, as `DBSIZE` can. A block or a script that both writes and names that section reserves every key, as one that lists keys does. At first a plain `INFO` did too ([B422](422-info-in-slow-write-stops-all-writes.md)). Not measured.

@@ -45,6 +45,7 @@ pub(crate) fn aborted(why: Abort) -> &'static str {
         Abort::OutOfTurn => "TRYAGAIN this is not the import's next block",
         Abort::NotSoleWriter => "ERR the cluster has keys of its own, or others have written to it",
         Abort::HoldBroken => "EXPIRED the import was paused for too long, so keys have expired",
+        Abort::TimeUnknown => CLOCKS_DISAGREE,
         Abort::LoadTimeout => "ERR Error registering functions: ERR FUNCTION LOAD timeout",
     }
 }

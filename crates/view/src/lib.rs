@@ -108,6 +108,8 @@ pub enum Abort {
     Killed,
     /// It is a library that took too long to register its functions.
     LoadTimeout,
+    /// It has asked for the time, which has come into doubt since it began.
+    TimeUnknown,
     /// It is an import's block, and not the next one.
     OutOfTurn,
     /// It is an import's block, and would delete or move what others have written.

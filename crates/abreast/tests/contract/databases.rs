@@ -211,17 +211,17 @@ fn a_scan_lists_every_name_that_stays_through_a_reload_of_its_database() {
     let [flush, wipe] = ["FLUSHDB", "FLUSHALL"].map(|it| format!("MULTI; {it}; {load}; EXEC"));
     for reload in ["SWAPDB 0 1", &flush, &flush, &wipe] {
         let (mut cursor, mut seen) = ("0".to_owned(), HashSet::new());
-        for step in 0.. {
+        for step in 0..10 {
             let page = client.ask(&format!("SCAN {cursor} COUNT 50"));
             cursor = page.list()[0].to_string();
             seen.extend(page.list()[1].list().iter().map(ToString::to_string));
             match step {
                 _ if cursor == "0" => break,
-                4 => assert!(last(client, reload).contains("OK")),
+                4.. => assert!(last(client, reload).contains("OK")),
                 _ => {}
             }
         }
-        assert_eq!(seen.len(), 500, "{reload:.20}");
+        assert_eq!((seen.len(), &cursor[..]), (500, "0"), "{reload:.20}");
     }
 }
 

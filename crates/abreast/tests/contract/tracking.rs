@@ -290,3 +290,13 @@ fn a_full_table_invalidates_keys_early() {
         cluster.connect(1).ask("INFO stats").field("tracking_total_items") == "0"
     });
 }
+
+#[test]
+fn a_read_that_once_repeats_cannot_stay_in_a_cache() {
+    let cluster = Cluster::start(2);
+    let first = ["ONCE c 1 SET a old", "ONCE c 2 GET a", "SET a new"];
+    assert_eq!(cluster.connect_primary().pipeline(&first), "[OK old OK]");
+    let reader = &mut tracker(&cluster, cluster.primary(), "");
+    assert_eq!([reader.ask(first[0]), pushes(reader)], ["OK", "[]"]);
+    assert_eq!([reader.ask(first[1]), pushes(reader)], ["old", "[nil]"]);
+}

@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use super::agreement::{Agreement, LocalClocks, LogState};
 use super::estimate::{ClockTrust, Estimate};
 use super::pauses::{Clocks, PauseWatch};
-use super::{MILLISECOND, Micros, Stamp, to_ms};
+use super::{MAX_LEAD, MAX_SKEW, MILLISECOND, Micros, Stamp, to_ms};
 
 /// The time that keys expire by. No single node's clocks can move it ahead.
 #[derive(Debug)]
@@ -93,8 +93,14 @@ impl ClusterClock {
 
     /// The time since 1970.
     pub fn time_of_day(&self) -> Duration {
-        let estimate = self.estimate.load();
-        Duration::from_micros((estimate.best(monotonic()) - estimate.offset).max(0) as u64)
+        self.estimate.load().time_of_day(monotonic())
+    }
+
+    /// The same, unless it is more than 2 s past all that peers have borne out.
+    pub fn confirmed_time_of_day(&self) -> Option<Duration> {
+        let (estimate, now) = (self.estimate.load(), monotonic());
+        (estimate.best(now) <= estimate.limit - MAX_LEAD + MAX_SKEW)
+            .then(|| estimate.time_of_day(now))
     }
 
     /// What the clock is good for, to a request that had come by `arrival`.

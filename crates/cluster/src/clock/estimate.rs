@@ -1,5 +1,7 @@
 //! What a node knows of the time, in a form that requests can read without a lock.
 
+use std::time::Duration;
+
 use abreast_view::ClockUse;
 
 use super::{DRIFT_DIVISOR, JITTER, MAX_SKEW, Micros, TOLERANCE, UNBOUNDED, to_ms};
@@ -110,6 +112,11 @@ impl Estimate {
     #[inline]
     pub(super) fn best(&self, now: Micros) -> Micros {
         now + self.origin - self.lead
+    }
+
+    /// [`Self::best`], since 1970.
+    pub(super) fn time_of_day(&self, now: Micros) -> Duration {
+        Duration::from_micros((self.best(now) - self.offset).max(0) as u64)
     }
 
     /// For a request that had come by `arrival`. A primary goes by [`Self::log_time`], and a backup

@@ -24,6 +24,11 @@ use crate::request::Args;
 /// `KEYS` asks the view for this many at a time.
 const KEYS_STEP: usize = 1024;
 
+/// The first page of a scan that starts again has up to this many keys, or bytes of them. Unless the
+/// database is larger, the scan then ends however often that moves.
+const RESTART_KEYS: usize = 1 << 18;
+const RESTART_BYTES: usize = 16 << 20;
+
 /// A step ends once it has passed this many keys of other databases.
 const MOST_PASSED: usize = 4096;
 
@@ -117,11 +122,10 @@ fn cursor(arg: &[u8]) -> Outcome<u64> {
 }
 
 /// The view's cursor for a client's. Only the top half of the view's counts, and clients get that.
-fn keyspace_cursor(arg: &[u8], space: Space) -> Outcome<u64> {
+fn keyspace_cursor(arg: &[u8]) -> Outcome<u64> {
     let cursor = cursor(arg)?;
     // Cursors stay good for ever, and version 0.2 gave out the view's, which are all larger.
-    let cursor = if cursor > u32::MAX.into() { cursor } else { cursor << u32::BITS };
-    Ok(if last_stop(cursor, space) == cursor { cursor } else { 0 })
+    Ok(if cursor > u32::MAX.into() { cursor } else { cursor << u32::BITS })
 }
 
 /// The last of the view's cursors up to `cursor` that has the mark of `space`, or else 0.
@@ -137,17 +141,25 @@ fn begin_page(reply: &mut Reply, next: u32) {
 
 pub(crate) fn scan(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let context = args.context();
-    let start = keyspace_cursor(args[1], context.space)?;
+    let cursor = keyspace_cursor(args[1])?;
     let mut options = Options::parse(&args[2..], None)?;
+    // Version 0.3 gives cursors with no mark, and they are good in a database that has never moved.
+    let restarts =
+        last_stop(cursor, context.space) != cursor && view.catalog()?.moves(context.database) > 0;
+    let start = if restarts { 0 } else { cursor };
     // The page ends a little before the step does, which usually costs it one key.
-    options.count += 1;
-    let (mut steps, mut next) = (Vec::new(), start);
+    options.count = if restarts { KEYS_STEP } else { options.count + 1 };
+    let (mut steps, mut next, mut listed, mut bytes) = (Vec::new(), start, 0, 0);
     let end = loop {
         let keys;
         (keys, next) = options.step(view, context, next)?;
+        listed += options.count;
+        bytes += keys.members().map(<[u8]>::len).sum::<usize>();
         steps.push(keys);
         match last_stop(next, context.space) {
-            end if next == 0 || end > start => break end,
+            _ if next == 0 => break 0,
+            _ if restarts && listed < RESTART_KEYS && bytes < RESTART_BYTES => {}
+            end if end > start => break end,
             _ => options.count = MAX_SCAN_COUNT.min(2 * options.count),
         }
     };

@@ -42,9 +42,13 @@ pub(crate) fn has_keyspace(wanted: &[&[u8]]) -> bool {
     has_section(wanted, KEYSPACE)
 }
 
+pub(super) fn names_keyspace(wanted: &[&[u8]]) -> bool {
+    wanted.iter().any(|name| name.eq_ignore_ascii_case(KEYSPACE.as_bytes()))
+}
+
 /// Whether nothing else is wanted, so that a reply without it would say that there are no keys.
 pub(crate) fn is_only_keyspace(wanted: &[&[u8]]) -> bool {
-    matches!(wanted, [name] if name.eq_ignore_ascii_case(KEYSPACE.as_bytes()))
+    wanted.len() == 1 && names_keyspace(wanted)
 }
 
 fn section(name: &str, lines: &str) -> String {
@@ -283,7 +287,9 @@ pub(super) fn recent_keyspace(service: &Service) -> Option<String> {
 /// A line for each database that has keys.
 pub(super) fn keyspace(catalog: &Catalog, totals: &SpaceTotals) -> String {
     let line = |database: Database| {
-        let abreast_view::Totals { keys, expiring } = totals.get(&catalog.space(database))?;
+        // Counts that are out of date may lack keys that the transaction has deleted.
+        let totals = totals.get(&catalog.space(database)).filter(|totals| totals.keys > 0)?;
+        let (keys, expiring) = (totals.keys, totals.expiring.max(0));
         Some(format!("db{}:keys={keys},expires={expiring},avg_ttl=0\r\n", database.number()))
     };
     Database::all().filter_map(line).collect()

@@ -21,7 +21,7 @@ use abreast_commands::{
 };
 use abreast_resp::{Protocol, Reply, parse_integer};
 use abreast_store::Versioned;
-use abreast_view::{ClockUse, Interrupted};
+use abreast_view::{Abort, ClockUse, Interrupted};
 
 use crate::client::{Client, Draft, changed};
 use crate::commands::sentinel::Port;
@@ -62,11 +62,15 @@ impl Client {
     ) -> Result<(), Interrupted> {
         match command.server() {
             Some(ServerCommand::Time) => {
-                time(time_in(view, self.server.node.clock().time_of_day())?, reply);
+                let clock = self.server.node.clock().confirmed_time_of_day();
+                time(time_in(view, clock.ok_or(Interrupted::Aborted(Abort::TimeUnknown))?)?, reply);
             }
             Some(ServerCommand::Info) if info::has_keyspace(&args[1..]) => {
-                view.declare_everything()?;
-                let totals = view.space_totals()?;
+                // Scripts ask for the usual sections to learn the version, which must stop no writer.
+                let totals = match info::names_keyspace(&args[1..]) {
+                    true => view.declare_everything().and_then(|()| view.space_totals())?,
+                    false => view.recent_space_totals()?,
+                };
                 let keyspace = info::keyspace(view.catalog()?, &totals);
                 reply.verbatim(&info::text(&self.server, self.port, &args[1..], Some(keyspace)));
             }

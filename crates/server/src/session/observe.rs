@@ -4,7 +4,7 @@
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
-use abreast_commands::{Command, Database, Flags};
+use abreast_commands::{Access, Command, Database, Flags};
 
 use super::{Handled, Multi, Session};
 use crate::client::monitor;
@@ -16,6 +16,7 @@ use crate::stats::error_codes::{error_in, is_refusal};
 use crate::stats::quote::{Clip, quoted, shown};
 use crate::stats::slow_log::{self, SlowRequest};
 use crate::stats::spikes;
+use crate::tracking::reads;
 
 /// Times a connection's requests. The reading that ends one request begins the next.
 ///
@@ -122,6 +123,9 @@ impl Session {
             }
             spikes::note("command", took);
             let inner = kept.map(|(_, inner)| inner);
+            if inner.is_some_and(|inner| inner.is_repeat) {
+                self.track_repeat(command);
+            }
             let is_logged =
                 command.has(Flags::LOGGED) || inner.is_some_and(|it| !it.logged.is_empty());
             if is_logged || monitor::is_on() || slow_log::is_slow(took) {
@@ -129,6 +133,17 @@ impl Session {
                 self.show(&Ran { command, request, has_failed: error.is_some(), took, inner });
             }
         });
+    }
+
+    /// What a repeat of `command` seems to have read is not tracked, and may have changed already.
+    #[cold]
+    fn track_repeat(&self, command: &Command) {
+        if let Some(tracked) = self.client.context().tracked
+            && tracked.notes_reads
+            && command.access != Access::Write
+        {
+            reads::note_unknown(tracked.client);
+        }
     }
 
     #[cold]

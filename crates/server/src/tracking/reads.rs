@@ -52,10 +52,15 @@ pub(crate) fn note(client: Author, name: &[u8], hashed: HashedKey<'_>, writes: b
     });
 }
 
+/// Notes that `client` has been given an old reply, and nobody knows of which keys.
+pub(crate) fn note_unknown(client: Author) {
+    READS.set(Reads { client: Some(client), bytes: MOST_BYTES + 1, ..Reads::default() });
+}
+
 impl Reads {
     /// Those of the request of `client` that this thread has just answered, if it has read any.
     pub(super) fn take(client: Author) -> Option<Self> {
-        Some(READS.take()).filter(|reads| reads.client == Some(client) && !reads.keys.is_empty())
+        Some(READS.take()).filter(|reads| reads.client == Some(client) && reads.bytes > 0)
     }
 
     pub(super) fn are_too_many(&self) -> bool {

@@ -61,7 +61,7 @@ pub(super) fn add(sums: &mut SpaceTotals, space: Space, change: Totals) {
 }
 
 /// Gives space 0 what the other `sums` leave of the `totals`.
-pub(super) fn with_space_zero(mut sums: SpaceTotals, totals: Totals) -> SpaceTotals {
+pub(crate) fn with_space_zero(mut sums: SpaceTotals, totals: Totals) -> SpaceTotals {
     let rest = sums
         .values()
         .fold(totals, |rest, it| rest + Totals { keys: -it.keys, expiring: -it.expiring });
@@ -199,6 +199,15 @@ impl LastSum {
     pub(crate) fn get(&self, position: Option<Position>) -> Option<SpaceTotals> {
         let last = self.0.lock();
         position.is_none_or(|position| position == last.0).then(|| last.1.clone())
+    }
+
+    /// The sum, after a transaction's `own` changes to the spaces but 0, and its `change` to the totals.
+    pub(crate) fn with(&self, own: &SpaceTotals, change: Totals) -> SpaceTotals {
+        let mut sums = self.0.lock().1.clone();
+        for (space, change) in with_space_zero(own.clone(), change) {
+            add(&mut sums, space, change);
+        }
+        sums
     }
 
     pub(crate) fn offer(&self, position: Position, sums: &SpaceTotals) {

@@ -45,6 +45,18 @@ impl Versioned for Transaction<'_> {
         self.told_time.as_mut().map_or(Ok(clock_ms.max(self.now_ms)), |told| told.tell(clock_ms))
     }
 
+    fn recent_space_totals(&mut self) -> Result<SpaceTotals, Interrupted> {
+        if self.writes.wiped {
+            return self.space_totals();
+        }
+        let (store, totals) = (self.reader.store, self.sequencer.end().totals + self.change);
+        if !self.catalog()?.has_prefixed_keys {
+            return Ok(counts::with_space_zero(SpaceTotals::new(), totals));
+        }
+        let newest = store.newest_space_totals.get(&self.counted, totals);
+        Ok(newest.unwrap_or_else(|| store.space_totals.with(&self.counted, self.change)))
+    }
+
     fn defer_count(&mut self, tag: usize) -> bool {
         let defers = self.may_defer_counts && self.reader.locks.is_none() && !self.writes.wiped;
         self.counts.extend(defers.then_some((tag, self.change.keys)));

@@ -1,0 +1,25 @@
+# B424: a scan that alternates between 0.3.0 and its successor never ends
+
+Found by a tester of the fixes to transactions and time.
+
+## How it shows
+
+With one of two backups upgraded, the Python package's scan of 2,000 keys had listed 40 after 3,000 pages.
+
+## Cause
+
+The fix for [B283](283-scan-skips-keys-after-swap.md) took 255 of 256 cursors of 0.3.0 for another space's. It was never released.
+
+## Fix
+
+Marks are judged only in a database that has ever moved. In one that has, the page that starts again is usually the last ([B423](423-scan-never-ends-among-swaps.md)).
+
+**What remains.** In a database that has moved and has over 2^18 keys, a scan that keeps changing between the two releases does not end until they are one. Judging marks only after `finish-upgrade` would mend that, but no format level had been added to go by.
+
+## Test
+
+`a_cursor_of_version_0_3_resumes_in_a_database_that_has_never_moved`. The tester's script, which needs the released program, passes too.
+
+## Cost
+
+None.
