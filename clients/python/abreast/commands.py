@@ -8,12 +8,9 @@ from redis.exceptions import DataError
 BUFFERS = (bytes, bytearray, memoryview)
 # A node does not queue these, so the reply would not say whether the block has run.
 RUN_AT_ONCE = (b"AT", b"DISCARD", b"EXEC", b"MULTI", b"ONCE", b"QUIT", b"RESET", b"WATCH")
-# These would change a connection, which the next session takes over.
-OF_A_CONNECTION = (
-    b"READONLY",
-    b"READWRITE",
-    *(b"CLIENT " + it for it in b"CACHING NO-EVICT NO-TOUCH REPLY SETINFO SETNAME TRACKING".split()),
-)
+# These change a connection, which the next session takes over. Only some subcommands are known not to.
+OF_A_CONNECTION = (b"CLIENT", b"READONLY", b"READWRITE")
+HARMLESS = [b"CLIENT " + it for it in b"GETNAME GETREDIR HELP ID INFO KILL LIST TRACKINGINFO UNBLOCK".split()]
 # These are flagged as writes, but a backup serves them if they have nothing to store.
 MAY_ONLY_READ = (b"GEORADIUS", b"GEORADIUSBYMEMBER", b"SORT")
 
@@ -37,6 +34,5 @@ def check(args: Sequence[Any]) -> None:
     """Refuses a command that a session cannot run."""
     if name(args) in (b"", *RUN_AT_ONCE):
         raise DataError(f"{args[0]!r} cannot be part of a block")
-    full_name = b" ".join(map(keyword, words(args[:2])[: 2 if name(args) == b"CLIENT" else 1]))
-    if full_name in OF_A_CONNECTION:
-        raise DataError(f"{full_name.decode()} changes a connection, and sessions share their connections")
+    if name(args) in OF_A_CONNECTION and (full_name := b" ".join(map(keyword, words(args)[:2]))) not in HARMLESS:
+        raise DataError(f"{full_name!r} changes a connection, and sessions share their connections")

@@ -30,4 +30,6 @@ def is_refusal(error: Exception) -> bool:
         redis.exceptions.BusyLoadingError,
         redis.exceptions.TryAgainError,
     )
-    return isinstance(error, refusals) or str(error).startswith("NOREPLICAS")
+    return isinstance(error, refusals) or str(error).startswith(
+        ("NOREPLICAS", "UNBLOCKED force unblock")
+    )

@@ -1,7 +1,9 @@
 """One node. This uses redis-py's connections directly: its `Redis` sends a command again when the
 connection breaks, and so can apply a write twice."""
 
+import time
 from collections.abc import Callable
+from functools import partial
 
 import redis
 from redis.backoff import NoBackoff
@@ -20,17 +22,20 @@ class Node:
     def __init__(self, host: str, port: int, options: dict):
         self.address = f"{host}:{port}"
         self.redis = redis.Redis(host, port, retry=Retry(NoBackoff(), 0), **options)
+        # The threads that wait may have all the connections that are allowed.
+        options = {**options, "max_connections": 2**31}
+        self.prober = redis.Redis(host, port, retry=Retry(NoBackoff(), 0), **options)
 
     def ask(
         self,
         requests: list[tuple],
         writes: bool = False,
-        while_held: Callable[[], None] | None = None,
+        hold: tuple[float, Callable[[], None]] | None = None,
     ):
         """Sends the requests once, and returns the last one's reply or raises the first error.
 
         The reply is left as bytes for `parse`, since decoding can fail after a block has run.
-        With `while_held`, it may take as long as the node answers `PING`s. Each answer calls that.
+        `hold` has the seconds for which the node may hold it back, and what to call at each sign of life.
         """
         pool = self.redis.connection_pool
         try:
@@ -39,16 +44,7 @@ class Node:
             raise
         except BROKEN as error:
             raise Declined(f"{self.address}: {error}") from error
-
-        def wait() -> None:
-            while while_held and not connection.can_read(timeout=PROBE):
-                try:
-                    self.redis.ping()
-                except redis.RedisError as error:
-                    # Whatever it is, it says nothing of the command that waits.
-                    raise redis.ConnectionError(f"no answer to PING: {error}") from error
-                while_held()
-
+        wait = partial(self._wait, connection, *hold) if hold else lambda: None
         # The next session expects the connection in the database that it started in.
         selects = any(commands.name(request) == b"SELECT" for request in requests)
         try:
@@ -63,6 +59,19 @@ class Node:
             raise
         finally:
             pool.release(connection)
+
+    def _wait(self, connection, seconds: float, on_life: Callable[[], None]) -> None:
+        """Returns once a reply has come or is due, and raises if the node goes silent before that."""
+        due = time.monotonic() + seconds
+        while time.monotonic() < due and not connection.can_read(timeout=PROBE):
+            try:
+                self.prober.ping()
+            except redis.TimeoutError:
+                raise
+            except redis.RedisError:
+                # It may only be turning new callers away. If it is gone, `connection` shows that.
+                continue
+            on_life()
 
     def parse(self, name: str, reply, options: dict):
         """Turns a reply into what redis-py's method for that command returns."""

@@ -6,16 +6,15 @@ from .once import SAFE_SECONDS
 
 
 class Patience:
-    """Counts from the request's start, or from when a node was last known to be holding it."""
-
     def __init__(self, timeout: float) -> None:
         self._timeout = timeout
+        # By the wall clock, which goes on while a machine is suspended.
+        self._safe_until = time.time() + SAFE_SECONDS
         self.renew()
 
     def renew(self) -> None:
+        """A node is holding the request, so the timeout starts again."""
         self._deadline = time.monotonic() + self._timeout
-        # By the wall clock, which goes on while a machine is suspended.
-        self._safe_until = time.time() + SAFE_SECONDS
 
     def has_ended(self) -> bool:
         return time.monotonic() >= self._deadline

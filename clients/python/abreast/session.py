@@ -8,7 +8,7 @@ from redis.commands import CoreCommands
 from redis.exceptions import AuthenticationError, DataError, ExecAbortError, RedisError, ResponseError
 from redis.utils import str_if_bytes as text
 
-from .blocking import repeatable
+from .blocking import turns
 from .commands import BUFFERS, check, name, words
 from .errors import Declined, UncertainWrite
 from .node import Node
@@ -53,9 +53,12 @@ class Session:
     def execute_command(self, *args, **options) -> Result:
         """Runs a command by its name."""
         check(args)
-        waits = self.cluster.may_wait(args[0])
-        block = self.block().execute_command(*repeatable(self, args) if waits else args, **options)
-        values, position = block._run(on_primary=False, waits=waits)
+        may_wait = self.cluster.may_wait(args[0])
+        for request, wait in turns(self, args) if may_wait else [(args, None)]:
+            block = self.block().execute_command(*request, **options)
+            values, position = block._run(on_primary=False, wait=wait)
+            if wait is None or values[0]:
+                break
         return Result(values[0], position)
 
     def register_script(self, script) -> Script:
@@ -112,10 +115,10 @@ class Block(CoreCommands):
         once, whether or not they have been added again. For different ones, start a new block.
         Within ten minutes of an uncertain write, that does not run them a second time.
         """
-        return self._run(on_primary, waits=False)
+        return self._run(on_primary, wait=None)
 
-    def _run(self, on_primary: bool, waits: bool) -> Result:
-        """`waits` says that it has one command, which may wait for data. In a block none would."""
+    def _run(self, on_primary: bool, wait: float | None) -> Result:
+        """With `wait`, its one command may wait so many seconds for data. In a block none would."""
         commands = self._commands or self._pending
         in_doubt = self._ticket is not None and self._in_doubt
         if (commands if in_doubt else commands[: len(self._pending)]) != self._pending:
@@ -135,14 +138,14 @@ class Block(CoreCommands):
             self._ticket = cluster.tickets.take()
         ticket = self._ticket
         once = ("ONCE", ticket.client, ticket.number) if ticket else ()
-        if waits:
+        if wait:
             requests = [(*at, *once, *words(sent[0]))]
         else:
             requests = [("MULTI",), *sent, *proof, (*at, *once, "EXEC")]
         if self._database != cluster.database:
             requests.insert(0, ("SELECT", self._database))
         patience = Patience(cluster.timeout)
-        waiting = {"while_held": patience.renew} if waits else {}
+        waiting = {"hold": (wait, patience.renew)} if wait else {}
 
         def attempt(node: Node) -> tuple[Node, int, list]:
             if ticket and self._in_doubt and not patience.may_repeat():
@@ -159,7 +162,7 @@ class Block(CoreCommands):
             if proof and text(replies.pop()[0]) != "master":
                 self._in_doubt = was_in_doubt
                 raise Declined(f"{node.address}: it is not the primary")
-            return node, position, [replies] if waits else replies
+            return node, position, [replies] if wait else replies
 
         try:
             node, position, replies = cluster.run(attempt, on_primary or writes, ticket, patience)

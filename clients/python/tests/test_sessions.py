@@ -83,6 +83,18 @@ class Resp2(unittest.TestCase):
         self.assertIsNone(self.session.blpop("jobs", timeout=0.3).value)
         self.assertGreater(time.monotonic() - began, 0.2)
 
+    def test_a_long_wait_takes_several_turns(self) -> None:
+        self.session.xgroup_create("events", "BLOCK", mkstream=True)
+        for command in (
+            "BZMPOP 0.5 1 k MIN",
+            "BLMOVE a b LEFT LEFT 0.5",
+            "XREADGROUP GROUP BLOCK 7 BLOCK 500 STREAMS events >",
+        ):
+            with patch("abreast.blocking.LONGEST_TURN", 0.3):
+                began = time.monotonic()
+                self.assertFalse(self.session.execute_command(command).value)
+                self.assertGreater(time.monotonic() - began, 0.45)
+
     def test_a_wait_that_loses_its_node_misses_nothing(self) -> None:
         def lose_node(*write: object) -> None:
             self.cluster.session().execute_command(*write)

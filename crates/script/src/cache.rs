@@ -22,6 +22,7 @@ struct Entries {
     scripts: HashMap<Sha, Entry>,
     oldest_first: VecDeque<Sha>,
     bytes: usize,
+    latest_generation: u64,
 }
 
 struct Entry {
@@ -48,7 +49,8 @@ impl Cache {
 
     /// Adds a script, unless it is there already, and returns the one that is kept.
     pub fn insert(&self, script: Arc<Script>, generation: u64) -> Arc<Script> {
-        let Entries { scripts, oldest_first, bytes } = &mut *self.0.write();
+        let Entries { scripts, oldest_first, bytes, latest_generation } = &mut *self.0.write();
+        *latest_generation = generation.max(*latest_generation);
         if let Some(entry) = scripts.get_mut(&script.sha()) {
             entry.generation = entry.generation.max(generation);
             return entry.script.clone();
@@ -77,6 +79,11 @@ impl Cache {
         for entry in oldest_first.iter().map(|sha| &scripts[sha]) {
             self.insert(entry.script.clone(), entry.generation);
         }
+    }
+
+    /// The latest generation of any script.
+    pub fn latest_generation(&self) -> u64 {
+        self.0.read().latest_generation
     }
 
     /// Forgets every script.

@@ -7,7 +7,7 @@
 //! | `n` | the oldest place in use, the next place, and the table's size |
 //! | `r`, a digest | the [`Age`] of a script that has been loaded again since it took its place |
 //! | `t` | the last such age |
-//! | `g` | the *generation*: how often the table has been flushed |
+//! | `g` | the *generation*: a number that each flush raises |
 //!
 //! The queue has no gaps, so moving a script to its end would move all that follow. That is put off
 //! until the script is at the front, and about to be dropped.
@@ -44,20 +44,24 @@ fn queue_field(place: u64) -> Vec<u8> {
 }
 
 pub(super) fn generation(view: &mut dyn Versioned) -> Result<u64, Interrupted> {
-    Ok(TABLE.peek(view, GENERATION)?.map(numbers).map_or(0, |[generation]| generation))
+    Ok(TABLE
+        .peek_until_cleared(view, GENERATION)?
+        .map(numbers)
+        .map_or(0, |[generation]| generation))
 }
 
 pub(super) fn source(view: &mut dyn Versioned, sha: Sha) -> Result<Option<Vec<u8>>, Interrupted> {
     TABLE.peek(view, &source_field(&sha.0))
 }
 
-/// Empties the table, and begins a new generation.
-pub(super) fn flush(view: &mut dyn Versioned) -> Result<(), Interrupted> {
+/// Empties the table, and begins a generation later than `cached`. A primary of 0.3.0 may have
+/// deleted the count.
+pub(super) fn flush(view: &mut dyn Versioned, cached: u64) -> Result<u64, Interrupted> {
     view.declare_name(SCRIPTS)?;
-    let next = generation(view)? + 1;
+    let next = generation(view)?.max(cached) + 1;
     TABLE.clear(view);
     TABLE.put_numbers(view, GENERATION, &[next]);
-    Ok(())
+    Ok(next)
 }
 
 /// The table's scripts in the order of their loads.

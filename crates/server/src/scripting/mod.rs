@@ -13,6 +13,7 @@ mod scripts;
 mod table;
 
 use std::cell::Cell;
+use std::sync::atomic::AtomicU64;
 
 use abreast_commands::{Args, Command, Permission, ScriptCommand, keyword};
 use abreast_resp::{Reply, parse_integer};
@@ -33,6 +34,8 @@ type Outcome<T = ()> = Result<T, Failure>;
 #[derive(Default)]
 pub(crate) struct Scripting {
     scripts: Cache,
+    /// The generation that this node last began, as the primary.
+    last_flush: AtomicU64,
     /// Copies of those in the store. The table says which are current, so all have generation 0.
     libraries: Cache,
     pub(crate) running: Running,

@@ -8,6 +8,7 @@
 //! the table's [generation](loaded::generation) moves on, so a flush takes effect at its position.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use abreast_commands::{ScriptCommand, ScriptKind};
 use abreast_resp::Reply;
@@ -23,13 +24,19 @@ const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 /// What an attempt at a job does to the node's cache of scripts. Its own later commands see it at once.
 #[derive(Default)]
 pub(crate) struct CacheChanges {
+    /// It is a backup's, and has flushed the cache alone.
     has_flushed: bool,
+    /// The generation that it has begun, or 0.
+    generation: u64,
     /// What it has added, since any flush.
     added: Option<Box<Cache>>,
 }
 
 impl CacheChanges {
     pub(crate) fn apply(self, node: &Scripting) {
+        if self.generation > 0 {
+            node.last_flush.fetch_max(self.generation, SeqCst);
+        }
         if self.has_flushed {
             node.scripts.clear();
         }
@@ -85,10 +92,10 @@ impl ScriptRequest<'_> {
         changes: &mut CacheChanges,
     ) -> Outcome<Option<Arc<Script>>> {
         let Some(sha) = Sha::parse(hex) else { return Ok(None) };
-        // A backup keeps its copies through the primary's flushes, as Redis's replicas do.
+        // A backup keeps its copies through another node's flushes, as Redis's replicas do.
         if !self.node_state.is_primary
             && !changes.has_flushed
-            && let Some(script) = self.node().scripts.get(sha, 0)
+            && let Some(script) = self.node().scripts.get(sha, self.node().last_flush.load(SeqCst))
         {
             return Ok(Some(script));
         }
@@ -163,9 +170,10 @@ impl ScriptRequest<'_> {
         }
         if self.node_state.is_primary {
             self.require_write()?;
-            loaded::flush(view)?;
+            changes.generation = loaded::flush(view, self.node().scripts.latest_generation())?;
+        } else {
+            (changes.has_flushed, changes.added) = (true, None);
         }
-        *changes = CacheChanges { has_flushed: true, added: None };
         reply.ok();
         Ok(())
     }

@@ -15,8 +15,18 @@ impl Table {
         view: &mut dyn Versioned,
         field: &[u8],
     ) -> Result<Option<Vec<u8>>, Interrupted> {
+        view.pin(self.0, Some(field));
+        self.peek_until_cleared(view, field)
+    }
+
+    /// The same, for an object that is written only as the table is cleared. No other write can disturb the job.
+    pub(super) fn peek_until_cleared(
+        self,
+        view: &mut dyn Versioned,
+        field: &[u8],
+    ) -> Result<Option<Vec<u8>>, Interrupted> {
         let mut found = None;
-        view.pin(self.0, field);
+        view.pin(self.0, None);
         view.peek(self.0, field, &mut |value| found = Some(value.to_vec()))?;
         abreast_budget::admit(found.as_ref().map_or(0, Vec::len))?;
         Ok(found)

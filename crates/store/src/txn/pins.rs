@@ -7,35 +7,31 @@
 //!
 //! A writer installs its writes after that, but still has their shard locked, and a peek waits for it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use abreast_log::Refusal;
 use crossbeam_utils::sync::ShardedLock;
 use smallvec::SmallVec;
 
-/// Objects share slots, so now and then a reader runs again for nothing.
-const SLOTS: usize = 256;
+/// A table's objects share so many slots, so now and then a reader runs again for nothing.
+const SLOTS: u64 = 256;
 const NO_PANIC: &str = "a panic stops the process";
 
+/// Some of a table's objects or, with no number, the table as a whole.
+type Slot = (&'static [u8], Option<u64>);
 /// How often each slot has been unpinned.
-pub(crate) struct PinCounts(ShardedLock<[u64; SLOTS]>);
+type Counts = BTreeMap<Slot, u64>;
 
-impl Default for PinCounts {
-    fn default() -> Self {
-        Self(ShardedLock::new([0; SLOTS]))
-    }
+#[derive(Default)]
+pub(crate) struct PinCounts(ShardedLock<Counts>);
+
+fn slot_of(table: &'static [u8], field: Option<&[u8]>) -> Slot {
+    (table, field.map(|it| BuildHasherDefault::<DefaultHasher>::new().hash_one(it) % SLOTS))
 }
 
-/// The slot of one object, or with no field, of all a table's objects.
-fn slot_of(table: &[u8], field: Option<&[u8]>) -> usize {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one((table, field)) as usize % SLOTS
-}
-
-struct Pin {
-    table: &'static [u8],
-    slot: usize,
-    /// The slot's count from before the peek.
-    count: u64,
+fn count(counts: &Counts, slot: Slot) -> u64 {
+    counts.get(&slot).copied().unwrap_or(0)
 }
 
 /// What one transaction has pinned and unpinned. Most do neither.
@@ -44,37 +40,35 @@ pub(crate) struct Pins(Option<Box<Slots>>);
 
 #[derive(Default)]
 struct Slots {
-    pinned: SmallVec<[Pin; 4]>,
-    unpinned: Vec<usize>,
+    /// Each with its count from before the peek.
+    pinned: SmallVec<[(Slot, u64); 4]>,
+    unpinned: BTreeSet<Slot>,
 }
 
 impl Slots {
-    fn outdated(&self, counts: &[u64; SLOTS]) -> Option<&'static [u8]> {
-        self.pinned.iter().find(|pin| counts[pin.slot] != pin.count).map(|pin| pin.table)
+    fn outdated(&self, counts: &Counts) -> Option<&'static [u8]> {
+        let mut outdated = self.pinned.iter().filter(|(slot, then)| count(counts, *slot) != *then);
+        outdated.next().map(|((table, _), _)| *table)
     }
 
-    fn validate(&self, counts: &[u64; SLOTS]) -> Result<(), Refusal> {
+    fn validate(&self, counts: &Counts) -> Result<(), Refusal> {
         self.outdated(counts).map_or(Ok(()), |_| Err(Refusal::Outdated))
     }
 }
 
 impl Pins {
-    pub(crate) fn pin(&mut self, counts: &PinCounts, table: &'static [u8], field: &[u8]) {
+    pub(crate) fn pin(&mut self, counts: &PinCounts, table: &'static [u8], field: Option<&[u8]>) {
         let pinned = &mut self.0.get_or_insert_default().pinned;
         let counts = counts.0.read().expect(NO_PANIC);
-        for slot in [None, Some(field)].map(|field| slot_of(table, field)) {
-            if !pinned.iter().any(|pin| pin.slot == slot && pin.table == table) {
-                pinned.push(Pin { table, slot, count: counts[slot] });
+        for slot in [None, field].map(|field| slot_of(table, field)) {
+            if !pinned.iter().any(|pin| pin.0 == slot) {
+                pinned.push((slot, count(&counts, slot)));
             }
         }
     }
 
-    pub(crate) fn unpin(&mut self, table: &[u8], field: Option<&[u8]>) {
-        let (unpinned, slot) =
-            (&mut self.0.get_or_insert_default().unpinned, slot_of(table, field));
-        if !unpinned.contains(&slot) {
-            unpinned.push(slot);
-        }
+    pub(crate) fn unpin(&mut self, table: &'static [u8], field: Option<&[u8]>) {
+        self.0.get_or_insert_default().unpinned.insert(slot_of(table, field));
     }
 
     /// A table in which something that it has pinned has been unpinned since.
@@ -98,7 +92,7 @@ impl Pins {
             Some(slots) => {
                 let counts = _exclusive.insert(counts.0.write().expect(NO_PANIC));
                 slots.validate(counts)?;
-                slots.unpinned.iter().for_each(|&slot| counts[slot] += 1);
+                slots.unpinned.iter().for_each(|&slot| *counts.entry(slot).or_default() += 1);
             }
         }
         take_position()

@@ -56,7 +56,7 @@ fn a_stage_that_cannot_have_its_shard_lets_go_of_the_others() {
 
 #[test]
 fn no_transaction_commits_after_what_it_has_pinned_is_replaced() {
-    use abreast_view::{ByName, FUNCTIONS};
+    use abreast_view::{ByName, FUNCTIONS, SCRIPTS};
 
     use crate::Versioned;
 
@@ -71,12 +71,13 @@ fn no_transaction_commits_after_what_it_has_pinned_is_replaced() {
     for (written, may_commit) in [(Some(&b"f"[..]), false), (None, false), (Some(b"other"), true)] {
         for writes in [true, false] {
             let mut caller = begin(b"k");
-            caller.pin(FUNCTIONS, b"f");
+            caller.pin(FUNCTIONS, Some(b"f"));
             if writes {
                 caller.put(b"k", b"field", b"value");
             }
             let mut writer = begin(FUNCTIONS);
             writer.unpin(FUNCTIONS, written);
+            (0..5000u32).for_each(|it| writer.unpin(SCRIPTS, Some(&it.to_le_bytes())));
             writer.put(FUNCTIONS, written.unwrap_or(b"f"), b"new");
             writer.commit().unwrap();
             assert_eq!(caller.commit().is_ok(), may_commit);

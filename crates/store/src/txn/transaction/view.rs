@@ -75,11 +75,11 @@ impl Versioned for Transaction<'_> {
         }
     }
 
-    fn pin(&mut self, table: &'static [u8], field: &[u8]) {
+    fn pin(&mut self, table: &'static [u8], field: Option<&[u8]>) {
         self.pins.pin(&self.reader.store.pin_counts, table, field);
     }
 
-    fn unpin(&mut self, table: &[u8], field: Option<&[u8]>) {
+    fn unpin(&mut self, table: &'static [u8], field: Option<&[u8]>) {
         self.pins.unpin(table, field);
     }
 
