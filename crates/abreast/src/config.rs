@@ -31,7 +31,7 @@ pub(crate) fn parse<T: Parser>(words: &[OsString]) -> anyhow::Result<T> {
 }
 
 fn read(path: &Path, command: &Command) -> anyhow::Result<Settings> {
-    let text = std::fs::read_to_string(path)?;
+    let text = abreast_security::read_text(path)?;
     // The parser's own report quotes the line, and this might be a file of secrets given by mistake.
     let table: toml::Table = text.parse().map_err(|error: toml::de::Error| {
         let before = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];

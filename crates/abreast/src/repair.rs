@@ -60,6 +60,9 @@ fn restart(error: anyhow::Error, restarts_for_damage: Option<u32>) -> anyhow::Er
     program.envs(restarts_for_damage.map(|count| (RESTARTS, count.to_string())));
     let _replacing = REPLACING.lock();
     crate::logging::flush();
-    let failure = program.exec();
+    let failure = match abreast_security::hand_on_pipes(&mut program) {
+        Ok(_files) => program.exec(),
+        Err(failure) => failure,
+    };
     error.context(format!("cannot start again ({failure})"))
 }

@@ -3,6 +3,7 @@
 //! This crate reads the settings and checks passwords. Each listener enforces them itself.
 //! No type here shows a secret in its `Debug` output, and no error quotes one.
 
+mod pipes;
 mod reload;
 mod secret;
 mod tls;
@@ -11,6 +12,7 @@ mod validity;
 
 use std::path::PathBuf;
 
+pub use pipes::{hand_on_pipes, read_text};
 pub use reload::{FileWatch, Live, SecurityHealth};
 pub use secret::{Credentials, SecretText, SignIn};
 pub use tls::{TlsFiles, TlsSettings, blocking_client, host_of, read_pem};

@@ -1,7 +1,7 @@
 //! Secrets come from a file or a variable. A command line would show them to the whole machine.
 
 use std::path::{Path, PathBuf};
-use std::{env, fmt, fs};
+use std::{env, fmt};
 
 use crate::Error;
 
@@ -20,7 +20,7 @@ impl SecretText {
                 _ => Err(Error::Variable(variable)),
             };
         };
-        let text = fs::read_to_string(file).map_err(|error| Error::file(file, error))?;
+        let text = crate::read_text(file).map_err(|error| Error::file(file, error))?;
         match text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']) {
             "" => Err(Error::file(file, "it is empty")),
             text => Ok(Some(Self(text.to_owned()))),

@@ -255,7 +255,7 @@ pub fn blocking_client(
 
 /// A file's bytes, for a library that wants to parse them itself.
 pub fn read_pem(path: &Path) -> Result<Vec<u8>, Error> {
-    std::fs::read(path).map_err(|error| Error::file(path, error))
+    crate::pipes::read_file(path).map_err(|error| Error::file(path, error))
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
