@@ -31,7 +31,7 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
         match job {
             Job::Append(batches) => {
                 for group in groups(&batches) {
-                    shared.disk.syncs.lock().begin(clock::now());
+                    shared.disk.syncs.lock().begin_here(clock::now());
                     writer.append(group)?;
                     let stands_out = shared.disk.syncs.lock().end(clock::now());
                     let end = writer.end().position;

@@ -1,9 +1,12 @@
 //! How long the log's syncs take on this disk.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_replication::Time;
+
+use super::cpu_wait::CpuWait;
 
 /// A client would not notice a quicker sync than this.
 const NOTICEABLE: Duration = Duration::from_millis(3);
@@ -20,11 +23,20 @@ pub(crate) struct SyncTimes {
     last: VecDeque<(Time, Duration)>,
     /// When the sync that is under way began.
     began: Option<Time>,
+    /// Its thread, and how long that had waited for a CPU by then.
+    thread: Option<(Arc<CpuWait>, Duration)>,
     /// It steps towards each sync's time, and so settles at their median.
     usual: Duration,
 }
 
 impl SyncTimes {
+    /// The calling thread begins a sync. The time for which it waits for a CPU will not count.
+    pub(crate) fn begin_here(&mut self, now: Time) {
+        self.thread = CpuWait::of_this_thread()
+            .and_then(|thread| thread.total().map(|total| (thread, total)));
+        self.begin(now);
+    }
+
     pub(crate) fn begin(&mut self, now: Time) {
         self.began = Some(now);
     }
@@ -32,6 +44,9 @@ impl SyncTimes {
     /// Says whether the sync stands out as slow for this disk.
     pub(crate) fn end(&mut self, now: Time) -> bool {
         let took = now - self.began.take().expect("the sync was begun");
+        let thread = self.thread.take().filter(|_| took >= NOTICEABLE);
+        let waited = thread.and_then(|(thread, before)| thread.total()?.checked_sub(before));
+        let took = took.saturating_sub(waited.unwrap_or_default());
         self.last.drain(..self.last.partition_point(|(ended, _)| *ended + WINDOW <= now));
         self.last.push_back((now, took));
         let usual = self.usual.max(NOTICEABLE / RATIO);
@@ -46,7 +61,9 @@ impl SyncTimes {
     /// The sync under way counts too, so that a stall shows before it is over.
     pub(crate) fn latency(&self, now: Time) -> Option<Duration> {
         let ended = self.last.iter().filter(|(ended, _)| now < *ended + WINDOW);
-        let unfinished = self.began.map(|began| now.saturating_sub(began));
+        let is_runnable = || self.thread.as_ref().is_some_and(|(thread, _)| thread.is_runnable());
+        let unfinished =
+            self.began.filter(|_| !is_runnable()).map(|began| now.saturating_sub(began));
         let times = ended.map(|(_, took)| *took).chain(unfinished).map(|took| took.as_secs_f64());
         let (sum, squares) = times.fold((0.0, 0.0), |(sum, squares), t| (sum + t, squares + t * t));
         (sum > 0.0).then(|| Duration::from_secs_f64(squares / sum))
