@@ -9,8 +9,10 @@ use abreast_log::{MAX_RECORD_BYTES, Position, Sequencer};
 use abreast_replication::Time;
 use abreast_store::Store;
 use arc_swap::ArcSwapOption;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::clock::jumps::Jumps;
 use crate::space::accounting::UNLIMITED;
 use crate::space::ballast::Ballast;
 use crate::{ClockTrust, ClusterClock, Moment, clock};
@@ -31,8 +33,8 @@ pub enum Unavailable {
     /// A backup is too far behind, or a primary has no lease.
     #[error("this node cannot show that it is up to date")]
     Stale,
-    /// The machine may have been paused, and the next heartbeats will tell. Ask again soon: this
-    /// lasts no longer than the lease or the freshness would have.
+    /// The machine may have been paused, and the next heartbeats will tell. Ask again soon, for
+    /// as long as that [is worth it](Service::is_worth_awaiting).
     #[error("this node's time of day has jumped, so it may have been paused")]
     Waking,
     /// The other nodes' digests contradict this one's, and the log has yet to show who is right.
@@ -77,6 +79,7 @@ pub struct Service {
     valid_until: AtomicU64,
     /// The machine may have been paused since `valid_until` was set, so it cannot be trusted.
     is_void: AtomicBool,
+    jumps: Mutex<Jumps>,
     is_outvoted: Arc<AtomicBool>,
     ended: AtomicBool,
     read_only: AtomicBool,
@@ -104,6 +107,18 @@ impl Service {
         self.may_read().ok()?;
         let is_primary = self.sequencer.is_some();
         Some(if is_primary { Duration::ZERO } else { (now + MAX_LAG).saturating_sub(valid_until) })
+    }
+
+    /// Whether a request that had come by `arrival` should ask again soon, and not be refused for `why`.
+    pub fn is_worth_awaiting(&self, why: Unavailable, arrival: Moment) -> bool {
+        match why {
+            // It may have been waiting for something else until the jumps began.
+            Unavailable::Waking => {
+                arrival.elapsed().min(self.jumps.lock().have_lasted(clock::now())) < MAX_LAG
+            }
+            Unavailable::Stale => self.expects_renewal(),
+            _ => false,
+        }
     }
 
     /// Whether a read that is [`Stale`](Unavailable::Stale) should ask again soon, and not be refused.
@@ -325,6 +340,7 @@ impl Services {
     pub(crate) fn void(&self) {
         if let Some(service) = &*self.current.load() {
             service.is_void.store(true, SeqCst);
+            service.jumps.lock().note(clock::now());
         }
     }
 
@@ -370,6 +386,7 @@ impl Services {
             sequencer,
             valid_until: (until.as_nanos() as u64).into(),
             is_void: false.into(),
+            jumps: Mutex::default(),
             is_outvoted: Arc::clone(&self.is_outvoted),
             ended: false.into(),
             admit_below: u64::MAX.into(),

@@ -21,6 +21,7 @@
 mod agreement;
 mod cluster_clock;
 mod estimate;
+pub(crate) mod jumps;
 mod pauses;
 mod peer;
 #[cfg(test)]

@@ -177,8 +177,7 @@ pub(crate) fn execute<J: Job>(
         let clock = match admission.admit(job, service, arrival) {
             Ok(clock) => clock,
             Err(Unavailable::Overloaded) => return Outcome::Overloaded,
-            Err(Unavailable::Waking) => return Outcome::Waking,
-            Err(Unavailable::Stale) if service.expects_renewal() => return Outcome::Waking,
+            Err(why) if service.is_worth_awaiting(why, arrival) => return Outcome::Waking,
             Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
         };
         let (store, now_ms) = (&*service.store, || admission.now_ms(service));

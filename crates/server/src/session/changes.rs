@@ -49,8 +49,9 @@ impl Session {
         let Some(service) = self.service.clone() else { return self.error(errors::LOADING) };
         match service.may_read() {
             Ok(()) => {}
-            Err(Unavailable::Waking) => return Err(Pause::Overload),
-            Err(Unavailable::Stale) if service.expects_renewal() => return Err(Pause::Overload),
+            Err(why) if service.is_worth_awaiting(why, flags.arrival) => {
+                return Err(Pause::Overload);
+            }
             Err(Unavailable::Ended) if flags.outlasts_service => return Err(Pause::NextService),
             Err(why) => return self.error(errors::unavailable(why, false)),
         }
