@@ -3,7 +3,7 @@
 //! A few backups are hubs. They are spread over the zones, and are otherwise the nearest backups.
 //! One that falls behind gives its place to a backup that keeps up.
 //!
-//! The others each get the log from a hub: one in their own zone if there is one, and never one that
+//! The others each get the log from a hub: one in their own zone if they name one, and never one that
 //! is much further from the primary than they are. On a *detour* the primary sends it itself: at the
 //! start, while far behind, and after standing still. A detour ends by the clock, and not once the
 //! backup is prompt, because on a primary that is short of bandwidth the detours themselves would
@@ -16,13 +16,17 @@ use abreast_log::Position;
 use abreast_replication::{Name, Time, Zone};
 use tokio::sync::watch;
 
-/// A hub that is this far behind the quickest backup is late.
+/// A hub that is this far behind the quickest backup, beyond its round trip, is late.
 const LATE: Duration = Duration::from_millis(40);
 /// A backup that is this far behind it needs more than a hub may have in memory.
 const FAR_BEHIND: Duration = Duration::from_secs(1);
-/// A backup that confirms nothing for this long has lost its hub. Calling one takes 6 round trips.
+/// A backup that confirms nothing for this long, and [`CALL_TRIPS`], has lost its hub.
 const STUCK: Duration = Duration::from_millis(600);
+/// The round trips in which a backup is told of a hub, calls it, and confirms what it got there.
+const CALL_TRIPS: u32 = 8;
+/// It doubles each time that a backup gets nothing from a hub, so many times at most.
 const DETOUR: Duration = Duration::from_secs(1);
+const MAX_DOUBLINGS: u32 = 6;
 /// A hub that has lost its place does not get it back for so long, unless another hub is late.
 const DEMOTION: Duration = Duration::from_secs(5);
 /// A backup's distance is its shortest round trip in so long, which leaves out waits for a core.
@@ -58,6 +62,8 @@ struct Backup {
     turn: usize,
     /// The last hub behind which it stood still.
     shunned: Option<Name>,
+    /// How many detours in a row have ended in its standing still again.
+    setbacks: u32,
     demoted_until: Time,
     zone: Option<Zone>,
     /// Its shortest round trips in the last [`DISTANCE_WINDOW`] and in this one.
@@ -74,9 +80,14 @@ impl Backup {
         self.round_trips[1] = self.round_trips[1].into_iter().chain(round_trip).min();
     }
 
+    fn distance(&self) -> Option<Duration> {
+        self.round_trips.into_iter().flatten().min()
+    }
+
     fn is_much_nearer_than(&self, other: &Self) -> bool {
-        let distance = |backup: &Self| backup.round_trips.into_iter().flatten().min();
-        distance(self).zip(distance(other)).is_some_and(|(own, other)| own * 2 + NOTICEABLE < other)
+        self.distance()
+            .zip(other.distance())
+            .is_some_and(|(own, other)| own * 2 + NOTICEABLE < other)
     }
 }
 
@@ -128,10 +139,13 @@ impl Routes {
     }
 
     fn choose_hubs(&mut self, now: Time, wanted: usize) {
-        let due = self.best.iter().rfind(|(time, _)| *time + LATE <= now).map(|(_, best)| *best);
         for place in 0..wanted {
+            let keeps_up = |backup: &Backup| {
+                let allowed = LATE + backup.distance().unwrap_or_default();
+                let due = self.best.iter().rfind(|(time, _)| *time + allowed <= now);
+                due.is_none_or(|(_, best)| backup.confirmed >= *best)
+            };
             let hub = self.hubs.get(place).and_then(|name| self.backups.get(name));
-            let keeps_up = |backup: &Backup| Some(backup.confirmed) >= due;
             let rest = self.hubs.iter().enumerate().filter(|(index, _)| *index != place);
             let served: BTreeSet<_> =
                 rest.filter_map(|(_, it)| self.backups.get(it)?.zone).collect();
@@ -171,9 +185,15 @@ impl Routes {
 
     fn assign(&mut self, now: Time) {
         for (name, backup) in &mut self.backups {
-            if now > backup.moved_at + STUCK {
+            let patience = STUCK + backup.distance().unwrap_or_default() * CALL_TRIPS;
+            if now > backup.moved_at + patience {
+                let had_worked =
+                    backup.shunned.is_none() || backup.moved_at > backup.detour_until + patience;
+                backup.setbacks =
+                    if had_worked { 0 } else { MAX_DOUBLINGS.min(backup.setbacks + 1) };
                 tracing::info!(peer = %name, "the log does not get through its hub");
-                (backup.shunned, backup.detour_until) = (backup.route.borrow().hub, now + DETOUR);
+                (backup.shunned, backup.detour_until) =
+                    (backup.route.borrow().hub, now + DETOUR * (1 << backup.setbacks));
             }
         }
         for (name, backup) in &self.backups {
@@ -189,6 +209,7 @@ impl Routes {
     fn hub_for(&self, backup: &Backup) -> Option<Name> {
         let mut hubs = self.hubs.clone();
         hubs.retain(|hub| !backup.is_much_nearer_than(&self.backups[hub]));
+        hubs.retain(|hub| backup.zone.is_none() || self.backups[hub].zone == backup.zone);
         let merit =
             |hub: &Name| (Some(*hub) != backup.shunned, self.backups[hub].zone == backup.zone);
         let best = hubs.iter().map(merit).max()?;
@@ -272,6 +293,42 @@ mod tests {
             let is_beside = |name| story.places[&name].zone == story.places[&hub].zone;
             assert!(story.served_by(Some(hub)).into_iter().all(is_beside));
         }
+    }
+
+    #[test]
+    fn a_distant_zone_keeps_a_hub_of_its_own_which_has_the_time_to_be_called() {
+        let mut story = Story::begin();
+        story.place("aaaaaaabb", [0, 0, 0, 0, 0, 0, 0, 170, 170]);
+        let distant = ["n7", "n8"].map(|name| name.parse().unwrap());
+        story.run(8000, |name, end| if distant.contains(&name) { end - 170 } else { end });
+        let hub = *story.routes.hubs.iter().find(|hub| distant.contains(hub)).unwrap();
+        let (relayed, then) = (story.served_by(Some(hub)), story.ms);
+        assert_eq!(relayed.len(), 1);
+        story.run(700, |name, end| if relayed.contains(&name) { then - 170 } else { end });
+        assert_eq!(story.served_by(Some(hub)), relayed);
+    }
+
+    #[test]
+    fn the_only_backup_of_a_zone_is_never_relayed_to() {
+        let (mut story, alone) = (Story::begin(), "n8".parse().unwrap());
+        story.place("aaaaaaaab", [0; 9]);
+        story.run(3000, |name, end| if name == alone { end - 200 } else { end });
+        assert!(story.served_by(None).contains(&alone));
+    }
+
+    #[test]
+    fn a_backup_that_reaches_no_hub_tries_ever_more_rarely() {
+        let mut story = Story::begin();
+        let cut_off = story.served_by(Some(story.routes.hubs[0]))[0];
+        let (mut confirmed, mut stalled_ms) = (story.ms, 0);
+        for _ in 0..30_000 {
+            match story.served_by(None).contains(&cut_off) {
+                true => confirmed = story.ms,
+                false => stalled_ms += 10,
+            }
+            story.run(10, |name, end| if name == cut_off { confirmed } else { end });
+        }
+        assert!(stalled_ms < 8000, "{stalled_ms}");
     }
 
     #[test]
