@@ -429,14 +429,20 @@ impl Driver {
         self.failovers.observe(&status);
         self.store.note_smallest_peer(self.peers.least_memory());
         let others = status.members.iter().filter(|m| m.reachable && m.name != status.name);
+        let placement = &self.machine.config().placement;
+        // With fewer, the rest could not go on without this node's zone in any case.
+        let has_three_zones = placement.domains(status.members.iter().map(|m| m.name)) >= 3;
         let backups: Vec<_> = others
             .filter_map(|member| Some((member.name, member.report?)))
             .filter(|(_, report)| report.store == StoreHealth::Sound && !report.rebuilding)
+            // One that takes no log will not catch up for being waited for.
+            .filter(|(name, report)| !report.stalled && !self.peers.gossip(*name).leaves_log)
             .map(|(name, Report { readable, lag, .. })| Backup {
                 name,
                 readable,
                 lag,
                 store: self.peers.gossip(name).backpressure,
+                is_standby: has_three_zones && placement.are_apart(status.name, name),
             })
             .collect();
         if let Some(leadership) = self.leadership.as_mut().filter(|l| l.service.is_some()) {

@@ -14,7 +14,8 @@
 //! A primary may take in 10 ms what a slow disk writes in a second, and then no share of ticks is small
 //! enough. So under pressure an open tick also has a *quota* of bytes, which follows the [commit rate](commit_rate).
 //!
-//! The primary's own pressure and the median backup's always count. A backup that needs more is a
+//! The primary's own pressure and the median backup's always count. So does that of the best backup
+//! that would outlast the primary's zone. A backup that needs more is a
 //! [straggler], and counts for as long as its credit lasts. So equal backups are all waited for, while
 //! one that is far slower, stopped or being rebuilt falls behind alone.
 //!
@@ -27,6 +28,7 @@ mod straggler;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use abreast_log::Position;
@@ -36,7 +38,7 @@ use abreast_store::{Backpressure, Bottleneck};
 pub(crate) use self::cause::Throttle;
 pub use self::cause::{Cause, advice, bottleneck_label};
 use self::commit_rate::CommitRate;
-use self::replay_lag::ReplayHistory;
+use self::replay_lag::{Lag, ReplayHistory};
 use self::straggler::{Need, Stragglers};
 
 /// Replay's pressure rises between these lags, which leave room below the 2 s that are promised.
@@ -51,6 +53,8 @@ pub(crate) struct Backup {
     /// Its lag by its own last word, unless it is still loading.
     pub(crate) lag: Option<Duration>,
     pub(crate) store: Backpressure,
+    /// It could take over if the primary's whole zone were lost.
+    pub(crate) is_standby: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -69,6 +73,20 @@ impl Pressure {
     fn of_lag(lag: Duration, backup: Name) -> Self {
         let [lag, easy, limit] = [lag, EASY_LAG, MAX_LAG].map(|time| time.as_secs_f64());
         Self::between(lag, easy, limit, Throttle::Replay(backup))
+    }
+
+    /// What keeps one of `backups` close behind, or brings one there while writes go on.
+    fn of_closest<'a>(backups: impl Iterator<Item = (&'a Backup, &'a Lag)>) -> Self {
+        let closest = backups
+            .min_by_key(|(backup, lag)| (lag.present, lag.is_stopped(), Reverse(backup.readable)));
+        closest.map_or_else(Self::default, |(backup, lag)| {
+            match lag.is_moving && !lag.serves_reads() {
+                true => Self::of_lag(lag.expected, backup.name),
+                // This begins only where the median's pressure ends, since going by the present lag
+                // makes the rate swing.
+                false => Self::of_lag(lag.present.saturating_sub(MAX_LAG - EASY_LAG), backup.name),
+            }
+        })
     }
 
     /// Of a backup's store, or of the primary's own.
@@ -111,7 +129,8 @@ impl Admission {
             let store = Pressure::of_store(backup.store, Some(backup.name));
             if !lag.is_stopped() {
                 // A backup that is catching up has its store at the limit, whatever is admitted.
-                pressures.push(if lag.serves_reads() { store.max(replay) } else { replay });
+                let pressure = if lag.serves_reads() { store.max(replay) } else { replay };
+                pressures.push((pressure, backup.is_standby));
             }
             // Fewer writes do nothing for a full disk, nor for a replay that stands still by itself.
             let pressure = match backup.store.bottleneck {
@@ -122,15 +141,17 @@ impl Admission {
             needs.push((backup.name, Need { pressure, serves_reads: lag.serves_reads() }));
         }
         self.stragglers.review(needs.into_iter());
-        pressures.sort_by(|a, b| a.level.total_cmp(&b.level));
-        let median = pressures.get(pressures.len().saturating_sub(1) / 2).copied();
-        // Some backup must be close behind in any case, or a failover would take long. This begins
-        // only where the median's pressure ends, since going by the present lag makes the rate swing.
-        let closest = backups.iter().zip(&lags).min_by_key(|(_, lag)| lag.present);
-        let closest = closest.map(|(backup, lag)| {
-            Pressure::of_lag(lag.present.saturating_sub(MAX_LAG - EASY_LAG), backup.name)
-        });
-        self.majority = median.unwrap_or_default().max(closest.unwrap_or_default());
+        pressures.sort_by(|a, b| a.0.level.total_cmp(&b.0.level));
+        let median = pressures.get(pressures.len().saturating_sub(1) / 2);
+        let standby = pressures.iter().find(|(_, is_standby)| *is_standby);
+        // Some backup must be close behind in any case, or a failover would take long.
+        let closest = Pressure::of_closest(backups.iter().zip(&lags));
+        self.majority = [median, standby]
+            .into_iter()
+            .flatten()
+            .map(|it| it.0)
+            .fold(Pressure::default(), Pressure::max)
+            .max(closest);
     }
 
     pub(crate) fn note_seal(&mut self, bytes: usize) {

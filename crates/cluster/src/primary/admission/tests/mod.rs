@@ -81,6 +81,32 @@ fn writes_go_on_while_two_backups_catch_up_from_far_behind() {
 }
 
 #[test]
+fn writes_go_on_while_the_only_backup_that_replays_catches_up_from_far_behind() {
+    let mut model = Model::new(2.0, 2.0, [3.0, 3.0, 0.5]);
+    model.run(30);
+    model.speeds = [0.0, 0.0, 0.5];
+    model.run(4);
+    let catching_up = model.run(240);
+    assert!(
+        catching_up.rates.chunks(3).all(|rates| rates.iter().sum::<f64>() > 0.1),
+        "{catching_up:?}"
+    );
+    assert!(!model.run(10).refusing()[2]);
+}
+
+#[test]
+fn the_best_backup_outside_the_primarys_zone_is_waited_for_unless_it_has_stopped() {
+    for (speed, is_waited_for) in [(0.3, true), (0.0, false)] {
+        let mut model = Model::new(0.9, 2.0, [1.0, 1.0, speed]);
+        model.standbys = [false, false, true];
+        model.run(10);
+        let outcome = model.run(100);
+        assert_eq!(outcome.refusing(), [false, false, !is_waited_for]);
+        assert!(outcome.rate() > if is_waited_for { 0.27 } else { 0.89 }, "{outcome:?}");
+    }
+}
+
+#[test]
 fn nothing_is_admitted_while_no_backup_replays() {
     let mut model = Model::new(0.5, 2.0, [0.0; 3]);
     model.run(2);

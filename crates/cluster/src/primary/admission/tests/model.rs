@@ -36,6 +36,8 @@ pub(super) struct Model {
     /// A backup that is paused or cut off. Its last report stands for a second, and then it is left out.
     pub(super) silent: Option<usize>,
     silent_ticks: usize,
+    /// See [`Backup::is_standby`].
+    pub(super) standbys: [bool; 3],
     /// Each backup's speed is off by up to this share, drawn anew twice a second.
     noise: f64,
     luck: [f64; 3],
@@ -84,6 +86,7 @@ impl Model {
             store_speeds: [f64::INFINITY; 3],
             silent: None,
             silent_ticks: 0,
+            standbys: [true; 3],
             noise: 0.0,
             luck: [1.0; 3],
             waiting: 0.0,
@@ -111,7 +114,13 @@ impl Model {
         let name = format!("n{backup}").parse().unwrap();
         let readable = Position(self.readable[backup] as u64);
         let store = store((self.unsaved[backup] / CHECKPOINT - 1.0).clamp(0.0, 1.0));
-        Backup { name, readable, lag: Some(self.lag(backup)), store }
+        Backup {
+            name,
+            readable,
+            lag: Some(self.lag(backup)),
+            store,
+            is_standby: self.standbys[backup],
+        }
     }
 
     fn next_report(&self, backup: usize) -> Option<Backup> {
