@@ -173,6 +173,8 @@ pub enum Mutation {
     ExcuseAnyBystander,
     /// Let restarted nodes go on with a lost disk, though a member that is away may know of a later value.
     ElectWithoutWitnesses,
+    /// Believe a value from which a build that knows no zones has dropped them.
+    ForgetZones,
 }
 
 #[cfg(feature = "weakenings")]
@@ -260,5 +262,6 @@ impl Mutation {
         Self::BlameBystanders,
         Self::ExcuseAnyBystander,
         Self::ElectWithoutWitnesses,
+        Self::ForgetZones,
     ];
 }

@@ -104,10 +104,32 @@ impl Config {
     /// A cluster that has run without zones may go on so until a backup in a second zone has caught
     /// up. Otherwise adding that member would stop writes for as long as its copy takes.
     pub fn required_placement(&self) -> Placement {
-        match self.placement.is_empty() && !self.is_blank() {
+        // One that was restored from an archive has a floor, but nobody has taken office in it.
+        let has_served = !self.is_blank() && self.sync_set.len() > 1;
+        match self.placement.is_empty() && has_served {
             true => Placement::default(),
             false => self.named_placement(None),
         }
+    }
+
+    /// Puts back what a writer that knows no zones has dropped since `known`, and says whether one has.
+    /// That shows, since a process keeps its zone for life.
+    ///
+    /// An old placement would not be safe to elect by. So it is taken only if nothing else can have
+    /// happened since, or if `is_primarys`: only a primary changes it.
+    pub(crate) fn restore_zones(&mut self, known: &Self, is_primarys: bool) -> bool {
+        let mut were_dropped = false;
+        for member in self.members.iter_mut().filter(|member| member.zone.is_none()) {
+            let before = known.member(member.name).filter(|it| it.start_id == member.start_id);
+            member.zone = before.and_then(|before| before.zone);
+            were_dropped |= member.zone.is_some();
+        }
+        let is_current =
+            self.floor == known.floor && (is_primarys || self.version == known.version + 1);
+        if were_dropped && is_current && self.placement.is_empty() {
+            self.placement = known.placement.clone();
+        }
+        were_dropped
     }
 
     /// What stands in the way of surviving a zone, while only the `usable` members can save writes.
@@ -130,5 +152,27 @@ impl Config {
         } else {
             (!unplaced.is_empty()).then_some(ZoneRisk::Unplaced(unplaced))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_log::{Epoch, Position};
+
+    use super::*;
+    use crate::{LogId, Member};
+
+    #[test]
+    fn only_a_cluster_that_has_served_without_zones_may_go_on_without_them() {
+        let member = |name: &str| Member {
+            zone: name.parse().ok(),
+            ..Member::new(name.parse().unwrap(), String::new())
+        };
+        let mut config = Config::new(1, vec![member("a"), member("b")]);
+        assert!(!config.required_placement().is_empty(), "new");
+        config.floor = LogId { epoch: Epoch(3), position: Position(7) };
+        assert!(!config.required_placement().is_empty(), "restored from an archive");
+        config.sync_set.insert(config.members[1].name);
+        assert!(config.required_placement().is_empty());
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use abreast_log::Epoch;
-use abreast_replication::{Config, Input, LogId, Member};
+use abreast_replication::{Config, Incarnation, Input, LogId, Member};
 use rand::Rng;
 
 use crate::World;
@@ -67,6 +67,14 @@ impl Coordinator {
     pub(crate) fn recover(&mut self, copy: &Config) {
         (self.config, self.watermark) = (copy.recovered(None), LogId::default());
         self.is_restored = false;
+    }
+
+    pub(crate) fn erase_zones(&mut self, member: usize) {
+        let config = &mut self.config;
+        (config.version, config.placement) = (config.version + 1, Default::default());
+        config.members.iter_mut().for_each(|member| member.zone = None);
+        let started = &mut config.members[member];
+        (started.incarnation, started.start_id) = (Some(Incarnation(config.version)), None);
     }
 
     pub(crate) fn strip(&mut self) {

@@ -104,6 +104,8 @@ pub enum Fault {
     /// The stopped machine is given another coordinator, on which `abreast recover` is run from its
     /// disk. Or it gets the right one back.
     Misdirect(usize, bool),
+    /// A build that knows no zones announces a start of this machine, and ends.
+    EraseZones(usize),
     /// The value is as a build leaves it that keeps no record of losses or earlier floors.
     StripValue,
     /// An operator's command to this machine.
@@ -272,6 +274,7 @@ impl World {
             Fault::Recover(machine) => self.recover_value(machine),
             Fault::RemakeValue => self.coordinator.remake(),
             Fault::Misdirect(machine, is_wrong) => self.misdirect(machine, is_wrong),
+            Fault::EraseZones(machine) => self.coordinator.erase_zones(machine),
             Fault::StripValue => self.coordinator.strip(),
             Fault::Command(machine, command) => self.command(machine, command),
             Fault::WithdrawDoubt(machine) => {

@@ -226,6 +226,11 @@ impl Status {
             let last_primary =
                 seen.members.iter().find(|it| it.name == seen.name).and_then(last_primary_of);
             let mut in_touch = seen.members.iter().filter(|member| member.reachable);
+            let has_room = |name| {
+                let room =
+                    if name == shared.name { own.room } else { driver.peers.gossip(name).room };
+                !room.is_short()
+            };
             let throttle = driver.leadership.as_ref().and_then(|leadership| leadership.throttle());
             Self {
                 cluster_id: format!("{:016x}", shared.identity.cluster),
@@ -239,7 +244,7 @@ impl Status {
                 members,
                 failovers: driver.failovers.recent.iter().cloned().collect(),
                 troubles,
-                zone_risk: seen.zone_risk.as_ref().map(ToString::to_string),
+                zone_risk: driver.machine.zone_risk(has_room).map(|risk| risk.to_string()),
                 loss_after: seen.troubles.iter().find_map(Trouble::loss_after),
                 throttled: throttle.map(|throttle| throttle.to_string()),
                 throttled_by: throttle.map(Throttle::cause),

@@ -234,6 +234,9 @@ impl Node {
         };
         let replaces = amended.is_some().then_some(found.version);
         let mut config = amended.unwrap_or(found);
+        if let Some(copy) = copy.filter(|_| !self.is_weakened(Mutation::ForgetZones)) {
+            config.restore_zones(copy, false);
+        }
         if let Some(error) = self.level_error(&config) {
             return self.halt(Halt::Level(error));
         }
@@ -296,7 +299,7 @@ impl Node {
     }
 
     /// Moves on to `config`, if it is newer. This is the fence: see [`Node::step_down`].
-    pub(super) fn adopt(&mut self, config: Config) {
+    pub(super) fn adopt(&mut self, mut config: Config) {
         if config.version <= self.config.version || config.epoch < self.config.epoch {
             return;
         }
@@ -314,6 +317,10 @@ impl Node {
         if let Some(error) = self.level_error(&config) {
             return self.halt(Halt::Level(error));
         }
+        // A swap of its own that is in doubt may have changed the placement.
+        let is_sure = self.is_in_office() && self.leader().is_some_and(|it| it.doubted.is_empty());
+        let lacked_zones =
+            !self.is_weakened(Mutation::ForgetZones) && config.restore_zones(&self.config, is_sure);
         let raised = config.epoch > self.config.epoch;
         if raised {
             self.leave_epoch(config.leader);
@@ -331,6 +338,9 @@ impl Node {
             self.enter_epoch();
         } else if let State::Leader(leader) = &mut self.state {
             leader.doubted.clear();
+            if lacked_zones {
+                self.swap(|_| {});
+            }
         }
     }
 }

@@ -55,9 +55,11 @@ pub(super) struct Candidate {
 pub(super) type Voice = (Name, Report);
 
 pub(super) fn is_fit(report: &Report) -> bool {
-    (report.store, report.footing) == (StoreHealth::Sound, Footing::Whole)
-        && !report.stalled
-        && !report.rebuilding
+    (report.store, report.footing) == (StoreHealth::Sound, Footing::Whole) && takes_log(report)
+}
+
+pub(super) fn takes_log(report: &Report) -> bool {
+    !report.stalled && !report.rebuilding
 }
 
 fn can_ship(report: &Report) -> bool {

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use super::elect::{Voice, is_fit};
+use super::elect::{Voice, is_fit, takes_log};
 use super::{Node, State};
 use crate::mutation::Mutation;
 use crate::{Name, Output, Reason, Report, Time};
@@ -108,9 +108,8 @@ impl Node {
     fn could_serve_among(&self, voices: &[Voice]) -> bool {
         let Ok((_, best)) = self.quorum(voices) else { return false };
         // A node that is still catching up with the leader would keep any other waiting as well.
-        let is_ready = |report: &Report| {
-            !report.stalled && !report.rebuilding && (report.leaderless || report.durable >= best)
-        };
+        let is_ready =
+            |report: &Report| takes_log(report) && (report.leaderless || report.durable >= best);
         let has_backer = self.possible_backers().any(|peer| {
             peer.link.is_quick(&self.timing)
                 && peer.link.is_in_time(self.now, &self.timing)

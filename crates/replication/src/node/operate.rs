@@ -2,12 +2,12 @@
 
 use abreast_log::Epoch;
 
-use super::elect::Voice;
+use super::elect::{Voice, takes_log};
 use super::{Node, Phase, State};
 use crate::mutation::Mutation;
 use crate::{
     Command, CommandError, Config, Footing, Member, MemberStatus, Name, Output, Reach, Reason,
-    Report, Role, Status, StoreHealth, Time, Trouble,
+    Report, Role, Status, StoreHealth, Time, Trouble, ZoneRisk,
 };
 
 /// A command under way.
@@ -307,20 +307,32 @@ impl Node {
             reachable: live.iter().any(|(reachable, _)| *reachable == name),
             report: self.peer(name).map_or_else(|| Some(self.report()), |peer| peer.report),
         };
-        let mut usable = live.clone();
-        usable.retain(|(_, report)| !report.stalled && !report.rebuilding);
-        let saves_writes = |(name, report): &&Voice| {
-            self.config.sync_set.contains(name) && report.trusted && !report.trails
-        };
-        let savers: Vec<Name> = usable.iter().filter(saves_writes).map(|(name, _)| *name).collect();
+        let usable: Vec<_> = live.iter().copied().filter(|(_, report)| takes_log(report)).collect();
         Status {
             name: self.name,
             config: self.config.member(self.name).map(|_| self.config.clone()),
             primary: self.primary(),
             members: self.config.members.iter().map(member_status).collect(),
             troubles: self.troubles(&live, &usable),
-            zone_risk: self.config.zone_risk(&savers),
+            zone_risk: self.risk_among(&usable, |_| true),
         }
+    }
+
+    /// As [`Status::zone_risk`], for a driver that knows which members have room for more writes.
+    pub fn zone_risk(&self, has_room: impl Fn(Name) -> bool) -> Option<ZoneRisk> {
+        self.risk_among(&self.live_reports(), has_room)
+    }
+
+    fn risk_among(&self, voices: &[Voice], has_room: impl Fn(Name) -> bool) -> Option<ZoneRisk> {
+        let saves_writes = |(name, report): &&Voice| {
+            self.config.sync_set.contains(name)
+                && takes_log(report)
+                && report.trusted
+                && !report.trails
+                && report.reach != Reach::Far
+                && has_room(*name)
+        };
+        self.config.zone_risk(&Vec::from_iter(voices.iter().filter(saves_writes).map(|it| it.0)))
     }
 
     fn troubles(&self, live: &[Voice], usable: &[Voice]) -> Vec<Trouble> {

@@ -384,3 +384,20 @@ fn a_primary_that_gets_nowhere_gives_way_though_its_neighbour_is_well() {
         });
     }
 }
+
+#[test]
+fn zones_stay_in_force_though_a_build_that_knows_none_writes_the_value() {
+    for (starts, is_stopped) in [(1, false), (3, false), (1, true)] {
+        needs(Mutation::ForgetZones, Promise::Recovers, "1123", |world| {
+            each(world, if is_stopped { &[0, 1, 2, 3] } else { &[3] }, Kill);
+            world.run_for(ms(1000))?;
+            (0..starts).for_each(|_| world.inject(EraseZones(3)));
+            each(world, &[0, 1, 2, 3], Start);
+            each(world, &[2, 3], |machine| HoldStreams(machine, ms(3000)));
+            world.run_for(ms(2000))?;
+            expect(!world.config().placement.is_empty(), "the zones are not in force")?;
+            world.run_until_whole()?;
+            world.run_until(|world| risk(world, 0).is_none()).map(drop)
+        });
+    }
+}
