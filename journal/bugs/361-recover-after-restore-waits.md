@@ -12,7 +12,7 @@ As in [B360](360-recover-blames-new-members.md).
 
 ## Fix
 
-The same: they were outside the sync set.
+The same: they had never joined the sync set.
 
 ## Rejected
 

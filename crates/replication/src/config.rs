@@ -131,8 +131,8 @@ pub struct Config {
     /// Set from a recovery until a leader takes office.
     #[serde(default)]
     pub recovery: Option<Recovery>,
-    /// With `recovery`: the members that the newest copy had neither as leader nor in its sync set.
-    /// They alone can hold no saved write, unless a later copy was lost with another member's disk.
+    /// Members that are known never to have led or to have joined the sync set, though a recovery puts
+    /// them there. They have had no saved write to lose, unless a later value was lost with another disk.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub bystanders: BTreeSet<Name>,
     /// The primary and the backups that may confirm a write. Every committed record is on two of
@@ -299,7 +299,6 @@ impl Config {
     /// Notes that the leader whose first record is `first` has taken office.
     pub(crate) fn raise_floor(&mut self, first: LogId) {
         self.recovery = None;
-        self.bystanders.clear();
         let earlier = std::mem::replace(&mut self.floor, first);
         if earlier != LogId::default() {
             self.earlier_floors.push(earlier);

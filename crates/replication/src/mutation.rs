@@ -167,7 +167,7 @@ pub enum Mutation {
     ForgetEarlierDoubts,
     /// Recover a restored value as soon as this node hears no primary.
     RecoverAtOnce,
-    /// After a recovery, take the empty logs of members outside the old sync set for lost ones.
+    /// After a recovery, take the empty logs of members that never joined the sync set for lost ones.
     BlameBystanders,
     /// Never do so, though a lost disk may have had a later sync set.
     ExcuseAnyBystander,

@@ -107,11 +107,24 @@ impl Config {
 
     /// The [bystanders](Self::bystanders) of a recovery from this value.
     fn uninvolved(&self) -> BTreeSet<Name> {
-        let stood_by = |name: &Name| {
-            (self.bystanders.contains(name) || !self.sync_set.contains(name))
-                && self.leader != Some(*name)
-        };
-        self.members.iter().map(|member| member.name).filter(stood_by).collect()
+        let unstarted =
+            self.members.iter().map(|it| it.name).filter(|name| self.is_newcomer(*name));
+        unstarted.chain(self.bystanders.iter().copied()).collect()
+    }
+
+    /// Whether the member has yet to start for the first time, and is not the one that a new cluster begins from.
+    pub(crate) fn is_newcomer(&self, name: Name) -> bool {
+        self.member(name).is_some_and(|it| it.incarnation.is_none())
+            && !self.sync_set.contains(&name)
+    }
+
+    /// Follows any change of the leader, the sync set or the members.
+    pub(crate) fn update_bystanders(&mut self) {
+        self.bystanders.retain(|name| {
+            self.leader != Some(*name)
+                && (self.recovery.is_some() || !self.sync_set.contains(name))
+                && self.members.iter().any(|member| member.name == *name)
+        });
     }
 
     /// What a recovery from this value alone would be based on.

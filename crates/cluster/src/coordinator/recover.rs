@@ -116,7 +116,6 @@ fn listed(remains: &Remains, dir: &Path, members: &[(String, String)]) -> Result
     };
     // Any of them may have started, and so may hold data.
     config.members.iter_mut().for_each(|it| it.incarnation = Some(Incarnation::DISMISSED));
-    config.sync_set = config.members.iter().map(|member| member.name).collect();
     Ok(config)
 }
 

@@ -87,6 +87,7 @@ impl Node {
         if possible {
             let mut config = self.config.clone();
             change(&mut config);
+            config.update_bystanders();
             self.request_swap(config);
         }
         possible
@@ -247,6 +248,9 @@ impl Node {
                 Some(said) if said == later => self.halt(Halt::WrongCluster),
                 _ => self.request_first_swap(replaces, config),
             };
+        }
+        if config.is_newcomer(self.name) {
+            config.bystanders.insert(self.name);
         }
         let Some(member) = config.members.iter_mut().find(|member| member.name == self.name) else {
             return self.halt(Halt::NotMember);

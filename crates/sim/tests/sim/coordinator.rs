@@ -111,7 +111,19 @@ fn members_that_never_had_data_have_lost_none_when_the_value_is_recovered() {
 }
 
 #[test]
-fn they_may_have_if_the_only_disk_that_knew_better_is_lost_too() {
+fn members_that_have_once_been_in_the_sync_set_may_have() {
+    story(4, |world| {
+        inject(world, [2, 3].map(|machine| LoseDisk(machine, Loss::Empty)));
+        world.run_for(ms(3000))?;
+        inject(world, [Kill(0), Kill(1), Recover(1)]);
+        inject(world, (0..4).map(Start));
+        world.run_for(ms(8000))?;
+        expect(world.primary().is_none(), "somebody leads")
+    });
+}
+
+#[test]
+fn so_may_any_if_the_only_disk_that_knew_better_is_lost_too() {
     needs((Mutation::ExcuseAnyBystander, Promise::Saved), 2, |world| {
         add_members(world, [2, 3]);
         world.run_for(ms(200))?;
