@@ -212,13 +212,7 @@ impl World {
                     process.paused.get_or_insert_default();
                 }
             }
-            Fault::Freeze(machine) => {
-                if let Some(process) = &mut self.machines[machine].process {
-                    process.paused.get_or_insert_default();
-                    process.has_stepped = true;
-                    self.machines[machine].frozen_since.get_or_insert(self.now);
-                }
-            }
+            Fault::Freeze(machine) => self.freeze(machine),
             Fault::StepTimeOfDay(machine) => {
                 self.machines[machine].process.iter_mut().for_each(|it| it.has_stepped = true);
             }
@@ -378,6 +372,14 @@ impl World {
                 machine.disk.unproven = true;
                 machine.disk.checkpoint.digest ^= 2;
             }
+        }
+    }
+
+    fn freeze(&mut self, machine: usize) {
+        if let Some(process) = &mut self.machines[machine].process {
+            process.paused.get_or_insert_default();
+            process.has_stepped = true;
+            self.machines[machine].frozen_since.get_or_insert(self.now);
         }
     }
 
