@@ -54,7 +54,7 @@ def scene(binary: str, control: bool) -> tuple[bool, str]:
         refusals |= replies - {"OK"}
         time.sleep(0.05)
     print(*refusals, sep="\n")
-    gap = max(later - earlier for earlier, later in zip(acknowledged, [*acknowledged[1:], time.time()]))
+    gap = max(later - earlier for earlier, later in zip(acknowledged, [*acknowledged[1:], time.time()], strict=True))
     return gap > ALLOWED_SECONDS, f"after the primary was killed, no write was taken for {gap:.1f} s"
 
 
