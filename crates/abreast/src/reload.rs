@@ -115,8 +115,12 @@ impl Reloader {
         if let Some(tls) = &mut self.etcd_tls {
             reload_errors.extend(tls.poll(|old| Ok(old.reload(now, None)?)));
         }
-        let in_use: Vec<_> =
-            self.tls.iter().chain(&self.etcd_tls).map(|it| it.value.get()).collect();
+        let own = self.tls.as_ref().map(|it| it.value.get()).map(|tls| {
+            let watching = self.security.unused_authority().and_then(|file| tls.watching(file));
+            watching.map_or(tls, Arc::new)
+        });
+        let in_use =
+            Vec::from_iter(own.into_iter().chain(self.etcd_tls.as_ref().map(|it| it.value.get())));
         let mut expiring: Vec<_> = in_use.iter().flat_map(|tls| tls.warnings(now)).collect();
         expiring.sort();
         expiring.dedup();

@@ -146,12 +146,14 @@ impl Security {
             ([_, ..], Some(cert), Some(key)) => Some((cert.clone(), key.clone())),
             _ => bail!("--tls, --tls-cert and --tls-key go together"),
         };
-        let authority = match (self.tls.tls_ca.clone(), self.encrypts(Ports::Peers)) {
-            (file, true) => Some(file.context("TLS between peers needs --tls-ca")?),
-            // The node only watches its expiry. The file is for the tools, which may run elsewhere.
-            (file, false) => file.filter(|it| it.is_file()),
-        };
+        let authority = || self.tls.tls_ca.clone().context("TLS between peers needs --tls-ca");
+        let authority = self.encrypts(Ports::Peers).then(authority).transpose()?;
         Ok(Some(TlsFiles { authority, identity }))
+    }
+
+    /// The authority's file, if only the tools use it.
+    pub(crate) fn unused_authority(&self) -> Option<&Path> {
+        self.tls.authority_file().filter(|_| !self.encrypts(Ports::Peers))
     }
 
     /// Refuses an address beyond loopback, unless the node is guarded or is meant not to be.

@@ -52,6 +52,7 @@ impl TlsFiles {
 }
 
 /// What [`TlsFiles`] held at one moment.
+#[derive(Clone)]
 pub struct TlsSettings {
     files: TlsFiles,
     identity: Option<Identity>,
@@ -112,6 +113,14 @@ impl TlsSettings {
         Ok(())
     }
 
+    /// These settings, with the authorities in `file` among their [warnings](Self::warnings). Those are
+    /// trusted by others alone, so it is no error if they cannot be read.
+    pub fn watching(&self, file: &Path) -> Option<Self> {
+        let authority = Certificates::load(file.is_file().then_some(file)?).ok()?;
+        let own_authority = authority.last_signer_of(&self.identity.as_ref()?.chain).cloned();
+        Some(Self { authority: Some(authority), own_authority, ..self.clone() })
+    }
+
     /// What is wrong, if the certificate is not for the host of `own_address`.
     pub fn misnames(&self, own_address: &str) -> Option<String> {
         let (chain, host) = (&self.identity.as_ref()?.chain, host_of(own_address));
@@ -155,6 +164,7 @@ impl ResolvesServerCert for Live<TlsSettings> {
     }
 }
 
+#[derive(Clone)]
 struct Identity {
     chain: Certificates,
     key_pem: Vec<u8>,
@@ -178,6 +188,7 @@ impl Identity {
 }
 
 /// Those of one file. There is at least one.
+#[derive(Clone)]
 struct Certificates {
     path: PathBuf,
     pem: Vec<u8>,
