@@ -13,11 +13,11 @@ Checks read through the open handle, and the failure to delete the obsolete file
 ## Fix
 
 A check opens the file by name ([B332](332-checks-read-page-cache.md)), so a missing run is marked, and rewritten from the open handle. A file that is already gone needs no deleting.
-A pool that has been deleted or replaced is damage at the next checkpoint, before any log is trimmed for it, and the node restarts in place and is rebuilt.
+A deleted pool at first counted as damage, which was worse: see [B439](439-deleted-pool-is-not-rewritten.md).
 
 ## Test
 
-`damage_that_only_the_disk_has_is_found_and_mended_from_memory`, `no_checkpoint_is_saved_in_a_pool_that_has_been_deleted`, and `missing_run_goes_unnoticed.py`.
+`damage_that_only_the_disk_has_is_found_and_mended_from_memory`, and `missing_run_goes_unnoticed.py`.
 
 ## Cost
 

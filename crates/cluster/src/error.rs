@@ -136,7 +136,7 @@ impl Error {
     pub fn is_damage(&self) -> bool {
         match self {
             Self::Log(error) => matches!(**error, DiskError::Damaged { .. }),
-            Self::Store(error) => error.is_damage(),
+            Self::Store(error) => error.is_damage() || error.must_reopen(),
             Self::StoreIsBack | Self::LogIsBack | Self::LogIsStranded => true,
             _ => false,
         }

@@ -32,6 +32,11 @@ impl Error {
         matches!(self, Self::Engine(abreast_engine::Error::Corrupt(_)) | Self::WrongSecret)
     }
 
+    /// Whether the files are sound, and only have to be opened again.
+    pub fn must_reopen(&self) -> bool {
+        matches!(self, Self::Engine(abreast_engine::Error::MustReopen))
+    }
+
     /// Whether the disk is full, so that trying again may help.
     pub fn is_no_space(&self) -> bool {
         matches!(self, Self::Engine(abreast_engine::Error::NoSpace))

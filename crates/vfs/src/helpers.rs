@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::{FileId, Open, Vfs};
+use crate::{BLOCK, File, FileId, Open, Vfs};
 
 impl dyn Vfs {
     /// Whether there is a file or folder at `path`. A failure of the disk is not taken for a no.
@@ -57,6 +57,34 @@ impl dyn Vfs {
         file.set_len(0)?;
         file.write_all_at(contents(self.file_id(&draft)).as_ref(), 0)?;
         file.sync()?;
+        self.rename(&draft, path)?;
+        self.sync_dir(parent(path))
+    }
+
+    /// Gives `path` a copy of a `file` that is still open but has lost that name, durably and atomically.
+    /// Zeros are left as holes. Its folder is made again if need be, but none above that.
+    pub fn put_back(&self, file: &dyn File, path: &Path) -> io::Result<()> {
+        const STEP_BYTES: usize = 128 << 10;
+        self.size(parent(parent(path)))?;
+        self.ensure_dir(parent(path))?;
+        let draft = path.with_extension("new");
+        let mut room = vec![0; STEP_BYTES + BLOCK];
+        // It may have direct I/O.
+        let skip = room.as_ptr().align_offset(BLOCK);
+        let mut write_draft = || {
+            let (copy, size) = (self.open(&draft, Open::Write)?, file.size()?);
+            copy.set_len(0)?;
+            for offset in (0..size).step_by(STEP_BYTES) {
+                let bytes = &mut room[skip..][..STEP_BYTES.min((size - offset) as usize)];
+                file.read_exact_at(bytes, offset)?;
+                if bytes.iter().any(|byte| *byte != 0) {
+                    copy.write_all_at(bytes, offset)?;
+                }
+            }
+            copy.set_len(size)?;
+            copy.sync()
+        };
+        write_draft().inspect_err(|_| _ = self.remove_file(&draft))?;
         self.rename(&draft, path)?;
         self.sync_dir(parent(path))
     }

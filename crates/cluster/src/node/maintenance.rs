@@ -34,6 +34,7 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
     let _swapping = shared.swapping.lock();
     let status = shared.machine(|it| it.status());
     watch_room(shared)?;
+    put_back_deleted_log(shared)?;
     compare_digests(shared, &status)?;
     if let Some(own) = report_of(&status, shared.name).filter(|own| own.trusted) {
         shared.folder.settle()?;
@@ -63,6 +64,19 @@ fn watch_room(shared: &Arc<Shared>) -> io::Result<()> {
             .for_each(|leadership| leadership.set_allowance(driver.allowance(shared)));
     });
     Ok(())
+}
+
+/// This thread also makes room, so it must not wait for any, and tries again instead.
+fn put_back_deleted_log(shared: &Shared) -> io::Result<()> {
+    let checkpoint = shared.store().checkpointed().position;
+    if !shared.tail.log.has_deleted_segment(checkpoint) {
+        return Ok(());
+    }
+    tracing::warn!("files of the log have been deleted: writing them again");
+    match shared.disk.writer.lock().put_back_segments(&shared.options.storage.vfs, checkpoint) {
+        Err(error) if abreast_vfs::is_no_room(&error) => Ok(()),
+        outcome => outcome,
+    }
 }
 
 fn report_of(status: &Status, name: Name) -> Option<Report> {

@@ -67,6 +67,7 @@ pub(super) struct Pool {
     /// An export has none.
     file: Option<Box<dyn File>>,
     file_id: Option<FileId>,
+    is_put_back: AtomicBool,
     /// How runs are opened. A copy is only ever opened to be judged, so it is read from the disk.
     reading: Open,
     /// The same file, opened again for reads that do not wait.
@@ -135,6 +136,7 @@ impl Pool {
             dir: dir.to_owned(),
             file,
             file_id: vfs.file_id(&dir.join(FILE)),
+            is_put_back: false.into(),
             reading: if how == Open::Write { Open::Read } else { how },
             handles,
             spare_handles: (vfs.max_open_files() / OPEN_FILES_SHARE).into(),
@@ -239,17 +241,25 @@ impl Pool {
         // Not `Error::NoSpace`, whatever the cause, since trying again cannot help.
         self.syncs.time(|| self.file().sync()).map_err(Error::Io)?;
         *has_failed = false;
-        self.check_name()
+        Ok(())
     }
 
-    /// Fails if the file has been deleted or replaced, so that a start would not find what is written to it.
-    fn check_name(&self) -> Result<()> {
+    /// Copies the file back under its name if it has been deleted or replaced, and says whether it had.
+    /// Those of the `runs` that went with it are copied too. Nothing that is written afterwards reaches that copy,
+    /// so every later call fails.
+    pub(super) fn put_back(&self, runs: &[Arc<RunFile>]) -> Result<bool> {
+        if self.is_put_back.load(Relaxed) {
+            return Err(Error::MustReopen);
+        }
         let path = self.dir.join(FILE);
         let ids = self.vfs.file_id(&path).zip(self.file_id);
         if ids.is_some_and(|(found, own)| found.is_copy_of(own)) || !self.vfs.exists(&path)? {
-            return Err(Error::corrupt("its pool has been deleted or replaced"));
+            tracing::error!(path = %path.display(), "this file has been deleted or replaced: writing it again");
+            runs.iter().try_for_each(|run| run.put_back())?;
+            self.vfs.put_back(self.file(), &path)?;
+            self.is_put_back.store(true, Relaxed);
         }
-        Ok(())
+        Ok(self.is_put_back.load(Relaxed))
     }
 
     /// Makes every extent stale: the spare ones now, and the others when they become free.
@@ -422,6 +432,16 @@ impl RunFile {
         };
         let file = open_if_there(&*self.pool.vfs, path, how)?;
         file.ok_or_else(|| Error::corrupt(format!("{} is missing", path.display())))
+    }
+
+    /// Copies its own file back under its name, if that has been deleted and is still open.
+    pub(super) fn put_back(&self) -> Result<()> {
+        match &self.place {
+            Place::OwnFile(path, Some(file)) if !self.pool.vfs.exists(path)? => {
+                Ok(self.pool.vfs.put_back(&**file, path)?)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Has compaction rewrite it. The damage `is_hidden` if [`Self::read`] does not meet it.

@@ -347,13 +347,25 @@ fn damage_that_only_the_disk_has_is_found_and_mended_from_memory() {
 }
 
 #[test]
-fn no_checkpoint_is_saved_in_a_pool_that_has_been_deleted() {
-    let disk = SimDisk::new(1);
-    let engine = placed::open(&disk, TINY);
-    disk.vfs().remove_file(POOL.as_ref()).unwrap();
-    let objects = placed::members(0..100, Some(100), &mut seeded());
-    let change = Change { key: placed::key_in(0), clears: false, objects };
-    assert!(ingest(&*engine, &[change], 1, false, true).is_err_and(is_damage));
+fn a_store_whose_files_are_deleted_writes_them_again_at_its_next_checkpoint() {
+    let (disk, rng) = (SimDisk::new(1), &mut seeded());
+    let source = placed::open(&disk, TINY);
+    placed::checkpoint(&*source, 1..3, || placed::members(0..100, Some(100), rng));
+    copy(&source.export().unwrap(), &*disk.vfs(), COPY.as_ref()).unwrap();
+    let open = |disk: &SimDisk| {
+        Lsm::with_tuning(disk.vfs(), TINY).open(COPY.as_ref(), placed::hasher()).unwrap()
+    };
+    let engine = open(&disk);
+    disk.vfs().remove_dir_all(COPY.as_ref()).unwrap();
+
+    let objects = placed::members(0..100, Some(100), rng);
+    let changes = [Change { key: placed::key_in(0), clears: false, objects }];
+    ingest(&*source, &changes, 1, false, true).unwrap();
+    for _ in 0..2 {
+        assert!(matches!(ingest(&*engine, &changes, 1, false, true), Err(Error::MustReopen)));
+    }
+    let engine = open(&disk.restart(Restart::PowerLoss { survival: 0.0 }));
+    assert!(state_of(&*engine).unwrap() == state_of(&*source).unwrap());
 }
 
 #[test]

@@ -70,6 +70,15 @@ impl BlockFile {
         self.0.write_all_at(blocks, offset)
     }
 
+    pub(super) fn is_deleted(&self) -> bool {
+        self.0.is_deleted()
+    }
+
+    /// Gives `path` a copy of it.
+    pub(super) fn put_back(&self, vfs: &(dyn Vfs + 'static), path: &Path) -> io::Result<()> {
+        vfs.put_back(&*self.0, path)
+    }
+
     #[track_caller]
     pub(super) fn sync(&self) -> io::Result<()> {
         self.0.sync()

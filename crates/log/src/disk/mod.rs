@@ -23,6 +23,7 @@
 //! Damage behind the checkpoint moves the log's start past it, even into the middle of a segment.
 //! That changes no file, so no crash can undo it by halves: the next start finds the same damage.
 
+mod deleted;
 mod file;
 mod format;
 mod joining;

@@ -339,3 +339,20 @@ fn a_segment_that_is_cut_short_is_damaged_and_one_that_is_deleted_can_be_trimmed
     log.trim(Position(16), Position(16), u64::MAX).unwrap();
     assert_eq!(read_all(log).last().unwrap().end(), writer.end());
 }
+
+#[test]
+fn deleted_segments_are_written_again_from_the_checkpoint_on() {
+    let (dir, vfs, checkpoint) = (tempfile::tempdir().unwrap(), abreast_vfs::real(), Position(10));
+    let mut writer = Writer::open(dir.path(), SMALL_SEGMENTS).unwrap();
+    append(&mut writer, 10);
+    assert!(!writer.log().has_deleted_segment(checkpoint));
+    files(dir.path()).iter().for_each(|path| fs::remove_file(path).unwrap());
+    append(&mut writer, 1);
+    assert!(writer.log().has_deleted_segment(checkpoint));
+    writer.put_back_segments(&vfs, checkpoint).unwrap();
+    assert!(!writer.log().has_deleted_segment(checkpoint));
+    append(&mut writer, 1);
+    drop(writer);
+    let batches = read_all(Writer::open(dir.path(), SMALL_SEGMENTS).unwrap().log());
+    assert!(batches.iter().map(|batch| batch.end().position.0).eq((8..=24).step_by(2)));
+}

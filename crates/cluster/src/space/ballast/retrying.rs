@@ -127,6 +127,10 @@ impl File for Retrying<Box<dyn File>> {
         self.inner.size()
     }
 
+    fn is_deleted(&self) -> bool {
+        self.inner.is_deleted()
+    }
+
     fn try_lock(&self) -> io::Result<bool> {
         self.inner.try_lock()
     }
