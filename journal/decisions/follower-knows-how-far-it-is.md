@@ -4,8 +4,8 @@ B333, B334, B336 and B337 had one cause. The follower took "my node has nothing 
 
 ## The rule
 
-Only a piece that reaches the readable position of a node that serves reads says anything about completeness. The node gives its lag with it, from the same atomic that admits reads.
-The follower subtracts that lag from the moment at which it asked, by its own monotonic clock. The archive has every write that was acknowledged by then. No two clocks are compared.
+Only a node that serves reads says anything about completeness. With each piece it gives its readable position, and its lag, from the same atomic that admits reads.
+The follower subtracts that lag from the moment at which it asked, by its own monotonic clock. Once the archive reaches that position, it has every write that was acknowledged by then. No two clocks are compared.
 
 | question | answer |
 | --- | --- |

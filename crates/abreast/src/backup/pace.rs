@@ -1,5 +1,6 @@
 //! How far behind its cluster a follower is, by its own clock.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// A follower that keeps up is never further behind than this.
@@ -11,24 +12,28 @@ pub(super) struct Pace {
     began: Instant,
     /// The archive has every write that had been acknowledged by then.
     complete_at: Option<Instant>,
+    /// Positions that it has yet to reach, each with the moment that it will then be complete at.
+    goals: VecDeque<(u64, Instant)>,
     /// Since when the node in use has left the follower behind, and the log's time at the archive's end then.
     trial: Option<(Instant, u64)>,
 }
 
 impl Pace {
     pub(super) fn new(now: Instant) -> Self {
-        Self { began: now, complete_at: None, trial: None }
+        Self { began: now, complete_at: None, goals: VecDeque::new(), trial: None }
     }
 
-    /// Notes a piece that has brought the archive to the log's time `time_ms`, and may have made it
-    /// `complete_at` some moment. Says whether the node gives the log more slowly than it is written.
-    pub(super) fn note_piece(
-        &mut self,
-        now: Instant,
-        time_ms: u64,
-        complete_at: Option<Instant>,
-    ) -> bool {
-        self.complete_at = self.complete_at.max(complete_at);
+    /// Notes that every write which had been acknowledged by `moment` lies at or before `position`.
+    pub(super) fn note_goal(&mut self, position: u64, moment: Instant) {
+        self.goals.push_back((position, moment));
+    }
+
+    /// Notes a piece that has brought the archive to `position`, at the log's time `time_ms`.
+    /// Says whether the node gives the log more slowly than it was written.
+    pub(super) fn note_piece(&mut self, now: Instant, position: u64, time_ms: u64) -> bool {
+        let reached = self.goals.iter().take_while(|(goal, _)| *goal <= position).count();
+        self.complete_at =
+            self.goals.drain(..reached).map(|(_, at)| at).chain(self.complete_at).max();
         if self.complete_at.is_some_and(|at| now < at + BEHIND / 2) {
             self.trial = None;
             return false;
@@ -65,11 +70,24 @@ mod tests {
         let mut pace = Pace::new(began);
         (0..60).find(|second| {
             let now = began + Duration::from_secs(*second);
-            let is_slow = pace.note_piece(now, second * ms, completes.then_some(now));
+            pace.note_goal(if completes { *second } else { 100 }, now);
+            let is_slow = pace.note_piece(now, *second, second * ms);
             assert_eq!(pace.is_behind(now), !completes && *second > 5);
             assert_eq!(pace.has_reached(now), completes);
             is_slow
         })
+    }
+
+    #[test]
+    fn a_moment_is_reached_though_the_log_runs_further_ahead_all_the_time() {
+        let began = Instant::now();
+        let (mut pace, at) = (Pace::new(began), |second| began + Duration::from_secs(second));
+        let has_reached = |second: &u64| {
+            pace.note_goal(3 * second, at(*second));
+            pace.note_piece(at(*second), 2 * second, 0);
+            pace.has_reached(at(4))
+        };
+        assert_eq!((1..60).find(has_reached), Some(6));
     }
 
     #[test]

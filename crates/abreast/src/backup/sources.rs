@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{CannotFollow, LogPiece, LogWriter, TimeOfDay};
@@ -32,6 +33,8 @@ pub(super) struct Sources<'a> {
     /// The first is the one in use.
     addresses: VecDeque<String>,
     connection: Option<Connection>,
+    /// It looks for another node that answers, and gives its address.
+    scout: Option<JoinHandle<Option<(String, Connection)>>>,
     /// Whether any member of the cluster has answered yet.
     has_begun: bool,
     /// Whether an earlier run has reached the cluster, so that nodes which do not answer are merely down.
@@ -63,6 +66,7 @@ impl<'a> Sources<'a> {
             access,
             addresses: [address.to_owned()].into_iter().chain(rest).collect(),
             connection: None,
+            scout: None,
             has_begun: false,
             is_resumed: !others.is_empty(),
             failures: BTreeMap::new(),
@@ -96,9 +100,11 @@ impl<'a> Sources<'a> {
         };
         writer.append(&piece).context(CANNOT_WRITE)?;
         let (now, end) = (Instant::now(), writer.end().expect("a piece says where the log is"));
-        let complete_at = piece.lag().and_then(|lag| asked_at.checked_sub(lag));
-        let is_slow = self.pace.note_piece(now, end.time_ms, complete_at);
-        let has_helped = complete_at.is_some() || !piece.is_empty();
+        if let Some((position, lag)) = piece.goal() {
+            self.pace.note_goal(position.0, asked_at - lag);
+        }
+        let is_slow = self.pace.note_piece(now, end.position.0, end.time_ms);
+        let has_helped = piece.is_last() || !piece.is_empty();
         if has_helped {
             self.forget_failures();
             if !self.pace.is_behind(now) {
@@ -109,10 +115,32 @@ impl<'a> Sources<'a> {
                 report::note(format!("The backup is behind: it ends at {}.", TimeOfDay::of(end)));
             }
         }
-        if is_slow || !has_helped || !piece.is_fresh {
+        if !has_helped || !piece.is_fresh {
             self.move_on(Failure { why: "it is behind".to_owned(), is_refusal: false })?;
+        } else if piece.is_last() {
+            self.scout = None;
+        } else {
+            self.look_for_quicker_node(is_slow);
         }
-        Ok(complete_at.is_some())
+        Ok(piece.is_last())
+    }
+
+    /// It may be the follower's own link that `is_slow`. So the node stays in use until another has let
+    /// it in, and is the next to be asked after that one.
+    fn look_for_quicker_node(&mut self, is_slow: bool) {
+        let scout = self.scout.take_if(|scout| scout.is_finished());
+        if let Some((address, connection)) = scout.and_then(|scout| scout.join().ok()?) {
+            self.addresses.retain(|other| *other != address);
+            self.addresses.push_front(address);
+            self.connection = Some(connection);
+            self.pace.change_node();
+        } else if is_slow && self.scout.is_none() {
+            let (access, others) =
+                (self.access.current().clone(), self.addresses.clone().into_iter().skip(1));
+            let reach =
+                move |address: String| Some((address.clone(), connect(&access, &address).ok()?));
+            self.scout = Some(std::thread::spawn(|| others.rev().find_map(reach)));
+        }
     }
 
     /// Gives every node another chance.
@@ -151,11 +179,7 @@ impl<'a> Sources<'a> {
         let access = self.access.current();
         let connection = match &mut self.connection {
             Some(connection) => connection,
-            none => {
-                let mut connection = access.open(&self.addresses[0], Some(ANSWER_WITHIN))?;
-                access.sign_in(&mut connection)?;
-                none.insert(connection)
-            }
+            none => none.insert(connect(access, &self.addresses[0])?),
         };
         let after =
             writer.end().map(|end| serde_json::to_string(&end).expect("it is plain numbers"));
@@ -181,7 +205,7 @@ impl<'a> Sources<'a> {
         let is_mistake = !self.has_begun && self.failures.is_empty();
         self.failures.insert(self.addresses[0].clone(), (failure, Instant::now()));
         self.addresses.rotate_left(1);
-        self.connection = None;
+        (self.connection, self.scout) = (None, None);
         self.pace.change_node();
         let waited = self.failing_since.get_or_insert_with(Instant::now).elapsed();
         let refusals = self.failures.values().filter(|(it, _)| it.is_refusal).count();
@@ -199,4 +223,9 @@ impl<'a> Sources<'a> {
         std::thread::sleep(RETRY_INTERVAL);
         Ok(())
     }
+}
+
+fn connect(access: &Access, address: &str) -> RedisResult<Connection> {
+    let mut connection = access.open(address, Some(ANSWER_WITHIN))?;
+    access.sign_in(&mut connection).map(|()| connection)
 }

@@ -35,6 +35,10 @@ async fn save_batches(
     mut inlet: Inlet<'_>,
     mut sender: Sender,
 ) -> io::Result<Infallible> {
+    // An earlier stream's thread may be stuck on the disk. Here this one holds no log, and can be cancelled.
+    while shared.disk.writer.is_locked() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
     loop {
         while should_leave_log_to_others(shared) || should_let_copy_catch_up(shared) {
             tokio::time::sleep(Duration::from_millis(100)).await;

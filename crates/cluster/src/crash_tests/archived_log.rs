@@ -35,7 +35,7 @@ fn piece(after: u64, batches: Vec<Batch>) -> LogPiece {
         addresses: Vec::new(),
         after: Ok(mark(after)),
         complete_at: None,
-        lag: None,
+        goal: None,
         is_fresh: true,
         batches,
     }

@@ -31,9 +31,9 @@ pub struct LogPiece {
     pub(crate) after: Result<Mark, CannotFollow>,
     /// If they reach the end of the node's log: every write that was acknowledged by then is there.
     pub(crate) complete_at: Option<TimeOfDay>,
-    /// How long before the request that was, at most. 0.3 does not say.
+    /// See [`Self::goal`]. 0.3 does not say.
     #[serde(default)]
-    pub(crate) lag: Option<Duration>,
+    pub(crate) goal: Option<(Position, Duration)>,
     /// Whether the node serves reads. If not, another may have more.
     pub is_fresh: bool,
     #[serde(skip)]
@@ -67,9 +67,15 @@ pub enum CannotFollow {
 }
 
 impl LogPiece {
-    /// If it completes the log: how long before it was asked for a write that it lacks can have been acknowledged.
-    pub fn lag(&self) -> Option<Duration> {
-        self.complete_at.map(|_| self.lag.unwrap_or(MAX_LAG))
+    /// Whether it reaches the end of the log of a node that serves reads.
+    pub fn is_last(&self) -> bool {
+        self.complete_at.is_some()
+    }
+
+    /// A position that has every write which was acknowledged so long before the piece was asked for.
+    pub fn goal(&self) -> Option<(Position, Duration)> {
+        let end = self.batches.last().map(Batch::end).or(self.after.ok())?;
+        self.goal.or(self.is_last().then_some((end.position, MAX_LAG)))
     }
 
     /// Whether it has no records.
@@ -121,7 +127,7 @@ pub(crate) fn read(
         addresses: status.members.into_iter().filter_map(|it| it.client_address).collect(),
         after: check_history(&shared.tail.log, after, readable).map(|()| after),
         complete_at: None,
-        lag: None,
+        goal: None,
         is_fresh: lag.is_some(),
         batches: Vec::new(),
     };
@@ -143,8 +149,8 @@ pub(crate) fn read(
     }
     if cursor.position() >= readable.position {
         piece.complete_at = lag.map(|lag| TimeOfDay(now.saturating_sub(lag).as_millis() as i64));
-        piece.lag = lag;
     }
+    piece.goal = lag.map(|lag| (readable.position, lag));
     Ok(piece)
 }
 

@@ -30,7 +30,7 @@ pub struct LogWriter {
     copy: Option<Manifest>,
     /// With all that has been appended. None before the first piece.
     state: Option<LogState>,
-    /// Those that an earlier follower had heard of, if its copy was cut short.
+    /// Those that have been heard of before the log has begun, as by a follower whose copy was cut short.
     earlier_addresses: Vec<String>,
     /// The segment that this writer has begun, and its size.
     segment: Option<(Box<dyn File>, u64)>,
@@ -160,7 +160,8 @@ impl LogWriter {
         let mut state = match self.state.clone() {
             Some(state) => state,
             // Its node has not shown that it has the copy's history, so it must not give the log its cluster.
-            None if self.copy.is_some() && piece.is_empty() && piece.lag().is_none() => {
+            None if self.copy.is_some() && piece.is_empty() && !piece.is_last() => {
+                self.earlier_addresses.clone_from(&piece.addresses);
                 return Ok(());
             }
             None => self.begin_log(piece, start)?,
