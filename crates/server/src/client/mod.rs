@@ -121,10 +121,15 @@ impl Client {
         }
     }
 
-    pub(crate) fn reset(&mut self) {
-        self.protocol = Protocol::default();
+    /// Ends all that brings it pushes.
+    pub(crate) fn stop_listening(&mut self) {
         self.unsubscribe_all();
         (self.tracker, self.monitor) = (None, None);
+    }
+
+    pub(crate) fn reset(&mut self) {
+        self.protocol = Protocol::default();
+        self.stop_listening();
         self.role = self.server.users.get().anonymous();
         self.entry.details.lock().grant = None;
         self.entry.details.lock().user = DEFAULT_USER.to_owned();

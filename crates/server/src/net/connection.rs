@@ -39,9 +39,6 @@ use crate::stats::counters::Event;
 
 /// How long an `AT` goes on waiting for a client that has stopped sending, and has probably gone.
 const ABANDONED_WAIT: Duration = Duration::from_secs(5);
-/// How long a client whose primary has stepped down may take none of its last replies. Meanwhile it
-/// keeps that service's store in memory, which the node may have replaced.
-const DEPOSED_WAIT: Duration = Duration::from_secs(10);
 /// How long a reply is held while nothing commits, if the primary has lost its lease, and at most.
 const CUT_OFF_WAIT: Duration = Duration::from_secs(5);
 const COMMIT_WAIT: Duration = Duration::from_secs(30);
@@ -117,7 +114,8 @@ struct Link {
     /// When the client last took a reply, if replies have been piled up since; and if its primary
     /// had stepped down.
     unread_since: Option<Instant>,
-    deposed_since: Option<Instant>,
+    /// With what the kernel then had yet to deliver.
+    deposed_since: Option<(Instant, usize)>,
     /// Since when it has been waiting to go back to the lobby, which it does once its replies have left.
     logged_out_since: Option<Instant>,
     /// The readable position, and since when a reply has been held with it there.
@@ -491,9 +489,13 @@ impl Link {
     }
 
     /// When a connection whose primary has stepped down fails, unless its client takes a reply first.
+    /// Meanwhile it keeps that service's store in memory, which the node may have replaced.
     #[cold]
     fn time_to_leave(&mut self, now: Instant) -> io::Result<Instant> {
-        let until = *self.deposed_since.get_or_insert(now) + DEPOSED_WAIT;
+        // The socket takes no more until a third of its megabytes have gone.
+        let undelivered = closing::undelivered_bytes(self.entry.fd);
+        self.deposed_since.take_if(|(_, before)| *before != undelivered);
+        let until = self.deposed_since.get_or_insert((now, undelivered)).0 + closing::UNREAD_WAIT;
         if now < until { Ok(until) } else { Err(io::ErrorKind::TimedOut.into()) }
     }
 }
