@@ -23,13 +23,13 @@ use abreast_view::Interrupted;
 use parking_lot::{Mutex, MutexGuard};
 
 pub(crate) use self::queues::{InVain, Next, Queues, Turn};
+use crate::Server;
 use crate::client::memory::QUICK_LIMIT;
 use crate::client::registry::Entry;
 use crate::exec::jobs::Single;
 use crate::exec::runner::{Done, QUICK_CPU};
 use crate::exec::{Job, Outcome, execute};
 use crate::once::{Once, Ticket};
-use crate::{Server, errors};
 
 /// How long a node may be cut off before its blocked clients are told, so that they can look for another.
 const CUT_OFF_WAIT: Duration = Duration::from_secs(5);
@@ -127,6 +127,8 @@ pub(crate) struct Served {
 pub(crate) enum Ending {
     Served(Served),
     TimedOut,
+    /// The node cannot tell whether its keys have been written elsewhere.
+    CutOff,
     Failed(&'static str),
 }
 
@@ -228,7 +230,7 @@ impl Blocked {
         if service.may_read() != Err(Unavailable::Stale) {
             *since = None;
         } else if since.get_or_insert_with(Instant::now).elapsed() >= CUT_OFF_WAIT {
-            self.lock().release_all(errors::STALE);
+            self.lock().cut_off();
         }
     }
 }

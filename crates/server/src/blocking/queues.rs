@@ -390,9 +390,9 @@ impl Queues {
         true
     }
 
-    pub(super) fn release_all(&mut self, error: &'static str) {
+    pub(super) fn cut_off(&mut self) {
         for id in Vec::from_iter(self.waiters.keys().copied()) {
-            self.release(id, Ending::Failed(error));
+            self.release(id, Ending::CutOff);
         }
     }
 

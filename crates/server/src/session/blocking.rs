@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_budget::FREE_BYTES;
-use abreast_cluster::Unavailable;
+use abreast_cluster::{Service, Unavailable};
 use abreast_commands::{Access, Attempt, Command, Context, Wait};
 use abreast_log::Position;
 use abreast_store::{KeyId, Written};
@@ -29,7 +29,7 @@ const TICKET_POLL: Duration = Duration::from_secs(1);
 /// How long past its timeout a command waits for the turns that a write to one of its keys has begun, since
 /// it must not answer nil while there is an item for it. And how often it looks meanwhile.
 const LAST_TURNS_WAIT: Duration = Duration::from_secs(1);
-const LAST_TURNS_POLL: Duration = Duration::from_millis(1);
+const LAST_TURNS_POLL: Duration = Duration::from_millis(5);
 const DEMOTED: &str =
     "UNBLOCKED force unblock from blocking operation, instance state changed (master -> replica?)";
 
@@ -71,6 +71,7 @@ impl Session {
             if self.output.backlog() > FREE_BYTES {
                 return Err(Pause::Output);
             }
+            self.outlast_lapse()?;
             let context = Context { attempt: Attempt::First, ..self.client.context() };
             let job = BlockingJob(Single { command, args: request.args(words, &context) });
             self.run_or_park(&job, load, flags)?;
@@ -78,6 +79,25 @@ impl Session {
         // The time that it has waited is no sign that the node is behind.
         let flags = RequestFlags { late: false, ..flags };
         if self.parked.is_some() { self.resume(load, flags) } else { Ok(()) }
+    }
+
+    /// Holds a new command through a lapse of the lease, and then ends it as it would one that was waiting.
+    /// A worker's next pop may come at any moment.
+    fn outlast_lapse(&mut self) -> Handled {
+        let Some(service) = self.service.as_deref().filter(|it| it.sequencer.is_some()) else {
+            return Ok(());
+        };
+        if has_lapsed(service) {
+            self.waiting_since.get_or_insert_with(Instant::now);
+            return Err(Pause::Overload);
+        }
+        let has_waited = self.waiting_since.take().is_some();
+        if has_waited && is_stale(service) { self.send_elsewhere() } else { Ok(()) }
+    }
+
+    /// Workers take this error, and a closed connection, as a reason to look for the primary. Others end them.
+    fn send_elsewhere(&mut self) -> Handled {
+        self.error(DEMOTED).and(Err(Pause::Close))
     }
 
     /// Ends the parked command, if there is one. It is false if that may have been served just before.
@@ -172,9 +192,9 @@ impl Session {
             let is_used =
                 request.ticket.is_some_and(|it| once::is_used(&it, &request.service.store));
             let mut queues = parked.server.blocked.lock();
-            let is_over = is_used
-                || overdue
-                    .is_some_and(|time| time >= LAST_TURNS_WAIT || !queues.may_soon_serve(id));
+            let has_no_turn = |time| time >= LAST_TURNS_WAIT || !queues.may_soon_serve(id);
+            let is_over =
+                is_used || overdue.is_some_and(has_no_turn) && !has_lapsed(&request.service);
             if has_ended || has_gone || is_over {
                 queues.release(
                     id,
@@ -212,7 +232,10 @@ impl Session {
                 self.parked = None;
                 self.note_data_command(ran.map(|(done, ())| done));
             }
-            Next::End(ending) => self.answer_parked(ending),
+            Next::End(Ending::TimedOut) if is_stale(&request.service) => {
+                self.answer_parked(Ending::CutOff)?;
+            }
+            Next::End(ending) => self.answer_parked(ending)?,
         }
         // It may have another turn already, but other connections come first.
         if self.parked.is_some() { Err(Pause::Blocked(Some(Instant::now()))) } else { Ok(()) }
@@ -241,7 +264,7 @@ impl Session {
         Ok(())
     }
 
-    fn answer_parked(&mut self, ending: Ending) {
+    fn answer_parked(&mut self, ending: Ending) -> Handled {
         let (parked, offset) =
             (self.parked.take().expect("a command is parked"), self.output.end());
         let BlockedRequest { service, command, context, .. } = &*parked.request;
@@ -250,12 +273,13 @@ impl Session {
                 self.reply().encoded(&served.reply);
                 served.done
             }
-            Ending::TimedOut if service.may_read() != Err(Unavailable::Stale) => {
+            Ending::TimedOut => {
                 self.reply().null_array();
                 Done { position: parked.position, writes: false }
             }
-            Ending::TimedOut => return self.reply().error(errors::STALE),
-            Ending::Failed(error) => return self.reply().error(error),
+            Ending::CutOff if service.sequencer.is_some() => return self.send_elsewhere(),
+            Ending::CutOff => return self.error(errors::STALE),
+            Ending::Failed(error) => return self.error(error),
         };
         if self.prefixes.minimum.is_some() {
             self.output.wrap(offset, done.position);
@@ -269,7 +293,17 @@ impl Session {
             parked.request.awaited_keys(space, |_, key| context.note_use(key, false));
         }
         self.note_answer(Some(done));
+        Ok(())
     }
+}
+
+/// Whether it is a primary that has lost its lease so lately that it may well get it back.
+fn has_lapsed(service: &Service) -> bool {
+    is_stale(service) && service.expects_renewal()
+}
+
+fn is_stale(service: &Service) -> bool {
+    service.may_read() == Err(Unavailable::Stale)
 }
 
 /// Adds a request that found nothing at `position`, and tries the keys that may have something by now.

@@ -91,7 +91,7 @@ pub(crate) struct Session {
     sync: sync::SyncState,
     /// When the current request, an `AT` or a `WAIT`, gives up.
     deadline: Option<Instant>,
-    /// When it began, if it is a `WAIT`.
+    /// When it began, if it is a `WAIT`, or a blocking command that has found no lease.
     waiting_since: Option<Instant>,
     /// How far it has read the log, if it is a `CHANGES`.
     changes: Option<changes::Waiting>,
