@@ -3,7 +3,7 @@
 //! A node keeps nothing for a consumer. Each request reads the committed log from the position that
 //! it names, so the next may go to any node, and a consumer that is slow or gone costs nothing.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use abreast_budget::{Charge, OverBudget};
 use abreast_cluster::{LogCursor, LogGap};
@@ -85,15 +85,16 @@ impl<'a> Query<'a> {
         Ok(query)
     }
 
-    /// Writes the reply for the records that `cursor` can read now. After a failure, the caller must
-    /// take back what has been written.
+    /// Writes the reply for the records that `cursor` can read now. It takes no more after `enough_time`.
+    /// After a failure, the caller must take back what has been written.
     pub(crate) fn answer(
         &self,
         mut cursor: LogCursor,
+        enough_time: Duration,
         context: &Context,
         reply: &mut Reply<'_>,
     ) -> Result<Page, Failure> {
-        let glob = self.pattern.map(Glob::new).transpose()?;
+        let (began, glob) = (Instant::now(), self.pattern.map(Glob::new).transpose()?);
         reply.array(2);
         let (list_start, list) = (reply.mark(), reply.begin(Aggregate::Array));
         let (mut page, mut log_bytes) = (Page { last: cursor.position(), records: 0 }, 0);
@@ -117,7 +118,9 @@ impl<'a> Query<'a> {
                     let is_listed =
                         write_entry(&mut keys, (position, record), glob.as_ref(), reply)?;
                     page = Page { last: position, records: page.records + usize::from(is_listed) };
-                    if page.records == self.count || reply.mark() - list_start >= ENOUGH_REPLY_BYTES
+                    if page.records == self.count
+                        || reply.mark() - list_start >= ENOUGH_REPLY_BYTES
+                        || began.elapsed() >= enough_time
                     {
                         break 'log;
                     }

@@ -47,12 +47,17 @@ impl Session {
             return Err(Pause::Position(own_write, None));
         }
         let Some(service) = self.service.clone() else { return self.error(errors::LOADING) };
-        match service.may_read() {
+        let verdict = if flags.misplaced { Err(Unavailable::Ended) } else { service.may_read() };
+        if service.has_ended() && flags.outlasts_service {
+            return Err(Pause::NextService);
+        }
+        // As after a data command, the connection closes if it came for a primary that this node no longer is.
+        self.note_answer(None);
+        match verdict {
             Ok(()) => {}
             Err(why) if service.is_worth_awaiting(why, flags.arrival) => {
                 return Err(Pause::Overload);
             }
-            Err(Unavailable::Ended) if flags.outlasts_service => return Err(Pause::NextService),
             Err(why) => return self.error(errors::unavailable(why, false)),
         }
         let (now, readable) = (Instant::now(), service.store.readable().position);
@@ -102,7 +107,8 @@ impl Session {
         let (start, limit) = (reply.mark(), self.account.budget().request_limit());
         let page = self.account.track(limit, || {
             limit_work(server.max_cpu, patience, false);
-            query.answer(server.node.log_cursor(service, after), &context, &mut reply)
+            let enough_time = server.max_cpu.map_or(Duration::MAX, |limit| limit / 3);
+            query.answer(server.node.log_cursor(service, after), enough_time, &context, &mut reply)
         });
         let Err(failure) = page else { return Ok(page.ok()) };
         reply.rewind(start);
