@@ -8,7 +8,8 @@ use crate::args::{Rest, keyword};
 use crate::command::{Access, Command, unknown_subcommand, wrong_arity};
 use crate::flags::Flags;
 use crate::glob::Glob;
-use crate::key_spec::KeySpec;
+use crate::key_spec::{self, KeySpec};
+use crate::server_command::ScriptCommand::*;
 use crate::table::{GROUPS, Group};
 
 const HELP: [&str; 6] = [
@@ -107,12 +108,28 @@ fn categories(command: &Command) -> Vec<&'static str> {
     }
 }
 
+/// The words whose slots a cluster client sends it to.
+fn routed_by(command: &Command) -> KeySpec {
+    match command.has(Flags::SHARD_CHANNEL) {
+        true if command.arity < 0 => key_spec::ALL,
+        true => key_spec::ONE,
+        false => command.keys,
+    }
+}
+
 fn info(command: &Command, reply: &mut Reply) {
     let mut flags = match command.access {
         Access::Read => vec!["readonly"],
         Access::Write => vec!["write"],
-        Access::Server => vec![],
+        Access::Server => match command.script() {
+            Some(
+                Call { read_only: true } | Eval { read_only: true } | EvalSha { read_only: true },
+            ) => vec!["readonly"],
+            Some(FunctionDelete | FunctionFlush | FunctionLoad | FunctionRestore) => vec!["write"],
+            _ => vec![],
+        },
     };
+    flags.extend((group(command).name == "pubsub").then_some("pubsub"));
     flags.extend(FLAG_NAMES.iter().filter(|(flag, _)| command.has(*flag)).map(|(_, name)| name));
     flags.extend(matches!(command.keys, KeySpec::Found { .. }).then_some("movablekeys"));
     let words = |reply: &mut Reply, words: &[&str]| {
@@ -123,7 +140,7 @@ fn info(command: &Command, reply: &mut Reply) {
     reply.bulk(command.name);
     reply.integer(command.arity.into());
     words(reply, &flags);
-    command.keys.fixed_part().into_iter().for_each(|number| reply.integer(number));
+    routed_by(command).fixed_part().into_iter().for_each(|number| reply.integer(number));
     words(reply, &categories(command));
     // Tips and key specifications.
     (0..2).for_each(|_| reply.set(0));

@@ -33,6 +33,8 @@ bitflags::bitflags! {
         const WRITERS_ONLY = 1 << 11;
         /// It writes only with `STORE` or `STOREDIST`. Without, it [runs as](crate::Command::of) its `_RO` form.
         const MAY_STORE = 1 << 12;
+        /// Its first argument is a shard channel, which cluster clients route by as if it were a key.
+        const SHARD_CHANNEL = 1 << 13;
         /// It may [declare](abreast_view::View::declare) keys that its words do not name.
         const FINDS_KEYS = 1 << 15;
         /// It leaves a line in the node's log, unless it fails.

@@ -2,6 +2,7 @@
 
 use super::{ALONE, Group, server, write};
 use crate::command::Command;
+use crate::flags::Flags;
 use crate::handlers::publish::{publish, spublish};
 use crate::key_spec::KeySpec;
 use crate::server_command::ServerCommand::*;
@@ -20,10 +21,10 @@ const COMMANDS: &[Command] = &[
     write("publish", 3, KeySpec::None, publish, "Sends a message to subscribers on every node, once it is saved. Counts those on the primary."),
     server("pubsub", -2, Container, "Tells of this node's subscribers.").with_subcommands(PUBSUB),
     server("punsubscribe", -1, Unsubscribe(Patterns), "Stops listening by pattern.").with(ALONE),
-    write("spublish", 3, KeySpec::None, spublish, "Publishes to a shard channel."),
-    server("ssubscribe", -2, Subscribe(Shards), "Listens to shard channels.").with(ALONE),
+    write("spublish", 3, KeySpec::None, spublish, "Publishes to a shard channel.").with(Flags::SHARD_CHANNEL),
+    server("ssubscribe", -2, Subscribe(Shards), "Listens to shard channels.").with(ALONE.union(Flags::SHARD_CHANNEL)),
     server("subscribe", -2, Subscribe(Channels), "Listens to channels, on any node.").with(ALONE),
-    server("sunsubscribe", -1, Unsubscribe(Shards), "Stops listening to shard channels.").with(ALONE),
+    server("sunsubscribe", -1, Unsubscribe(Shards), "Stops listening to shard channels.").with(ALONE.union(Flags::SHARD_CHANNEL)),
     server("unsubscribe", -1, Unsubscribe(Channels), "Stops listening.").with(ALONE),
 ];
 

@@ -453,6 +453,37 @@ fn commands_tell_of_the_same_misses() {
     assert!(failures.is_empty() && count > 1000, "{count}: {failures:#?}");
 }
 
+#[test]
+fn commands_are_described_as_cluster_clients_need() {
+    let mut redis = Redis::start();
+    for name in [
+        "publish",
+        "spublish",
+        "ssubscribe",
+        "sunsubscribe",
+        "subscribe",
+        "eval_ro",
+        "fcall_ro",
+        "get",
+    ] {
+        let mut bytes = Vec::new();
+        let reply = &mut abreast_resp::Reply::new(&mut bytes, Protocol::Resp2);
+        abreast_commands::describe(&[b"command", b"info", name.as_bytes()], reply);
+        let ours = String::from_utf8(bytes).unwrap();
+        let Value::Many(_, described) = redis.client.call(&["command", "info", name]) else {
+            panic!()
+        };
+        let Value::Many(_, theirs) = &described[0] else { panic!("Redis lacks {name}") };
+        for flag in ["pubsub", "readonly"] {
+            let has_it = theirs[2].texts().iter().any(|it| it == flag);
+            assert_eq!(ours.contains(&format!("+{flag}")), has_it, "{name}: {flag}");
+        }
+        let places =
+            String::from_iter(theirs[3..6].iter().map(|it| format!(":{}\r\n", it.texts()[0])));
+        assert!(ours.contains(&places), "{name}: {ours}");
+    }
+}
+
 // Off by default, since it empties a cluster. It checks the server and the real store too, so run
 // it after a change to those. That gain was not measured. See docs/compatibility.md and
 // journal/decisions/switches.md.

@@ -1,7 +1,7 @@
 //! Sends Redis Cluster's clients to the primary. They know nothing of `READONLY` or `MASTERDOWN` errors,
 //! and go by `MOVED` and `CLUSTERDOWN` alone.
 
-use abreast_commands::Access;
+use abreast_commands::{Access, Flags};
 
 use super::{Handled, Session};
 use crate::client::request::Request;
@@ -31,7 +31,9 @@ impl Session {
                 return Ok(());
             }
         }
-        let key = self.first_key(&inner).unwrap_or_default();
+        let has_channel = inner.command.is_some_and(|it| it.has(Flags::SHARD_CHANNEL));
+        let key = if has_channel { inner.words().nth(1) } else { self.first_key(&inner) };
+        let key = key.unwrap_or_default();
         self.error(redirection(&self.client.server.node.status(), key))
     }
 
