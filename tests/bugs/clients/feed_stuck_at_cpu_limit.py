@@ -27,7 +27,7 @@ def reaches_album(consumer: Conn, position: int) -> bool:
                 print(f"refused five times, at position {position}: {reply}")
                 return False
         elif reply[1]:
-            return reply[1][0][1] == [b"album:7"]
+            return bool(reply[1][0][1] == [b"album:7"])
         else:
             position = reply[0]
     return False
