@@ -14,7 +14,7 @@ The import took the first of the members' addresses that said `role:master`.
 
 `ABREAST STATUS` has the cluster's id. The import keeps that of the node which it was given, and checks it on every new connection before it uses that, or the addresses that come with it.
 
-**Cost.** Nodes of 0.3.0 tell no id, so the importer refuses them.
+**Cost.** Nodes of 0.3.0 tell no id, so they are known by their members' names and addresses, which two clusters can share.
 
 ## Test
 

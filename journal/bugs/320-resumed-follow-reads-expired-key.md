@@ -12,9 +12,9 @@ After keys had been swept, only the commands that extend a deadline were doubted
 
 ## Fix
 
-The list is turned round: every command is doubted, except those that are known to overwrite or delete their keys unread.
+The list is turned round: every command is doubted, except those that are known to overwrite or delete their keys unread. The cluster checks that a doubted command's keys are there.
 
-**Cost.** A busy source that is resumed after a key has expired in the cluster needs `--flush` to reach exit code 0. See [the redesign](../decisions/import-goes-on-only-on-proof.md).
+**Cost.** A busy source that is resumed after a key has expired in the cluster needs `--flush` to reach exit code 0 if it created keys meanwhile, since those look the same. See [the redesign](../decisions/import-goes-on-only-on-proof.md).
 
 ## Test
 

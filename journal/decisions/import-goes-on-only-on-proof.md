@@ -31,8 +31,8 @@ Imports that run at once share a watch, so that a shard's import can be resumed.
 We first kept the count of keys at a clean stop, and added "and nobody else wrote". That gave no proof after a kill and ten minutes, even for data with no deadlines.
 Letting the sweeper say so is exact, and removed the count. Each followed block renews the hold and is refused if it is broken, so an importer that was paused applies nothing unchecked.
 
-After a broken hold a run goes on, and names every command up to the source's offset at that time, except those that overwrite or delete their keys unread. Refusing outright would have been simpler,
-but a source that only ran `SET`s in between is copied exactly. It does not look at which keys had deadlines, so a busy source will in practice need `--flush`.
+After a broken hold a run goes on. Up to the source's offset at that time, it names each key that a command would read and that is missing, and each renewal.
+At first it named every such command, even if its keys were there. A tester showed that this failed copies that were exact.
 
 ## The cluster's own keys
 
@@ -47,11 +47,12 @@ A test of `--replace` showed that passing a command on is not replacing: `MOVE` 
 - The sweeper reads the table of holds once for each shard that it sweeps, and not only once a lap.
 - Each followed block has one more small write. A server's import into a cluster with keys reads its snapshot once more, and stores its names until the load ends.
 - Some runs that 0.3.0 resumed rightly are refused: for one, after a cut-over and a client's write to an unrelated key.
-- The importer needs nodes that tell their cluster's id, so it refuses a cluster of 0.3.0, and skips such nodes.
+- The importer does not follow into a primary of 0.3.0. It knows such nodes only by their members' names and addresses.
+- Listing a cluster's own keys holds its writers back for each page.
 - Two more system tables, which 0.3.0 carries and ignores. The catalog's field keeps its size. A primary of 0.3.0 takes the new value for another import's, and clears it at the first write.
 
 ## Left open
 
 - A primary of 0.3.0 sweeps without breaking holds. An import that is stopped before a roll-back has to start again with `--flush`.
-- A run that is never interrupted does not stop for clients that write the source's keys while it follows. The later write wins. Only a second run, and the end of a load, read the list.
+- Once the list has been given up, a run that is under way goes on without it, so that a cluster in heavy use can take an import. It then does not notice clients that write the source's keys.
 - A source that is a replica shows only whether it takes its link to be up. Its master may have later writes.

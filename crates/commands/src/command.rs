@@ -7,6 +7,7 @@ use crate::blocking::Wait;
 use crate::context::Context;
 use crate::failure::{Failure, Outcome, arity_text};
 use crate::flags::{Flags, Permission};
+use crate::handlers::import::followed::minding_clients;
 use crate::key_spec::KeySpec;
 use crate::key_usage::Counting;
 use crate::layout::{Hint, Key, stored_key};
@@ -306,7 +307,8 @@ impl Command {
             true => run_and_notify((self, handler), view, args, reply),
             false => handler(view, args, reply),
         };
-        let outcome = noting_misses(self, view, args, run);
+        let outcome =
+            minding_clients(self, view, args, |view| noting_misses(self, view, args, run));
         if !matches!(outcome, Err(Failure::Interrupted(_))) {
             view.save_counts()?;
         }

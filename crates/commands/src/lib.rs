@@ -43,6 +43,7 @@ pub use events::{
 pub use flags::{Flags, Permission};
 pub use glob::{Glob, KeptGlob};
 pub use handlers::import::IMPORT_LANES;
+pub use handlers::import::followed::placed_keys;
 pub use handlers::import::holds::ImportHolds;
 pub use handlers::import::writers::note_unlisted_write;
 pub use layout::{

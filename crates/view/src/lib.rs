@@ -191,6 +191,14 @@ pub trait View {
         false
     }
 
+    /// Notes that the rest of an import's block is a source's own commands.
+    fn follow_source(&mut self) {}
+
+    /// Whether it [does](Self::follow_source).
+    fn follows_source(&self) -> bool {
+        false
+    }
+
     /// Whether it may lack recent writes. Such a view is checked for them before it commits.
     fn is_provisional(&self) -> bool {
         false

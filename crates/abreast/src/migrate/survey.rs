@@ -96,6 +96,8 @@ pub(super) struct Survey {
     pub(super) checksum: u64,
     /// Those that are wanted, and of which anything can be copied.
     pub(super) keys: u64,
+    /// A bit for each database of the cluster that they go to.
+    pub(super) databases: u16,
     pub(super) libraries: Vec<Vec<u8>>,
     /// The database that the commands after the snapshot start in.
     pub(super) stream_database: u64,
@@ -154,7 +156,8 @@ impl Survey {
                     self.disputed_keys.extend(is_disputed.then(|| key_in(database, &name)));
                     match place {
                         Ok(None) => {}
-                        Ok(Some(_)) => {
+                        Ok(Some(to)) => {
+                            self.databases |= 1 << to;
                             self.keys += u64::from(has_value);
                             obstacles
                                 .iter()

@@ -50,6 +50,47 @@ fn a_sort_is_named_only_if_its_patterns_can_lead_to_the_clusters_own_keys() {
 }
 
 #[test]
+fn what_clients_write_meanwhile_is_named_only_where_the_source_meets_it() {
+    let cluster = Cluster::start(2);
+    let redis = source(&cluster, &[]);
+    for (ours, theirs, named, values) in [
+        ("SET new 5", "INCR new;DEL new", "2  a client has created", "[1 5]"),
+        ("SET new 5", "SELECT 3;COPY t new DB 0 REPLACE", "a client has created", "[1 5]"),
+        ("SET new 5;DEL new", "INCR new;INCR new", "", "[1 2]"),
+        ("DEL t", "INCR t", "a client has changed", "[1 nil]"),
+        ("DEL t", "DEL t;INCRBY t 7", "", "[7 nil]"),
+        ("FLUSHDB", "INCR new", "database 0", "[nil 1]"),
+        ("SWAPDB 4 5", "MOVE t 5", "database 5", "[nil nil]"),
+        ("SWAPDB 4 5", "INCR t", "", "[2 nil]"),
+    ] {
+        write(&mut redis.connect(), ["FLUSHALL", "SET t 1", "SELECT 3", "SET t 3"]);
+        let mut running = follow(&redis, &cluster, &["--flush"]);
+        write(&mut cluster.connect_primary(), ours.split(';'));
+        write(&mut redis.connect(), theirs.split(';'));
+        let finished = running.signal(Signal::TERM).wait();
+        assert_eq!(finished.status.success(), named.is_empty(), "{ours}: {finished:?}");
+        assert_has(&finished.stderr, &[named]);
+        assert_eq!(cluster.connect_primary().ask("MGET t new"), values, "{ours}");
+    }
+}
+
+#[test]
+fn a_run_can_be_resumed_after_the_sources_flush_and_a_clients_write() {
+    let cluster = Cluster::start(2);
+    let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());
+    let mut client = redis.connect();
+    load_library(&mut client, "old", 1);
+    let running = follow(&redis, &cluster, &[]);
+    write(&mut client, ["FLUSHALL"]);
+    wait_saved(&mut client);
+    drop(running);
+    write(&mut primary, ["SET probe 1"]);
+    write(&mut client, ["FUNCTION FLUSH"]);
+    follow(&redis, &cluster, &[]).signal(Signal::TERM).wait().success();
+    assert_eq!(primary.ask("FUNCTION LIST"), "[]");
+}
+
+#[test]
 fn separate_writes_that_are_too_large_together_are_applied_once_each() {
     let cluster = Cluster::start_with(2, &["--memory", "1GiB"]);
     let redis = source(&cluster, &[]);

@@ -71,7 +71,7 @@ fn following_goes_on_beside_clients_that_write_their_own_keys_and_spares_those()
         ("MOVE t 3", "[[nil 2 2] OK 6 OK]"),
         ("COPY t t DB 3", "[[6 2 2] OK 6 OK]"),
         ("MULTI;SELECT 3;DECR t;SELECT 0;EXEC", "[[6 2 2] OK -1 OK]"),
-        ("BITOP OR new t", "[[6 2 6] OK 1 OK]"),
+        ("BITOP OR old t", "[[6 6 2] OK 1 OK]"),
     ] {
         write(&mut primary, ["FLUSHALL", "SELECT 3", "INCR t", "SELECT 0", "INCR old"]);
         write(&mut client, ["FLUSHALL", "SET t 5"]);
@@ -85,8 +85,7 @@ fn following_goes_on_beside_clients_that_write_their_own_keys_and_spares_those()
         assert_has(&running.signal(Signal::TERM).wait().failure(), &["own keys", "--replace"]);
         let reads = ["MGET t old new", "SELECT 3", "GET t", "SELECT 0"];
         assert_eq!(primary.pipeline(&reads), "[[6 2 2] OK 1 OK]", "{command}");
-        let finished = follow(&redis, &cluster, &["--replace"]).signal(Signal::TERM).wait();
-        assert_eq!(finished.status.success(), !command.contains("new"), "{finished:?}");
+        follow(&redis, &cluster, &["--replace"]).signal(Signal::TERM).wait().success();
         assert_eq!(primary.pipeline(&reads), replaced, "{command}");
     }
 }
@@ -146,8 +145,8 @@ fn after_a_stop_commands_are_doubted_exactly_if_the_cluster_has_deleted_an_expir
     run().success();
     wait_until("the key is deleted", || primary.ask("DBSIZE") == "2");
 
-    let doubted = ["INCR rate", "RPOPLPUSH inbox jobs", "SET lasting 3 KEEPTTL", "HSET h f 1"];
-    write(&mut client, doubted.into_iter().chain(["SET blind 1", "DEL blind"]));
+    let doubted = ["INCR rate", "RPOPLPUSH inbox jobs", "PERSIST lasting", "HSET h f 1"];
+    write(&mut client, doubted.into_iter().chain(["SET blind 1", "DEL blind", "INCR lasting"]));
     // A run that fails once it has taken a new hold does not hide that the old one was broken.
     write(&mut client, ["ACL SETUSER default -psync"]);
     assert_has(&refusal(&redis.url(), &cluster, &[]), &["refuses PSYNC"]);
@@ -156,7 +155,7 @@ fn after_a_stop_commands_are_doubted_exactly_if_the_cluster_has_deleted_an_expir
     write(&mut client, ["INCR later"]);
     wait_saved(&mut client);
     let complaint = running.signal(Signal::TERM).wait().failure();
-    assert_has(&complaint, &["\"rate\"", "\"inbox\"", "\"lasting\"", "\"h\""]);
+    assert_has(&complaint, &["\"rate\"", "\"jobs\"", "\"lasting\"", "\"h\""]);
     assert_eq!(complaint.matches("not copied").count(), doubted.len(), "{complaint}");
     assert_has(&run().failure(), &["an earlier run named them"]);
 }

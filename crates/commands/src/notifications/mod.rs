@@ -20,7 +20,9 @@ use self::observer::Observer;
 use crate::command::{Command, Handler};
 use crate::events::{MAX_CHANNEL_BYTES, Message, NOTIFIED};
 use crate::failure::{Failure, Outcome};
-use crate::handlers::import::writers::{note_unlisted_write, note_written_key};
+use crate::handlers::import::writers::{
+    note_unlisted_write, note_written_databases, note_written_key,
+};
 use crate::key_spec::KeySpec;
 use crate::layout::{Key, is_alias, key_name};
 use crate::request::Args;
@@ -124,6 +126,13 @@ fn note_writes(
     if !is_watched || matches!(command.keys, KeySpec::None) {
         return Ok(());
     }
+    if command.needs_whole_keyspace() && command.may_write() {
+        let numbered = |word: &&[u8]| Database::new(abreast_resp::parse_integer(word)?);
+        return match &args[1..] {
+            swapped @ [_, _] => note_written_databases(view, swapped.iter().filter_map(numbered)),
+            _ => note_written_databases(view, std::iter::once(args.context().database)),
+        };
+    }
     let (mut unnamed, mut noted) = (fates.changed(), Ok(()));
     command.keys(args, |key| {
         if unnamed.remove(&key.hashed().hash()) {
@@ -133,9 +142,7 @@ fn note_writes(
         }
     });
     noted?;
-    let is_unlisted =
-        !unnamed.is_empty() || (command.needs_whole_keyspace() && command.may_write());
-    if is_unlisted { note_unlisted_write(view) } else { Ok(()) }
+    if unnamed.is_empty() { Ok(()) } else { note_unlisted_write(view) }
 }
 
 /// Logs an event that only the handler knows of. Unless it is [`EXPIRED`], it follows those of the command's rule.

@@ -88,6 +88,8 @@ impl View for Observer<'_> {
         fn keys(self: &mut Self, cursor: u64, count: usize, keys: &mut Vec<Vec<u8>>) -> Result<u64, Interrupted>;
         fn hold_deadlines(self: &mut Self);
         fn holds_deadlines(self: &Self) -> bool;
+        fn follow_source(self: &mut Self);
+        fn follows_source(self: &Self) -> bool;
         fn spare_space(self: &mut Self, database: Database) -> Result<Option<Space>, Interrupted>;
         fn is_provisional(self: &Self) -> bool;
         fn totals(self: &Self) -> Totals;

@@ -31,6 +31,7 @@ const IMPORT: &[Command] = &[
     write("import|claim", -3, KeySpec::Whole, import::writers::claim, "Has the cluster note what others write from here on.").with(IMPORTS),
     write("import|consumer", -6, KeySpec::Range { first: 2, last: 2, step: 1 }, streams::import::consumer, "Gives a stream's consumer its time and its pending entries.").with(IMPORTS),
     write("import|end", 5, KeySpec::None, import::end, "Sets a lane's mark.").with(IMPORTS),
+    write("import|expect", 3, KeySpec::Range { first: 2, last: 2, step: 1 }, import::followed::expect, "Fails if a key is missing.").with(IMPORTS),
     read("import|guard", 3, KeySpec::None, import::writers::guard, "Ends its block if anybody else has written since the claim.").with(IMPORTS),
     server("import|help", 2, Help, "Lists the subcommands."),
     write("import|hold", 4, KeySpec::None, import::holds::hold, "Keeps expired keys from being deleted, for some milliseconds.").with(IMPORTS),
@@ -38,5 +39,6 @@ const IMPORT: &[Command] = &[
     write("import|note", 4, KeySpec::None, import::note, "Gives one of an import's notes.").with(IMPORTS),
     write("import|renew", 4, KeySpec::None, import::holds::renew, "Renews a hold, or ends its block if expired keys have been deleted.").with(IMPORTS),
     write("import|setnote", 5, KeySpec::None, import::set_note, "Keeps a note for an import's next run.").with(IMPORTS),
+    write("import|unlist", 3, KeySpec::None, import::followed::unlist, "Forgets that a client has written a key.").with(IMPORTS),
     write("import|writers", 3, KeySpec::None, import::writers::writers, "Says what others have written since the claim.").with(IMPORTS),
 ];

@@ -2,7 +2,7 @@
 
 use abreast_resp::{Limits, Parser, Protocol, Reply};
 
-use crate::migrate::report::command_in;
+use crate::migrate::report::{command_in, key_in};
 
 /// A block of this size runs at once on a node's thread, and seldom waits for another's locks.
 pub(crate) const BLOCK_COMMANDS: usize = 16;
@@ -109,11 +109,16 @@ impl Block {
         let (mut parser, mut rest) = (Parser::new(NO_LIMITS), &mut self.commands[..]);
         let (mut database, mut names) = (self.database.into(), Vec::new());
         while let Ok(Some(len)) = parser.parse(rest) {
-            let words = Vec::from_iter(parser.args().iter().take(2).map(|it| &rest[it.clone()]));
+            let words = Vec::from_iter(parser.args().iter().take(3).map(|it| &rest[it.clone()]));
             if let [b"SELECT", number] = words[..] {
                 database = abreast_resp::parse_integer(number).unwrap_or(0) as u64;
             }
-            names.push(command_in(database, &words));
+            names.push(match words[..] {
+                [b"IMPORT", b"EXPECT", key] => {
+                    format!("a write that uses {}", key_in(database, key))
+                }
+                _ => command_in(database, &words),
+            });
             parser.forget_args();
             rest = &mut rest[len..];
         }

@@ -185,10 +185,10 @@ impl Window<'_> {
                 &[b"IMPORT", b"BEGIN", import, lane.as_bytes(), before.as_bytes(), &database],
                 0,
             );
-            out.extend_from_slice(&block.commands);
             if self.needs_hold {
                 encode(&mut out, &[b"IMPORT", b"RENEW", import, hold_ms.as_bytes()], 0);
             }
+            out.extend_from_slice(&block.commands);
             encode(
                 &mut out,
                 &[b"IMPORT", b"END", import, lane.as_bytes(), block.mark.as_bytes()],
@@ -225,7 +225,11 @@ impl Window<'_> {
         let Value::Array(replies) = reply else { bail!("EXEC was answered with {reply:?}") };
         if replies.iter().any(|reply| matches!(reply, Value::ServerError(_))) {
             self.faulty_blocks += 1;
-            for (command, reply) in block.describe().into_iter().zip(replies.into_iter().skip(1)) {
+            for (command, reply) in block
+                .describe()
+                .into_iter()
+                .zip(replies.into_iter().skip(1 + usize::from(self.needs_hold)))
+            {
                 if let Value::ServerError(error) = reply {
                     self.to.omissions.add(command, explain(error.into()));
                 }

@@ -6,6 +6,7 @@ pub(super) mod records;
 
 use std::time::{Duration, Instant};
 
+use abreast_cluster::Status;
 use abreast_commands::Database;
 use abreast_rdb::payload::Payload;
 use abreast_server::Report;
@@ -29,8 +30,8 @@ const PATIENCE: Duration = Duration::from_secs(5 * 60);
 
 pub(super) struct Cluster {
     access: Access,
-    /// That of the node which the user named. Any address may come to lead to another cluster.
-    id: String,
+    /// What the node that the user named has said. Any address may come to lead to another cluster.
+    first: Status,
     /// Every node's client address. The first is the next to try.
     addresses: Mutex<Vec<String>>,
 }
@@ -41,9 +42,8 @@ impl Cluster {
         ensure!(!node.address.contains("://"), "give the cluster as HOST:PORT, not as a URL");
         let (access, addresses) = (node.access()?, vec![node.address.clone()].into());
         let cannot = || format!("{} cannot take an import", node.address);
-        let id = access.report(&node.address).with_context(cannot)?.cluster.cluster_id;
-        ensure!(!id.is_empty(), "{}: upgrade it to this program's release", cannot());
-        let cluster = Self { access, id, addresses };
+        let first = access.report(&node.address).with_context(cannot)?.cluster;
+        let cluster = Self { access, first, addresses };
         let probe = cluster.connect(&node.address).and_then(|mut node| {
             cmd("IMPORT").arg(("MARK", "probe", 0)).exec(&mut node).map_err(Into::into)
         });
@@ -58,10 +58,7 @@ impl Cluster {
         let report: String =
             cmd("ABREAST").arg("STATUS").query(&mut connection).map_err(explain)?;
         let status = serde_json::from_str::<Report>(&report)?.cluster;
-        ensure!(
-            status.cluster_id == self.id,
-            "{address} is of another cluster, or of an older release"
-        );
+        ensure!(is_same_cluster(&status, &self.first), "{address} is of another cluster");
         for member in status.members {
             let known = &mut *self.addresses.lock();
             known.extend(member.client_address.filter(|address| !known.contains(address)));
@@ -74,6 +71,16 @@ impl Cluster {
     pub(super) fn primary(&self) -> Primary<'_> {
         Primary { cluster: self, connection: None }
     }
+}
+
+/// A node of release 0.3 tells no id, and is known by its members' names and addresses.
+fn is_same_cluster(a: &Status, b: &Status) -> bool {
+    if !a.cluster_id.is_empty() && !b.cluster_id.is_empty() {
+        return a.cluster_id == b.cluster_id;
+    }
+    let [a, b] =
+        [a, b].map(|it| it.members.iter().map(|member| (&member.name, &member.peer_address)));
+    a.eq(b)
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -178,14 +185,21 @@ impl Primary<'_> {
         Ok(keys.into_iter().zip(exist).filter_map(|(key, exists)| exists.then_some(key)).collect())
     }
 
-    /// Shows `visit` every key that has not expired. A cursor means the same on every node.
-    pub(super) fn each_key(&mut self, visit: &mut KeyVisitor<'_>) -> anyhow::Result<()> {
+    /// Shows `visit` every key, and `with_held` those that have expired too. A cursor means the same on every node.
+    pub(super) fn each_key(
+        &mut self,
+        with_held: bool,
+        visit: &mut KeyVisitor<'_>,
+    ) -> anyhow::Result<()> {
         for database in Database::all().map(Database::number) {
             let mut next = Some(0_u64);
             while let Some(cursor) = next {
                 let (cursor, names): (u64, Vec<Vec<u8>>) = self.retry(|node| {
-                    cmd("SELECT").arg(database).exec(node)?;
-                    Ok(cmd("SCAN").arg((cursor, "COUNT", KEYS_A_QUESTION)).query(node)?)
+                    let mut scan =
+                        if with_held { lane::unmarked_block(node)? } else { redis::pipe() };
+                    scan.cmd("SELECT").arg(database).ignore();
+                    scan.cmd("SCAN").arg((cursor, "COUNT", KEYS_A_QUESTION));
+                    Ok(scan.query::<(_,)>(node)?.0)
                 })?;
                 names.iter().try_for_each(|name| visit(database, name))?;
                 next = (cursor != 0).then_some(cursor);

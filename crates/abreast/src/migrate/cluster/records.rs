@@ -60,7 +60,10 @@ pub(crate) enum Writers {
     Alone,
     /// Perhaps other imports, and clients to just these keys.
     Listed(Vec<WrittenKey>),
-    Unknown,
+    /// That was given up. It has a bit for each database whose flush or swap was the reason.
+    Unknown { databases: u16 },
+    /// The primary runs release 0.3, which keeps no list and no notes.
+    Unrecorded,
 }
 
 impl Writers {
@@ -69,7 +72,7 @@ impl Writers {
         match self {
             Self::Sole | Self::Alone => Some(&[]),
             Self::Listed(keys) => Some(keys),
-            Self::Unknown => None,
+            Self::Unknown { .. } | Self::Unrecorded => None,
         }
     }
 
@@ -102,6 +105,10 @@ impl List {
     }
 }
 
+fn joined(names: &BTreeSet<Vec<u8>>) -> Vec<u8> {
+    Vec::from_iter(names.iter().cloned()).join(&b' ')
+}
+
 fn put_key(page: &mut Vec<u8>, database: u8, name: &[u8]) {
     page.push(database);
     page.extend((name.len() as u32).to_le_bytes().iter().chain(name));
@@ -125,8 +132,7 @@ impl<'a> Destination<'a> {
 
     /// Adds the command that notes which libraries are the source's.
     pub(crate) fn push_libraries(self, block: &mut Block, names: &BTreeSet<Vec<u8>>) {
-        let note = Vec::from_iter(names.iter().cloned()).join(&b' ');
-        self.push_note(block, LIBRARIES, &note);
+        self.push_note(block, LIBRARIES, &joined(names));
     }
 
     /// Adds the command that gives [`List::Replaced`] the page with this `number`.
@@ -146,13 +152,19 @@ impl Records<'_> {
         redis::cmd("IMPORT").arg((subcommand, self.import, rest)).clone()
     }
 
-    fn ask<T: FromRedisValue>(
+    /// A primary that lacks the subcommand gives the default.
+    fn ask<T: FromRedisValue + Default>(
         &mut self,
         subcommand: &str,
         rest: impl ToRedisArgs,
     ) -> anyhow::Result<T> {
         let request = self.request(subcommand, rest);
-        self.primary.retry(|node| Ok(request.query(node)?))
+        self.primary.retry(|node| match request.query(node) {
+            Err(error) if error.detail().is_some_and(|it| it.starts_with("unknown subcommand")) => {
+                Ok(T::default())
+            }
+            answer => Ok(answer?),
+        })
     }
 
     /// Has the hold lapse after `time`. Says whether it is unbroken, and otherwise does nothing.
@@ -165,7 +177,8 @@ impl Records<'_> {
     }
 
     pub(crate) fn writers(&mut self) -> anyhow::Result<Writers> {
-        let (word, keys): (String, Vec<redis::Value>) = self.ask("WRITERS", None::<u8>)?;
+        let (word, keys, databases): (String, Vec<redis::Value>, u16) =
+            self.ask("WRITERS", None::<u8>)?;
         let keys = keys.into_iter().map(|key| {
             let (database, name, is_new) = redis::from_owned_redis_value(key)?;
             anyhow::Ok(WrittenKey { database, name, is_new })
@@ -174,7 +187,8 @@ impl Records<'_> {
             "sole" => Writers::Sole,
             "alone" => Writers::Alone,
             "listed" => Writers::Listed(keys.collect::<Result<_, _>>()?),
-            "unknown" => Writers::Unknown,
+            "unknown" => Writers::Unknown { databases },
+            "" => Writers::Unrecorded,
             _ => bail!("IMPORT WRITERS was answered with {word:?}"),
         })
     }
@@ -186,6 +200,10 @@ impl Records<'_> {
 
     pub(crate) fn set_note(&mut self, label: &str, note: &[u8]) -> anyhow::Result<()> {
         self.ask("SETNOTE", (label, note))
+    }
+
+    pub(crate) fn set_libraries(&mut self, names: &BTreeSet<Vec<u8>>) -> anyhow::Result<()> {
+        self.set_note(LIBRARIES, &joined(names))
     }
 
     pub(crate) fn libraries(&mut self) -> anyhow::Result<BTreeSet<Vec<u8>>> {

@@ -4,8 +4,8 @@ use abreast_commands::Database;
 use abreast_resp::Parser;
 
 use super::Following;
-use super::own::Own;
-use super::translate::{Step, is_blind, translate};
+use super::own::{Own, named_keys};
+use super::translate::{Step, is_any, is_blind, translate};
 use crate::migrate::cluster::block::{Block, NO_LIMITS};
 use crate::migrate::cluster::lane::Destination;
 use crate::migrate::report::command_in;
@@ -13,6 +13,8 @@ use crate::migrate::survey::NO_SUCH_DATABASE;
 
 const MAY_HAVE_EXPIRED: &str =
     "its keys may have expired here while the import was stopped (--flush copies all again)";
+/// After a broken hold these are named even if their keys are there: renewals, and what reads other keys.
+const ALWAYS_DOUBTED: &[&str] = &["EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST", "SORT"];
 
 pub(super) struct Blocks<'a> {
     /// What has yet to be parsed.
@@ -99,6 +101,10 @@ impl<'a> Blocks<'a> {
                         self.select(database.unwrap_or(0));
                         self.open.push(&[b"IMPORT", b"GUARD", self.to.import.as_bytes()]);
                         self.open.push(words);
+                        self.own.note_libraries(&mut self.open);
+                        if is_any(words[0], &["SWAPDB"]) {
+                            self.state.databases = u16::MAX;
+                        }
                     }
                 }
             }
@@ -129,9 +135,22 @@ impl<'a> Blocks<'a> {
     fn pass_on(&mut self, database: u8, words: &[&[u8]]) -> anyhow::Result<Option<&'static str>> {
         self.select(database);
         let doubt = self.own.make_way((database, &mut self.open), words)?;
-        self.open.push(words);
+        self.state.databases |= 1 << database;
+        if is_any(words[0], &["MOVE", "COPY"]) {
+            for (place, _) in named_keys(database, words) {
+                self.state.databases |= 1_u16.checked_shl(place.into()).unwrap_or(0);
+            }
+        }
         let is_doubtful = self.state.offset.bytes < self.state.doubtful_until && !is_blind(words);
-        Ok(doubt.or(is_doubtful.then_some(MAY_HAVE_EXPIRED)))
+        let is_named = is_doubtful && is_any(words[0], ALWAYS_DOUBTED);
+        if is_doubtful && !is_named {
+            // The target of `MOVE` or `COPY` in another database is not read.
+            for (_, name) in named_keys(database, words).iter().filter(|key| key.0 == database) {
+                self.open.push(&[b"IMPORT", b"EXPECT", name]);
+            }
+        }
+        self.open.push(words);
+        Ok(doubt.or(is_named.then_some(MAY_HAVE_EXPIRED)))
     }
 
     fn select(&mut self, database: u8) {

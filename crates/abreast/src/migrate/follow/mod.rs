@@ -42,6 +42,9 @@ pub(super) struct Following {
     pub(super) database: u64,
     /// Whether nothing has been left behind.
     pub(super) is_whole: bool,
+    /// A bit for each database that the import has written.
+    #[serde(default)]
+    pub(super) databases: u16,
     /// The cluster may have deleted an expired key that the source's commands used before this offset.
     pub(super) doubtful_until: u64,
 }

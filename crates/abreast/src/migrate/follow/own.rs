@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use abreast_commands::{Args, Command, Context, keyword};
+use abreast_commands::{Args, Command, Context, keyword, placed_keys};
 use abreast_rdb::payload::Payload;
-use abreast_resp::parse_integer;
 use anyhow::{Context as _, bail, ensure};
 
 use super::translate::is_any;
+use crate::migrate::cluster::Primary;
 use crate::migrate::cluster::block::Block;
 use crate::migrate::cluster::lane::Destination;
 use crate::migrate::cluster::records::{KeyName, KeySet, List, Writers, WrittenKey};
@@ -18,13 +18,14 @@ const MAX_PATTERNS: usize = 1 << 16;
 
 pub(crate) struct Own<'a> {
     to: Destination<'a>,
+    primary: Primary<'a>,
     /// Whether the source may overwrite what it names.
     is_replaced: bool,
     /// Those that the cluster had before the import, and still has.
     keys: KeySet,
     /// How many others the source has replaced.
     replaced: usize,
-    /// Those that clients have created since. An earlier run may have written to them too.
+    /// Those that clients had created when this run began. The cluster itself keeps commands from naming them.
     new_keys: HashSet<KeyName>,
     /// Whether each recent pattern of `SORT` matches any of all those keys.
     patterns: HashMap<KeyName, bool>,
@@ -50,6 +51,7 @@ impl<'a> Own<'a> {
         let (copied, (new_keys, patterns)) = (records.libraries()?, Default::default());
         Ok(Self {
             to,
+            primary: to.cluster.primary(),
             is_replaced,
             keys,
             replaced,
@@ -93,24 +95,26 @@ impl<'a> Own<'a> {
             }
         }
         for (place, name) in named_keys(database, words) {
-            let (is_old, is_new) =
-                (self.keys.contains(place, name), self.new_keys.contains(&(place, name.to_vec())));
+            if !self.keys.contains(place, name) {
+                continue;
+            }
+            // One that has expired may still be there for an import's block.
+            let mut has_gone =
+                || self.primary.existing(vec![(place, name.to_vec())]).map(|it| it.is_empty());
             ensure!(
-                self.is_replaced || !(is_old || is_new),
+                self.is_replaced || has_gone()?,
                 "the import has stopped before the source's {}, since {} is one of the cluster's own keys. \
                 To let the source overwrite those, run it again with --replace",
                 command_in(database.into(), words),
                 key_in(place.into(), name)
             );
-            may_differ |= is_new;
-            if is_old {
-                block.push(&[b"SELECT", place.to_string().as_bytes()]);
-                block.push(&[b"DEL", name]);
-                block.push(&[b"SELECT", database.to_string().as_bytes()]);
-                self.to.push_replaced(block, self.replaced, (place, name));
-                self.keys.remove(place, name);
-                self.replaced += 1;
-            }
+            block.push(&[b"SELECT", place.to_string().as_bytes()]);
+            block.push(&[b"IMPORT", b"UNLIST", name]);
+            block.push(&[b"DEL", name]);
+            block.push(&[b"SELECT", database.to_string().as_bytes()]);
+            self.to.push_replaced(block, self.replaced, (place, name));
+            self.keys.remove(place, name);
+            self.replaced += 1;
         }
         Ok(may_differ.then_some("it may have read what the cluster's clients wrote"))
     }
@@ -139,6 +143,11 @@ impl<'a> Own<'a> {
         Ok(matches)
     }
 
+    /// Adds the note of the source's libraries to `block`. A flush keeps them, and deletes that.
+    pub(super) fn note_libraries(&self, block: &mut Block) {
+        self.to.push_libraries(block, &self.copied);
+    }
+
     /// Adds what a `FUNCTION` command does to the source's libraries to `block`. Returns why not, if that
     /// would change one of the cluster's own.
     pub(super) fn change_libraries(
@@ -161,7 +170,7 @@ impl<'a> Own<'a> {
             _ => return Ok(None),
         };
         if !self.is_replaced {
-            let mut own = self.to.cluster.primary().libraries()?;
+            let mut own = self.primary.libraries()?;
             own.retain(|it| library_names(std::slice::from_ref(it)).is_disjoint(&self.ever_copied));
             added.retain(|source| !own.contains(source));
             if !library_names(&own).is_disjoint(&(&deleted | &library_names(&added))) {
@@ -175,26 +184,13 @@ impl<'a> Own<'a> {
         added.iter().for_each(|source| block.push(&[b"FUNCTION", b"LOAD", b"REPLACE", source]));
         self.copied = &(&self.copied - &deleted) | &names;
         self.ever_copied.extend(names);
-        self.to.push_libraries(block, &self.copied);
+        self.note_libraries(block);
         Ok(None)
     }
 }
 
 /// The database and the name of each key that a command names, if it runs in `database`.
-fn named_keys<'w>(database: u8, words: &'w [&'w [u8]]) -> Vec<(u8, &'w [u8])> {
-    let mut keys = Vec::new();
-    if let Some(command) = Command::of(words.iter().copied()) {
-        command
-            .key_names(&Args::new(words, &Context::PUBLIC), |_, name| keys.push((database, name)));
-    }
-    let other = |number| u8::try_from(parse_integer(number)?).ok();
-    match (&keyword(words[0])[..], &words[1..]) {
-        (b"move", [name, number]) => keys.extend(other(number).zip(Some(*name))),
-        (b"copy", [_, _, options @ ..]) => {
-            let option = options.windows(2).rfind(|pair| is_any(pair[0], &["DB"]));
-            keys[1].0 = option.and_then(|pair| other(pair[1])).unwrap_or(database);
-        }
-        _ => {}
-    }
-    keys
+pub(super) fn named_keys<'w>(database: u8, words: &'w [&'w [u8]]) -> Vec<(u8, &'w [u8])> {
+    let keys = |command| placed_keys(command, database, &Args::new(words, &Context::PUBLIC));
+    Command::of(words.iter().copied()).map(keys).unwrap_or_default()
 }

@@ -1,5 +1,7 @@
 //! How the load of a snapshot begins: what becomes of the cluster's own data, and of an unfinished run's.
 
+use std::collections::BTreeSet;
+
 use anstream::println;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
@@ -7,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Import, Snapshot};
 use crate::migrate::cluster::block::Block;
 use crate::migrate::cluster::lane::{Lane, Stored};
-use crate::migrate::cluster::records::{KeyName, KeySet, List, Writers};
+use crate::migrate::cluster::records::{KeyName, List, Writers};
 use crate::migrate::load;
 use crate::migrate::report::{key_in, quoted};
 use crate::migrate::survey::{self, library_names};
@@ -54,6 +56,10 @@ impl Import<'_> {
     /// Makes the cluster ready for a load, takes a hold, and returns the marks to load from.
     pub(super) fn begin(&self, snapshot: &mut Snapshot) -> anyhow::Result<Vec<Stored>> {
         let (lanes, writers) = (self.to.read_lanes()?, self.to.records().writers()?);
+        ensure!(
+            !self.args.follow || !matches!(writers, Writers::Unrecorded),
+            "the primary's release cannot show that a followed copy is whole: upgrade it, or use its own program"
+        );
         let lane = &mut self.to.lane(0, lanes[0].mark.clone());
         let earlier = serde_json::from_str::<Loading>(&lanes[0].mark).ok();
         let earlier = earlier.filter(|_| !self.args.flush);
@@ -108,9 +114,10 @@ impl Import<'_> {
         writers: &Writers,
     ) -> anyhow::Result<()> {
         let (import, records) = (self.to.import.as_bytes(), &mut self.to.records());
-        let (mut block, has_leftovers) = self.make_room(snapshot, lane, earlier, writers)?;
+        let (mut block, has_leftovers, libraries) =
+            self.make_room(snapshot, lane, earlier, writers)?;
         // The shards of a Redis Cluster have no keys in common.
-        match self.args.replace && !self.is_shard {
+        match self.args.replace && !self.is_shard && !matches!(writers, Writers::Unrecorded) {
             true => block.push(&[b"IMPORT", b"CLAIM", import, b"REPLACE"]),
             false => block.push(&[b"IMPORT", b"CLAIM", import]),
         }
@@ -121,18 +128,21 @@ impl Import<'_> {
             Loading { run: 0, snapshot: identity, now_ms, reach: Reach::Nothing, has_leftovers };
         loading.save(lane, block)?;
 
+        records.set_libraries(&libraries)?;
         [List::Own, List::Replaced, List::Loaded]
             .into_iter()
             .try_for_each(|list| records.delete_list(list))?;
-        loading.reach =
-            if let Writers::Sole = records.writers()? { Reach::All } else { Reach::Some };
+        loading.reach = if let Writers::Sole | Writers::Unrecorded = records.writers()? {
+            Reach::All
+        } else {
+            Reach::Some
+        };
         if loading.reach == Reach::Some && self.is_server {
             records.save_list(List::Loaded, |add| snapshot.each_key(add))?;
             if self.args.follow {
-                let replaced =
-                    if self.args.replace { snapshot.key_set()? } else { KeySet::default() };
+                let replaced = snapshot.key_set()?;
                 records.save_list(List::Own, |add| {
-                    self.to.cluster.primary().each_key(&mut |database, name| {
+                    self.to.cluster.primary().each_key(true, &mut |database, name| {
                         if replaced.contains(database, name) { Ok(()) } else { add(database, name) }
                     })
                 })?;
@@ -143,15 +153,15 @@ impl Import<'_> {
         loading.save(lane, block)
     }
 
-    /// Fails if the cluster's own keys are in the way. Returns a block that deletes what has to go, and
-    /// whether anything of an `earlier` run may be left after that.
+    /// Fails if the cluster's own keys are in the way. Returns a block that deletes what has to go,
+    /// whether anything of an `earlier` run may be left after that, and the libraries that the load will add.
     fn make_room(
         &self,
         snapshot: &Snapshot,
         lane: &mut Lane<'_>,
         mut earlier: Option<Loading>,
         writers: &Writers,
-    ) -> anyhow::Result<(Block, bool)> {
+    ) -> anyhow::Result<(Block, bool, BTreeSet<Vec<u8>>)> {
         let (mut block, primary) = (Block::default(), &mut self.to.cluster.primary());
         let (mut kept, theirs) =
             (library_names(&primary.libraries()?), library_names(&snapshot.survey.libraries));
@@ -183,8 +193,7 @@ impl Import<'_> {
             }
         }
         let loaded = if self.args.replace { theirs } else { &theirs - &kept };
-        self.to.push_libraries(&mut block, &loaded);
-        Ok((block, earlier.is_some_and(|it| it.has_leftovers)))
+        Ok((block, earlier.is_some_and(|it| it.has_leftovers), loaded))
     }
 
     /// Finds the keys that an `earlier` snapshot may have brought, and that this one lacks. It deletes those
@@ -202,7 +211,7 @@ impl Import<'_> {
             |key: &KeyName| written.as_ref().is_some_and(|keys| !keys.contains(key.0, &key.1));
         match earlier.reach {
             Reach::Nothing => Ok(()),
-            Reach::All => primary.each_key(&mut |database, name| {
+            Reach::All => primary.each_key(false, &mut |database, name| {
                 let is_clients = written.as_ref().is_some_and(|keys| keys.contains(database, name));
                 if !current.contains(database, name) && !is_clients {
                     self.name_leftover(earlier, &key_in(database.into(), name));

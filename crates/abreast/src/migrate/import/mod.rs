@@ -180,6 +180,7 @@ impl<'a> Import<'a> {
             };
             let state =
                 follow::follow((server, &backlog), (&mut lane, state), (self.to, own), &STOP)?;
+            self.name_flushed(&self.to.records().writers()?, state.databases);
             self.to.report_unseen_failures(lane.finish()?).and(Ok(state.offset.bytes))
         })?;
         self.to.records().renew_hold(Duration::ZERO)?;
@@ -233,6 +234,7 @@ impl<'a> Import<'a> {
             offset,
             database: snapshot.survey.stream_database,
             is_whole: self.to.omissions.is_empty(),
+            databases: snapshot.survey.databases,
             doubtful_until: 0,
         };
         let lane = self.end_load(&lanes, Block { mark: state.encode(), ..Block::default() })?;
@@ -251,7 +253,9 @@ impl<'a> Import<'a> {
         let mut primary = self.to.cluster.primary();
         primary.add_libraries(&survey.libraries, self.args.replace, self.to.omissions)?;
         load::load(file, wanted, self.to, lanes)?;
-        for (database, name) in snapshot.written_keys(&self.to.records().writers()?)? {
+        let writers = self.to.records().writers()?;
+        self.name_flushed(&writers, survey.databases);
+        for (database, name) in snapshot.written_keys(&writers)? {
             self.to
                 .omissions
                 .add(key_in(database.into(), &name), "a client wrote it during the load");
@@ -260,6 +264,16 @@ impl<'a> Import<'a> {
         IS_FOLLOWING.store(self.args.follow, Relaxed);
         println!("Imported {} keys in {:.1} s.", survey.keys, began.elapsed().as_secs_f64());
         Ok(())
+    }
+
+    /// Names the databases that a client has flushed or swapped, of those whose bits are in `used`.
+    fn name_flushed(&self, writers: &Writers, used: u16) {
+        let Writers::Unknown { databases } = writers else { return };
+        for number in (0..u16::BITS).filter(|number| databases & used & 1 << number != 0) {
+            self.to
+                .omissions
+                .add(format!("database {number}"), "a client has flushed or swapped it");
+        }
     }
 
     /// Deletes the load's lanes in `block`, and returns lane 0.

@@ -65,6 +65,12 @@ fn holds(view: &mut dyn View) -> Result<Vec<(Vec<u8>, u64)>, Interrupted> {
     Ok(holds)
 }
 
+/// Whether an import other than this one has a hold that is in force.
+pub(super) fn is_another_under_way(view: &mut dyn View, name: &[u8]) -> Result<bool, Interrupted> {
+    let now_ms = view.now_ms();
+    Ok(holds(view)?.iter().any(|(other, until_ms)| other != name && *until_ms > now_ms))
+}
+
 /// Reads `name ms`. Returns the time, and whether that import has a hold that is unbroken.
 fn find(view: &mut dyn View, args: &Args) -> Outcome<(u64, bool)> {
     check_sizes(args)?;
@@ -95,11 +101,13 @@ pub(crate) fn hold(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outco
 }
 
 /// `IMPORT RENEW name ms` sets when a hold lapses, and ends its block if the hold is broken.
+/// A followed source's commands come after it.
 pub(crate) fn renew(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (duration_ms, true) = find(view, args)? else {
         return Err(Interrupted::Aborted(Abort::HoldBroken).into());
     };
     put(view, args[2], duration_ms);
+    view.follow_source();
     reply.ok();
     Ok(())
 }

@@ -17,6 +17,7 @@
 //! time. The cluster also keeps track of other [`writers`], and keeps *notes* from one run of the importer for
 //! the next. `journal/decisions/import-and-export.md` has the alternatives.
 
+pub(crate) mod followed;
 pub(crate) mod holds;
 pub(crate) mod writers;
 

@@ -14,18 +14,18 @@ use abreast_log::varint;
 use abreast_resp::{Aggregate, Reply};
 use abreast_view::{Abort, ByName, Database, Direction, Interrupted, View};
 
-use super::holds::ImportHolds;
-use super::{NOTES, WRITTEN_KEYS, check_sizes, note_field};
+use super::holds::{ImportHolds, is_another_under_way};
+use super::{NOTES, WRITTEN_KEYS, check_sizes};
 use crate::failure::{Outcome, SYNTAX};
 use crate::handlers::answer;
 use crate::request::Args;
 
-/// The list's fields are a database's number and a key's name. This one comes last, and has its size.
+/// The list's fields are a database's number and a key's name. This one comes after them, and has its size.
 const LIST_SIZE: &[u8] = &[u8::MAX];
+/// This one has a bit for each database whose flush or swap ended the watch.
+const DATABASES: &[u8] = &[u8::MAX, 0];
 const MAX_LIST_BYTES: u64 = 1 << 20;
-const MAX_LISTED_NAME_BYTES: usize = 512;
-/// The label of the note that has the watch in which an import made its claim.
-const CLAIM: &[u8] = b"claim";
+pub(super) const MAX_LISTED_NAME_BYTES: usize = 512;
 
 /// The halves of the catalog's `sole_writer`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,9 +67,40 @@ impl Watch {
         view.set_catalog(catalog)
     }
 
+    /// Ends its writer's time alone, and notes which watch that one is in.
     fn share(self, view: &mut dyn View) -> Result<(), Interrupted> {
+        if self.writer != SEVERAL {
+            view.declare_name(&NOTES)?;
+            view.put(&NOTES, &claim_field(self.writer), &self.id.to_le_bytes());
+        }
         Self::write(view, Some(Self { writer: SEVERAL, ..self }))
     }
+}
+
+/// The field of that note, which is the same for both of an import's [`Tags`].
+fn claim_field(tag: u32) -> [u8; 4] {
+    (tag | 1).to_le_bytes()
+}
+
+/// Notes that an ordinary client has flushed or swapped these databases, and ends the watch.
+pub(crate) fn note_written_databases(
+    view: &mut dyn View,
+    databases: impl Iterator<Item = Database>,
+) -> Result<(), Interrupted> {
+    let bits = databases.fold(0_u16, |bits, database| bits | 1 << database.number());
+    view.declare_name(&WRITTEN_KEYS)?;
+    view.put(&WRITTEN_KEYS, DATABASES, &bits.to_le_bytes());
+    note_unlisted_write(view)
+}
+
+/// Whether clients may have written any key that is on the list.
+pub(super) fn has_list(view: &mut dyn View) -> Result<bool, Interrupted> {
+    Ok(Watch::read(view)?.is_some_and(|watch| watch.writer == SEVERAL))
+}
+
+/// A key's field in the list.
+pub(super) fn list_field(database: u8, name: &[u8]) -> Vec<u8> {
+    [&[database], name].concat()
 }
 
 /// Notes a write that has no list of keys, unless it is an import's.
@@ -89,7 +120,7 @@ pub(crate) fn note_written_key(
     {
         return note_unlisted_write(view);
     }
-    let (field, mut stored) = ([&[database.number()], name].concat(), Vec::new());
+    let (field, mut stored) = (list_field(database.number(), name), Vec::new());
     view.declare_name(&WRITTEN_KEYS)?;
     if !view.get(&WRITTEN_KEYS, &field, &mut Vec::new())? {
         view.get(&WRITTEN_KEYS, LIST_SIZE, &mut stored)?;
@@ -120,12 +151,12 @@ pub(crate) fn claim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
     check_sizes(args)?;
     let now_ms = view.now_ms();
     let may_join = match &args[3..] {
-        [] => ImportHolds::at(view, now_ms)? == ImportHolds::InForce,
+        [] => is_another_under_way(view, args[2])?,
         [word] if word.eq_ignore_ascii_case(b"replace") => false,
         _ => return Err(SYNTAX),
     };
     let id = match Watch::read(view)? {
-        Some(watch) if may_join => watch.id,
+        Some(watch) if may_join => watch.share(view).and(Ok(watch.id))?,
         _ => {
             view.declare_name(&WRITTEN_KEYS)?;
             view.clear_members(&WRITTEN_KEYS);
@@ -136,8 +167,6 @@ pub(crate) fn claim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
     let is_empty = totals.into_keys().all(|space| catalog.database_of(space).is_none());
     let tags = Tags::of(args);
     Watch::write(view, Some(Watch { id, writer: if is_empty { tags.sole } else { tags.alone } }))?;
-    view.declare_name(&NOTES)?;
-    view.put(&NOTES, &note_field(args, CLAIM), &id.to_le_bytes());
     answer(reply, is_empty)
 }
 
@@ -151,14 +180,16 @@ pub(crate) fn guard(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
 }
 
 /// `IMPORT WRITERS name` answers with `sole`, `alone`, `listed` or `unknown`, and the list. That has each
-/// key's database and name, and whether a client created it.
+/// key's database and name, and whether a client created it. Last come the bits of [`DATABASES`].
 pub(crate) fn writers(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     check_sizes(args)?;
     let (tags, mut claimed) = (Tags::of(args), Vec::new());
     view.declare_name(&NOTES)?;
     view.declare_name(&WRITTEN_KEYS)?;
-    view.get(&NOTES, &note_field(args, CLAIM), &mut claimed)?;
-    reply.array(2);
+    view.get(&NOTES, &claim_field(tags.sole), &mut claimed)?;
+    let mut databases = Vec::new();
+    view.get(&WRITTEN_KEYS, DATABASES, &mut databases)?;
+    reply.array(3);
     reply.bulk(match Watch::read(view)? {
         Some(watch) if watch.writer == tags.sole => "sole",
         Some(watch) if watch.writer == tags.alone => "alone",
@@ -176,5 +207,6 @@ pub(crate) fn writers(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Ou
         ControlFlow::Continue(())
     })?;
     reply.end(array, count);
+    reply.integer(databases.try_into().map_or(0, u16::from_le_bytes).into());
     Ok(())
 }

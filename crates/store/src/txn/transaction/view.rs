@@ -138,6 +138,14 @@ impl View for Transaction<'_> {
         self.holds_deadlines = true;
     }
 
+    fn follow_source(&mut self) {
+        self.follows_source = true;
+    }
+
+    fn follows_source(&self) -> bool {
+        self.follows_source
+    }
+
     fn holds_deadlines(&self) -> bool {
         self.holds_deadlines
     }
