@@ -5,6 +5,7 @@ Found by a tester of zones under load, on 0.3.0, after its review.
 ## How it showed
 
 Of three nodes, one fell behind alone under load. After the primary was killed, writes were refused for 9 to 19 s.
+They were also refused throughout the rebuild of one backup, if the other's disk was stuck.
 
 ## Cause
 
@@ -20,7 +21,7 @@ Skipping a backup whose replay has stopped. If none replays, the backlog would g
 
 ## Test
 
-`lagging_last_backup_stops_writes.py`, and `writes_go_on_while_the_only_backup_that_replays_catches_up_from_far_behind`.
+`lagging_last_backup_stops_writes.py`, `stuck_backup_stops_writes_in_rebuild.py`, and `writes_go_on_while_the_only_backup_that_replays_catches_up_from_far_behind`.
 
 ## Cost
 
