@@ -1,0 +1,13 @@
+# The review's leads about failover
+
+What became of each lead about failover and outages in the review of 0.3.0. The runs were on four shared cores, once each.
+
+| lead | outcome |
+| --- | --- |
+| With zones a, a, b, 25% loss towards b gave gaps of up to 23 s. | No bug. Every write has to reach b, and TCP doubles its wait with each loss, so no other primary would do better. In 60 s of that loss the longest gap was 4.6 s, with no election. With a third zone it was 0.1 s. |
+| `peer.counts` may be stale for a tick when the placement changes. | Real in the simulator, where it lost a write. [Mended](../decisions/close-backups.md#a-stale-count). |
+| Both backups can be told to rebuild at once. | It loses nothing, and is needed when both are wrong. Each keeps its store until the copy has arrived. With both rebuilding, the primary was killed and its folder emptied. It came back from their logs, and after `trust` of a backup that one had all 401 keys. Their logs were untrimmed in that run. |
+| A primary with a slow disk stayed for over 20 s on starved CPUs. | Not run again. The guess was that the backups' waits for a CPU passed for slow syncs, which [B276](../bugs/276-busy-cpu-taken-for-slow-disk.md)'s fix leaves out. The probe of a successor's disk still goes by the clock. |
+| 140 writes got `NOREPLICAS` while the backups' disks were slow. | Not run again. It happened once, at a load of 420. |
+| Elections and searches fail at about 230,000 epochs. | Not tried. It is what [B241](../bugs/241-far-more-epochs-stop-elections.md) left. |
+| With saturated disks, writes had gaps of 14 s. | Not run again. [B418](../bugs/418-lagging-last-backup.md) closed the gate in just that way, and may be its cause. |
