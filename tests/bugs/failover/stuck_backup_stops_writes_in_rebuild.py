@@ -42,7 +42,7 @@ def longest_gap(cluster: Cluster, seconds: float) -> float:
         else:
             print(reply)
         time.sleep(0.05)
-    return max(later - earlier for earlier, later in zip(acknowledged, [*acknowledged[1:], time.time()]))
+    return max(later - earlier for earlier, later in zip(acknowledged, [*acknowledged[1:], time.time()], strict=True))
 
 
 def scene(binary: str, control: bool) -> tuple[bool, str]:
