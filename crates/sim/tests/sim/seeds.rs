@@ -50,17 +50,17 @@ fn breaks(weakening: Mutation, promise: Promise, from: u64) {
 
 #[test]
 fn trusting_a_restarted_node_loses_a_write() {
-    breaks(Mutation::TrustRestarted, Promise::Saved, 112);
+    breaks(Mutation::TrustRestarted, Promise::Saved, 131);
 }
 
 #[test]
 fn electing_the_longest_log_loses_a_write() {
-    breaks(Mutation::ElectLongest, Promise::Saved, 22310);
+    breaks(Mutation::ElectLongest, Promise::Saved, 51412);
 }
 
 #[test]
 fn electing_with_two_missing_loses_a_write() {
-    breaks(Mutation::ElectWithTwoMissing, Promise::Saved, 148);
+    breaks(Mutation::ElectWithTwoMissing, Promise::Saved, 159);
 }
 
 #[test]
@@ -70,55 +70,55 @@ fn taking_the_promise_from_disk_loses_a_write() {
 
 #[test]
 fn trusting_at_the_committed_position_loses_a_write() {
-    breaks(Mutation::TrustAtCommitted, Promise::Saved, 10876);
+    breaks(Mutation::TrustAtCommitted, Promise::Saved, 14231);
 }
 
 #[test]
 fn counting_an_outsider_loses_a_write() {
-    breaks(Mutation::CountOutsiders, Promise::Saved, 4974);
+    breaks(Mutation::CountOutsiders, Promise::Saved, 5275);
 }
 
 #[test]
 fn shrinking_the_sync_set_early_loses_a_write() {
-    breaks(Mutation::ShrinkEarly, Promise::Saved, 3776);
+    breaks(Mutation::ShrinkEarly, Promise::Saved, 4104);
 }
 
 #[test]
 fn counting_a_leaving_backup_loses_a_write() {
-    breaks(Mutation::CountLeaving, Promise::Saved, 6745);
+    breaks(Mutation::CountLeaving, Promise::Saved, 7532);
 }
 
 #[test]
 fn leading_without_the_best_log_loses_a_write() {
-    breaks(Mutation::LeadWithoutBestLog, Promise::Saved, 28);
+    breaks(Mutation::LeadWithoutBestLog, Promise::Saved, 58);
 }
 
 #[test]
 fn counting_a_stuck_node_with_the_best_log_loses_a_write() {
-    breaks(Mutation::CountAnyStuckLog, Promise::Saved, 58);
+    breaks(Mutation::CountAnyStuckLog, Promise::Saved, 2486);
 }
 
 #[test]
 fn not_waiting_out_the_lease_makes_two_writers() {
-    breaks(Mutation::IgnoreLease, Promise::OneWriter, 1086);
+    breaks(Mutation::IgnoreLease, Promise::OneWriter, 1104);
 }
 
 #[test]
 fn ignoring_a_pause_that_the_clock_missed_serves_a_stale_read() {
-    breaks(Mutation::IgnorePause, Promise::Fresh, 755);
+    breaks(Mutation::IgnorePause, Promise::Fresh, 759);
 }
 
 #[test]
 fn vouching_without_a_lease_serves_a_stale_read() {
-    breaks(Mutation::VouchWithoutLease, Promise::Fresh, 23);
+    breaks(Mutation::VouchWithoutLease, Promise::Fresh, 87);
 }
 
 #[test]
 fn a_lease_from_the_primarys_own_zone_makes_two_writers() {
-    breaks(Mutation::LeaseFromOwnZone, Promise::OneWriter, ZONED_SEEDS + 107);
+    breaks(Mutation::LeaseFromOwnZone, Promise::OneWriter, ZONED_SEEDS + 392);
 }
 
 #[test]
 fn shrinking_the_sync_set_to_one_zone_loses_a_write() {
-    breaks(Mutation::ShrinkToOwnZone, Promise::Saved, ZONED_SEEDS + 280);
+    breaks(Mutation::ShrinkToOwnZone, Promise::Saved, ZONED_SEEDS + 4607);
 }
