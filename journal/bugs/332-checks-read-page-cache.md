@@ -28,4 +28,5 @@ A run that is bad only on the disk is merged from the cached pages, which mends 
 
 ## Cost
 
-`verify` and the scrub read the disk even when all is cached, and twice when nothing is: once to check and once to digest. So does the check of an archive. This was not measured. A file system without direct I/O is read as before.
+`verify` and the scrub read the disk even when all is cached, and twice when nothing is: once to check and once to digest. So does the check of an archive. A tester found `check-backup` of a cached archive of 119 MiB 3 to 6 times slower. The rest was not measured.
+A rebuild's check uses four threads, since the kernel does not read ahead for it. A file system without direct I/O is read as before.

@@ -23,7 +23,7 @@ use std::fmt::Display;
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use abreast_log::{Mark, Position};
@@ -236,13 +236,19 @@ pub struct Archive {
     /// What it holds.
     pub manifest: Manifest,
     files: Vec<ExportedFile>,
+    store: Weak<Store>,
 }
 
 impl Archive {
     /// The next bytes of one of the manifest's files. It waits for the disk.
     pub fn read(&self, name: &str, offset: u64) -> io::Result<Vec<u8>> {
         let file = self.files.iter().find(|file| file.name == name);
-        file.ok_or(io::ErrorKind::NotFound)?.read(offset, CHUNK_SIZE).map_err(io::Error::other)
+        file.ok_or(io::ErrorKind::NotFound)?.read(offset, CHUNK_SIZE).map_err(|error| {
+            match self.store.upgrade().is_none_or(|store| store.is_closed()) {
+                true => io::Error::other("this node has been rebuilt meanwhile, or is stopping"),
+                false => io::Error::other(error),
+            }
+        })
     }
 }
 
@@ -290,7 +296,11 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
                 Manifest::new(level, (mark, digest), confirmed_by, shared.hash_secret, sizes);
             let cluster = Some(shared.identity.cluster);
             let true_time = Some(time).filter(|time| *time != manifest.time());
-            return Ok(Archive { manifest: Manifest { cluster, true_time, ..manifest }, files });
+            return Ok(Archive {
+                manifest: Manifest { cluster, true_time, ..manifest },
+                files,
+                store: first,
+            });
         }
     }
     Err(BackupError::NoCheckpoint)

@@ -136,6 +136,10 @@ impl DataDir {
 
     /// An empty folder on the same disk, which is deleted when dropped, or at the next start.
     pub(crate) fn scratch(&self) -> io::Result<TempDir> {
+        // A job that cleans up may have taken it, since it is mostly empty.
+        if !self.has(SCRATCH)? {
+            self.vfs.create_dir(&self.dir.join(SCRATCH))?;
+        }
         TempDir::new_in(&self.vfs, &self.dir.join(SCRATCH))
     }
 
