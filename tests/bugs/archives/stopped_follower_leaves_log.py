@@ -5,9 +5,11 @@ log", and "If its node fails or falls behind, it turns to another".
 
 The follower's node, a backup, freezes. The primary and the other backup go on, and 1,000 writes are acknowledged. The
 follower is then stopped, and the archive is restored to its end. With `control` no node freezes.
+With `down` the follower is paused until every node has died, so it cannot have those writes, however slow the machine.
 """
 
 import signal
+import sys
 import time
 
 import archives_rig as rig
@@ -20,11 +22,17 @@ def scene(program: str, is_control: bool) -> tuple[object, str]:
     client = cluster.connect(cluster.primary())
     follower = rig.Follower(program, cluster.address(2), archive).wait_until_following()
     time.sleep(1)
+    if "down" in sys.argv:
+        follower.process.send_signal(signal.SIGSTOP)
     if not is_control:
         cluster.processes[2].send_signal(signal.SIGSTOP)
     if client.pipe([("SET", f"key:{n}", n) for n in range(KEYS)]) != ["OK"] * KEYS:
         raise rig.SceneFailed("a write was refused")
     time.sleep(0.1)
+    if "down" in sys.argv:
+        for node in cluster.nodes:
+            cluster.kill(node)
+        follower.process.send_signal(signal.SIGCONT)
     code = follower.stop()
     print(follower.output())
     if code:
