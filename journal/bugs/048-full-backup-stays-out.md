@@ -67,3 +67,13 @@ Taking the missed log after all was written, and not kept. The backup went back 
 
 But the backup cannot know how much lies between it and the deletions. With 1,100 MB written in place of 800, it took the log until 6 MiB were left, and never reached them. When the data then shrank to 100 MB, no copy fitted,
 and it stayed out. Without the change it came back from that. So the change mends the script's sizes, and spends the room that the first fix needs at others. One run was made of each.
+
+## A fourth try, which is kept
+
+Since [B414](414-restart-uses-up-full-backups-reserve.md), the primary tells a full backup how much log it lacks, which the third try could not know.
+The backup goes back to the log if all of that fits beside its reserve, the primary's store would end its shortage, and no copy fits. It gives up no data.
+
+`partly` passed in three runs of three. With 1,100 MB written and 100 left, the backup did not take the log, and kept its 285 MiB for a copy.
+That run did not get its copy within the script's 40 s, with or without the change, since the primary's merges were slow on a crowded machine.
+
+B48 stays open for a backup on which neither the backlog nor a copy fits. That is the mode `beyond`, which is expected to fail.

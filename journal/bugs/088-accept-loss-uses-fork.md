@@ -28,3 +28,11 @@ None, since it is open.
 ## Narrowed
 The first leader after a recovery now writes its log's epoch ids back into the value, so the fork's folder is set aside as foreign: [the decision](../decisions/coordinator-recovery.md).
 The ids come from the log that won the election, and not from a folder's copy, which avoids the risk named above. The script passes, and failed on `c0f0f06`. Its mode `unused` still shows the bug.
+
+## Weighed again
+
+Refusing a folder that cannot be checked until the operator names it was weighed, and not written.
+
+- Without a surviving copy of the metadata, the argument above holds. The refusal would also meet every sound last copy, so an operator would learn to name it.
+- In `unused recover` there is evidence, since `recover` reads a folder of the true history before that is lost. The recovered value could keep that copy's epoch ids, and `accept-loss` could refuse a log that contradicts them.
+  But `recover` may be run on any member's folder, and in a cluster with two histories the operator may then rightly choose the other. That needs a new step in the runbook and in the simulator's operator, for which there was no time. It is the fix left to try.

@@ -185,6 +185,13 @@ impl DiskSpace {
         bytes <= self.for_deletions() || 2 * bytes + self.for_deletions() <= self.usable()
     }
 
+    /// Whether only a `backlog` of log can turn a store of `old` bytes into one of `new` that leaves the node room.
+    pub(crate) fn could_shrink_by_log(self, backlog: u64, old: u64, new: u64) -> bool {
+        self.owed + self.for_deletions() + backlog <= self.usable()
+            && self.lacks(new) <= old
+            && !self.could_swap(old, new)
+    }
+
     /// How many bytes of deletions may be logged until the next measurement, unless it is [`UNLIMITED`].
     ///
     /// A deletion takes room before it gives any, and one that trims a long list takes much. So
