@@ -10,10 +10,10 @@ Promise (clients.md): `WAIT` "waits until that many backups show the write to th
 `control` repeats a plain `INCR` in place of the script.
 """
 
-import signal
 import sys
 
 from cluster import Cluster
+from rewind import freeze
 
 SCRIPT = ("EVAL", "return redis.call('incr', KEYS[1])", 1, "counter")
 PLAIN = ("INCR", "counter")
@@ -23,7 +23,7 @@ def main() -> int:
     write = ("ONCE", "client", 1, *(PLAIN if "control" in sys.argv[2:] else SCRIPT))
     cluster = Cluster(sys.argv[1], 7000)
     primary = cluster.ready()
-    cluster.p[(primary + 1) % 3].send_signal(signal.SIGSTOP)
+    freeze(cluster, (primary + 1) % 3)
 
     first = cluster.conn(primary).pipe([write, ("WAIT", 2, 300)])
     if first != [1, 1]:
