@@ -16,8 +16,26 @@ In that state the steady clocks vote, as the wall clocks otherwise do: each is h
 
 **The price.** A restarted node begins at its log's time. If all but one of three or more restart, they outvote the one that ran on, and their outage does not count. That was already so when all restart, and a key that lasts longer does less harm than one that is lost.
 
-**Two nodes still follow the later clock.** A node that has restarted has no other source of the time. And if it kept its own, the log would still gain 0.15 s with each heartbeat, since a backup is raised to the log's time and the primary may run that far past it.
+That left two nodes following the later clock, as 0.3.0 does. A node that has restarted has no other source of the time.
+
+## The fix for two nodes
+
+It was made after the review of 0.3.0. A node *keeps time* once its steady clock has agreed with a peer's while no wall clock told the log's time. It stops if its wall clock catches up, or the log passes its steady clock.
+
+1. Such a node is raised by one peer, or to the log's time, only by as much as the round trip may have hidden. One that has just started still takes its peer's clock.
+2. If its two clocks count differently between two updates, it takes the lesser. So a jump of its monotonic clock alone is never counted, even while its peer is down.
+3. Wall clocks that are behind the log do not bound how late the time can be. Without this, two nodes that disagreed would have shown keys that were due by the later clock.
+
+The first form asked for agreement within 50 ms and then allowed no raise, which left out distant nodes.
+Holding the log's time whenever only two nodes are up in this state was rejected. No lock would end until an operator came, though no further clock had gone wrong.
+
+**The price.** If both clocks of one of the two jump together, or miss a pause, nothing tells which node is right. What needs the time is then refused until a third node starts or the clocks are mended and reset. The node that had missed a pause used to follow the other.
+No message or format has changed.
+
+**What remains,** by reading. A node that starts takes its only peer's clock, so both clocks of that peer jumping while it was alone still end keys early.
 
 ## Test
 
-`crates/cluster/src/clock/tests/ahead_of_walls.rs`, and `tests/bugs/clock/jump_while_log_is_ahead.py`, which still shows it on two nodes.
+`crates/cluster/src/clock/tests/ahead_of_walls.rs` has 60 jumps of either clock or both, on either of two nodes. The log never led by more than 0.16 s. The mutations `FollowLaterClock` and `TrustWallsBehind` are noticed, and 3,000 seeded schedules pass.
+
+`tests/bugs/clock/jump_while_log_is_ahead.py` passes on two nodes and on three. With one node of 0.3.0 the key stayed in all four cases, of which node is old and which jumps, one run each. With two it was lost.

@@ -58,6 +58,10 @@ pub(super) enum Mutation {
     IgnoreGap,
     /// Keys are shown however late the true time may be.
     IgnoreLatest,
+    /// While no wall clock tells the log's time, one of two nodes follows the other.
+    FollowLaterClock,
+    /// In that state, wall clocks still bound how late the time can be.
+    TrustWallsBehind,
 }
 
 /// What several clocks say of the true time. It lies between the two, unless half of them are wrong.
@@ -85,6 +89,10 @@ pub(super) struct Agreement {
     /// As of the last update, like all that follows.
     local: LocalClocks,
     steady: Micros,
+    /// Some once its steady clock has agreed with a peer's while no wall clock told the log's time. A wall
+    /// clock behind the log then does not show this node to be the wrong one. One peer can raise it
+    /// only by this much, which a round trip may have hidden.
+    keeps_time: Option<Micros>,
     log: LogState,
     /// The latest time that the primary may have logged, which an idle log does not show.
     primary_time: Micros,
@@ -101,6 +109,7 @@ impl Agreement {
             run,
             local,
             steady: local.wall + log.offset,
+            keeps_time: None,
             log,
             primary_time: 0,
             peers: BTreeMap::new(),
@@ -184,7 +193,12 @@ impl Agreement {
         let by_monotonic = local.monotonic - self.local.monotonic;
         let by_wall = local.wall - self.local.wall;
         let has_stepped = (by_wall - by_monotonic).abs() > by_monotonic / DRIFT_DIVISOR + JITTER;
-        if has_stepped { by_monotonic } else { by_wall }
+        match has_stepped {
+            // Either may be the one that has stepped, and no vote of wall clocks would take a gain back.
+            true if self.keeps_time.is_some() => by_monotonic.min(by_wall.max(0)),
+            true => by_monotonic,
+            false => by_wall,
+        }
     }
 
     fn advance(&mut self, local: LocalClocks) -> Micros {
@@ -234,6 +248,9 @@ impl Agreement {
 
     /// Rule 1.
     fn correct_steady_clock(&mut self, walls: Option<Bounds>, elapsed: Micros) {
+        if self.time() - self.wall() <= SURELY_WRONG || self.time() - self.steady > SURELY_WRONG {
+            self.keeps_time = None;
+        }
         match walls {
             // Most wall clocks have gone back, and the log's time cannot. It does not stop either,
             // or no key would expire. It runs 5% slow until they have caught up.
@@ -242,6 +259,7 @@ impl Agreement {
                     self.steady -= elapsed / (DRIFT_DIVISOR + 1);
                 }
                 self.follow_steady_clocks();
+                self.note_agreement();
             }
             walls => {
                 self.raise_if_surely_wrong();
@@ -261,11 +279,23 @@ impl Agreement {
         }
     }
 
+    fn note_agreement(&mut self) {
+        let clocks = self.voters().map(|peer| peer.steady(self.local.monotonic));
+        let agreeing = clocks.filter(|clock| clock.gap(self.steady) <= TOLERANCE);
+        let hidden = agreeing.map(|clock| (clock.most - self.steady).max(0));
+        let least = hidden.chain(self.keeps_time).min();
+        self.keeps_time = least.filter(|_| !self.has(Mutation::FollowLaterClock));
+    }
+
     /// A wall clock that is behind the log's time is the wrong one, so every peer's is right.
     fn raise_if_surely_wrong(&mut self) {
         if self.time() - self.wall() > SURELY_WRONG {
             let readings = self.voters().map(|peer| peer.stamp.steady);
-            self.steady = readings.fold(self.steady.max(self.time()), Micros::max);
+            let gains = readings.chain([self.time()]).map(|reading| reading - self.steady);
+            let allowed = gains.filter(|gain| self.keeps_time.is_none_or(|most| *gain <= most));
+            let gain = allowed.fold(0, Micros::max);
+            self.steady += gain;
+            self.keeps_time = self.keeps_time.map(|most| most - gain);
         } else if self.has(Mutation::FollowLog) {
             self.steady = self.steady.max(self.time());
         }
@@ -322,7 +352,10 @@ impl Agreement {
         let most = self.voters().map(|peer| peer.steady(now).most).fold(0, Micros::max);
         let most = most.min(steadies.not_passed);
         let best = if self.steady > most + TOLERANCE { most } else { self.steady };
-        let latest = steadies.latest.min(walls.latest).max(best);
+        let latest = match self.time() - walls.latest > SURELY_WRONG {
+            true if !self.has(Mutation::TrustWallsBehind) => steadies.latest.max(best),
+            _ => steadies.latest.min(walls.latest).max(best),
+        };
         let latest = if self.has(Mutation::IgnoreLatest) { best } else { latest };
 
         let estimate = &mut self.estimate;
