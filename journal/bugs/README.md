@@ -259,7 +259,7 @@
 | [B254](254-restore-of-a-short-log.md) | the restore of an etcd with a short log goes unnoticed | mended | [1](../../tests/bugs/data_loss/etcd_is_restored.py) |
 | [B255](255-up-hides-why-it-waits.md) | `abreast up` does not say that the cluster is waiting for an operator | mended |  |
 | [B256](256-recovery-raises-the-level.md) | a recovery leaves an old build running at a level that it cannot read | mended |  |
-| [B257](257-jump-while-log-is-ahead.md) | one clock's jump ends keys early while the cluster waits for `reset-clock` | **open** | [1](../../tests/bugs/clock/jump_while_log_is_ahead.py) |
+| [B257](257-jump-while-log-is-ahead.md) | one clock's jump ends keys early while the cluster waits for `reset-clock` | mended | [1](../../tests/bugs/clock/jump_while_log_is_ahead.py) |
 | [B258](258-two-bad-headers-behind-a-hole.md) | a batch behind a long hole is not joined if both of its headers are damaged | mended |  |
 | [B259](259-slow-patterns-delay-messages.md) | slow patterns delay every subscriber of a node | mended | [1](../../tests/bugs/clients/slow_patterns_delay_messages.py) |
 | [B260](260-script-overruns-cpu-limit.md) | a script can overrun the CPU limit inside one instruction | mended | [1](../../tests/bugs/clients/script_overruns_cpu_limit.py) |
@@ -271,3 +271,189 @@
 | [B266](266-frequent-flushdb-is-slow.md) | an import cannot follow a source that runs `FLUSHDB` very often | mended | [1](../../tests/bugs/requests/frequent_flushdb_is_slow.py) |
 | [B267](267-saved-replies-block-flushall.md) | with `ONCE` in use, a full disk refuses `FLUSHALL` | mended | [1](../../tests/bugs/disk_space/saved_replies_block_flushall.py) [2](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
 | [B268](268-busiest-thread-taken-for-idle.md) | the busiest client thread is taken for idle, and is given more connections | mended |  |
+| [B269](269-cut-over-on-dead-link.md) | a cut-over on a silent link exits with 0 without the last writes | mended | [1](../../tests/bugs/migration/cut_over_on_dead_link.py) |
+| [B270](270-once-repeat-skips-select.md) | a repeated block's `SELECT` is answered OK, and selects nothing | mended | [1](../../tests/bugs/transactions/once_repeat_skips_select.py) |
+| [B271](271-followed-sort-differs.md) | a followed `SORT` with ties stores other members, and the import exits with 0 | mended | [1](../../tests/bugs/migration/followed_sort_differs.py) |
+| [B272](272-loading-node-loses-messages.md) | a node that is loading confirms `SUBSCRIBE`, and delivers nothing until it serves | mended | [1](../../tests/bugs/messages/loading_node_loses_messages.py) |
+| [B273](273-unsubscribe-drops-messages.md) | `UNSUBSCRIBE` on a backup drops messages that had been acknowledged | mended | [1](../../tests/bugs/messages/unsubscribe_on_backup_drops_message.py) |
+| [B274](274-probe-flushes-a-database.md) | the feed's check took its own probe's flush for one that nobody had sent | mended |  |
+| [B275](275-script-call-overruns-cpu-limit.md) | one `redis.call` ran far past the CPU limit | mended | [1](../../tests/bugs/scripting/script_call_overruns_cpu_limit.py) |
+| [B276](276-busy-cpu-taken-for-slow-disk.md) | a primary that waits for a CPU takes its disk for slow | mended | [1](../../tests/bugs/failover/busy_cpu_taken_for_slow_disk.py) |
+| [B277](277-status-at-max-clients.md) | `status` said "cannot reach" of a node at `--max-clients` | mended | [1](../../tests/bugs/operations/status_at_max_clients.py) |
+| [B278](278-restarted-block-changes-script-cache.md) | in a block, `EVALSHA` ran a script that only a later `EVAL` sent | mended | [1](../../tests/bugs/scripting/restarted_block_changes_script_cache.py) |
+| [B279](279-python-select-leaks.md) | one session's `SELECT` sent another's writes to the wrong database | mended | [1](../../tests/bugs/clients/python_select_leaks.py) |
+| [B280](280-watch-misses-swapped-in-key.md) | `EXEC` runs though its watched key was swapped in and then deleted | mended | [1](../../tests/bugs/transactions/watch_misses_swapped_in_key.py) |
+| [B281](281-at-once-ignores-minimum.md) | a read-only user's `AT n … ONCE … GET` is answered below position n | mended | [1](../../tests/bugs/transactions/at_once_ignores_minimum.py) |
+| [B282](282-wait-after-once-repeat.md) | after a repeated script, `WAIT` counts a backup that lacks the write | mended | [1](../../tests/bugs/transactions/wait_after_once_repeat.py) |
+| [B283](283-scan-skips-keys-after-swap.md) | a `SCAN` across `SWAPDB` skips a quarter of the keys | mended | [1](../../tests/bugs/transactions/scan_skips_keys_after_swap.py) |
+| [B284](284-full-disk-flush-forgets-once.md) | `FLUSHALL` on a full disk forgets numbers of `ONCE` | mended | [1](../../tests/bugs/transactions/full_disk_flush_forgets_once.py) |
+| [B285](285-watch-moved-runs-unwatched.md) | after a `WATCH` that got `MOVED`, `EXEC` runs unwatched | mended | [1](../../tests/bugs/transactions/watch_moved_then_runs_unwatched.py) |
+| [B286](286-unchanged-score-counts-as-write.md) | after `RENAME`, a `ZADD` that changes nothing counts as a write | mended | [1](../../tests/bugs/transactions/unchanged_score_counts_as_write.py) |
+| [B287](287-info-keyspace-is-no-read.md) | `INFO keyspace` misses its connection's own writes | mended | [1](../../tests/bugs/transactions/info_keyspace_is_no_read.py) |
+| [B288](288-once-repeat-logs-flush.md) | a repeat under `ONCE` is logged as a second flush | mended | [1](../../tests/bugs/transactions/once_repeat_logs_flush.py) |
+| [B289](289-late-clock-forgets-once.md) | with one late clock, a retry 25 s after its write runs again | mended | [1](../../tests/bugs/clock/late_clock_forgets_once.py) |
+| [B290](290-slow-script-expires-its-own-key.md) | a slow script's key ends before `TIME` says so | mended | [1](../../tests/bugs/clock/slow_script_expires_its_own_key.py) |
+| [B291](291-late-clock-ages-pending-jobs.md) | with one late clock, a job that was just delivered is claimed as idle | mended | [1](../../tests/bugs/clock/late_clock_ages_pending_jobs.py) |
+| [B292](292-reset-clock-strands-pending-jobs.md) | after `reset-clock`, pending jobs stay at an idle time of 0 | mended | [1](../../tests/bugs/clock/reset_clock_strands_pending_jobs.py) |
+| [B293](293-jump-lengthens-pipelined-locks.md) | a jump of the primary's monotonic clock lengthens locks | mended | [1](../../tests/bugs/clock/jump_lengthens_pipelined_locks.py) |
+| [B294](294-old-function-sees-new-data.md) | a call ran the old library on data that the same transaction had replaced | mended | [1](../../tests/bugs/scripting/old_function_sees_new_data.py) |
+| [B295](295-script-flush-outlives-attempt.md) | `SCRIPT FLUSH` took effect in an attempt that was thrown away | mended | [1](../../tests/bugs/scripting/script_flush_outlives_attempt.py) |
+| [B296](296-script-survives-flush.md) | a script in use survived an acknowledged `SCRIPT FLUSH` | mended | [1](../../tests/bugs/scripting/script_survives_flush.py) |
+| [B297](297-reloaded-script-is-dropped.md) | a script that had just been loaded again was gone after a failover | mended | [1](../../tests/bugs/scripting/reloaded_script_is_dropped.py) |
+| [B298](298-cjson-large-integer-keys.md) | `cjson.encode` failed on integer keys from 2^31 | mended | [1](../../tests/bugs/scripting/cjson_large_integer_keys.py) |
+| [B299](299-lua-long-bracket-refused.md) | `[[` in a long comment or string did not compile | mended | [1](../../tests/bugs/scripting/lua_long_bracket_refused.py) |
+| [B300](300-lua-stricter-than-redis.md) | three spellings that Redis takes were refused | mended | [1](../../tests/bugs/scripting/lua_stricter_than_redis.py) |
+| [B301](301-cache-misses-own-write.md) | a client's cache misses its own acknowledged write | mended | [1](../../tests/bugs/messages/own_write_missed_by_cache.py) |
+| [B302](302-cut-off-primary-keeps-caches.md) | a primary that is cut off leaves its clients' caches stale | mended | [1](../../tests/bugs/messages/cut_off_primary_keeps_caches.py) |
+| [B303](303-listener-misses-staleness.md) | a `BCAST` listener is not told that its node is stale | mended | [1](../../tests/bugs/messages/bcast_listener_misses_staleness.py) |
+| [B304](304-slow-listeners-delay-invalidations.md) | slow `BCAST` listeners delay everyone's invalidations without bound | mended | [1](../../tests/bugs/messages/bcast_listeners_delay_all_invalidations.py) |
+| [B305](305-caching-no-outlasts-refusal.md) | `CLIENT CACHING NO` outlasts a refused command | mended | [1](../../tests/bugs/messages/caching_no_outlasts_refused_command.py) |
+| [B306](306-listing-swallows-expired-events.md) | a listing in a writing block deletes expired keys with no event | mended | [1](../../tests/bugs/messages/listing_swallows_expired_events.py) |
+| [B307](307-silenced-ping-drops-messages.md) | with `CLIENT REPLY OFF`, a subscriber's `PING` drops messages | mended | [1](../../tests/bugs/messages/silenced_ping_drops_messages.py) |
+| [B308](308-writes-send-no-keymiss.md) | writes that read an absent key send no `keymiss` | mended | [1](../../tests/bugs/messages/keymiss_missing_for_writes.py) |
+| [B309](309-waiter-overtaken-at-swap.md) | at a `SWAPDB`, a later `BLPOP` overtakes a waiter | mended | [1](../../tests/bugs/queues/waiter_overtaken_at_swap.py) |
+| [B310](310-waiter-served-from-later-key.md) | a waiter is served from its second key, though both were filled together | mended | [1](../../tests/bugs/queues/waiter_served_from_later_key.py) |
+| [B311](311-import-flushes-other-cluster.md) | `import --flush` empties another cluster | mended | [1](../../tests/bugs/migration/import_flushes_other_cluster.py) |
+| [B312](312-cut-over-after-address-moved.md) | a cut-over misses the writes of a Redis that has failed over behind its address | mended | [1](../../tests/bugs/migration/cut_over_after_address_moved.py) |
+| [B313](313-listpack-item-misread.md) | the item after a value of 16,378 bytes is misread | mended |  |
+| [B314](314-follow-destroys-own-keys.md) | followed commands destroy the cluster's own keys and libraries | mended | [1](../../tests/bugs/migration/follow_destroys_own_keys.py) |
+| [B315](315-loading-source-imports-nothing.md) | a source that is loading is imported as an empty one | mended |  |
+| [B316](316-shard-import-exits-0.md) | one shard of a Redis Cluster is imported with exit code 0 | mended | [1](../../tests/bugs/migration/shard_import_exits_0.py) |
+| [B317](317-resumed-load-skips-flushed-keys.md) | a resumed load skips keys that were deleted meanwhile | mended | [1](../../tests/bugs/migration/resumed_load_skips_flushed_keys.py) |
+| [B318](318-follow-replace-keeps-deleted-keys.md) | `--follow --replace` keeps keys that the source has deleted | mended | [1](../../tests/bugs/migration/follow_replace_keeps_deleted_keys.py) |
+| [B319](319-killed-flush-keeps-rehearsal.md) | a killed `--flush` run goes on from the rehearsal's data | mended | [1](../../tests/bugs/migration/killed_flush_keeps_rehearsal.py) |
+| [B320](320-resumed-follow-reads-expired-key.md) | after a stop, followed commands run on inputs that have expired | mended | [1](../../tests/bugs/migration/resumed_follow_reads_expired_key.py) |
+| [B321](321-resumed-follow-makes-keys-immortal.md) | after a stop, expired counters come back with no deadline | mended | [1](../../tests/bugs/migration/resumed_follow_makes_keys_immortal.py) |
+| [B322](322-equal-count-hides-expired-key.md) | one new key hides the loss of a renewed one | mended | [1](../../tests/bugs/migration/equal_count_hides_expired_key.py) |
+| [B323](323-failed-resume-forgets-expiry.md) | a run that fails as it starts hides that keys have expired | mended | [1](../../tests/bugs/migration/failed_resume_forgets_expiry.py) |
+| [B324](324-hsetex-options-become-fields.md) | options after the fields of `HSETEX` become a field | mended |  |
+| [B325](325-key-by-key-drops-field-deadlines.md) | fields' deadlines are dropped and not named | mended |  |
+| [B326](326-followed-group-keeps-lag.md) | a group that is followed from Redis 7.0 has a wrong lag for good | mended | [1](../../tests/bugs/migration/followed_group_keeps_lag.py) |
+| [B327](327-retaken-snapshot-keeps-libraries.md) | a snapshot that is taken again keeps old and deleted libraries | mended | [1](../../tests/bugs/migration/retaken_snapshot_keeps_libraries.py) |
+| [B328](328-followed-commands-outgrow-block.md) | separate large writes are joined into a block that is refused for ever | mended | [1](../../tests/bugs/migration/followed_commands_outgrow_block.py) |
+| [B329](329-key-by-key-fails-on-binary-name.md) | one name that is not UTF-8 fails an import from 0.2 | mended | [1](../../tests/bugs/migration/key_by_key_fails_on_binary_name.py) |
+| [B330](330-exported-stream-crashes-redis-8.md) | an export with a stream value of 16,378 bytes crashes Redis 8.8.0 | mended |  |
+| [B331](331-exported-library-stops-redis.md) | one library that uses `server` makes Redis refuse a whole export | mended | [1](../../tests/bugs/migration/exported_library_stops_redis.py) |
+| [B332](332-checks-read-page-cache.md) | `verify` and the scrub read the page cache, and missed rot on the disk | mended | [1](../../tests/bugs/storage/scrub_never_reads_disk.py) |
+| [B333](333-follower-stays-with-lagging-node.md) | a distant follower stayed with a backup that fell ever further behind | mended | [1](../../tests/bugs/archives/follower_stays_with_lagging_node.py) |
+| [B334](334-stopped-follower-leaves-log.md) | a stopped follower exited with 0 without the rest of the log | mended | [1](../../tests/bugs/archives/stopped_follower_leaves_log.py) |
+| [B335](335-restore-to-time-has-later-write.md) | after a stall, a restore to a time had a write that was sent later | mended | [1](../../tests/bugs/archives/restore_to_time_has_later_write.py) |
+| [B336](336-archive-claims-time-it-lacks.md) | an archive claimed a time for which it lacked a write | mended | [1](../../tests/bugs/archives/archive_claims_time_it_lacks.py) |
+| [B337](337-follower-accepts-restored-cluster.md) | a follower "followed" a restored cluster, and saved nothing | mended | [1](../../tests/bugs/archives/follower_accepts_restored_cluster.py) |
+| [B338](338-restore-counts-flushed-keys.md) | a restore counted keys that had been flushed | mended | [1](../../tests/bugs/archives/restore_counts_flushed_keys.py) |
+| [B339](339-check-backup-omits-flushes.md) | `check-backup` listed only the last 20 flushes | mended | [1](../../tests/bugs/archives/check_backup_omits_flush.py) |
+| [B340](340-rollback-cannot-read-followed-archive.md) | after a roll-back, the old program refused a followed archive | mended | [1](../../tests/bugs/archives/rollback_cannot_read_followed_archive.py) |
+| [B341](341-archive-without-etcd-needs-new-release.md) | the old program refused an archive that was made while etcd was down | mended | [1](../../tests/bugs/archives/archive_without_etcd_needs_new_release.py) |
+| [B342](342-follower-stalls-after-rotation.md) | after the authority was rotated, a follower ran on and archived nothing | mended | [1](../../tests/bugs/archives/follower_stalls_after_authority_rotation.py) |
+| [B343](343-python-interrupted-write-said-unwritten.md) | an interrupted write committed, and its retry said that nothing was written | mended | [1](../../tests/bugs/clients/python_interrupted_write_said_unwritten.py) |
+| [B344](344-python-on-primary-sort.md) | an `on_primary` block with `SORT` was served by a former primary | mended | [1](../../tests/bugs/clients/python_on_primary_sort_reads_a_backup.py) |
+| [B345](345-python-blocking-commands-never-wait.md) | `blpop` with no time limit gave `None` at once | mended | [1](../../tests/bugs/clients/python_blocking_commands_never_wait.py) |
+| [B346](346-python-fork-never-finds-primary.md) | workers that were forked during an outage never found the primary | mended | [1](../../tests/bugs/clients/python_fork_never_finds_primary.py) |
+| [B347](347-python-feed-trimmed-too-soon.md) | `Changes` raised `Trimmed` while the node with the log was restarting | mended | [1](../../tests/bugs/clients/python_feed_trimmed_too_soon.py) |
+| [B348](348-python-ignores-sentinel-name.md) | the Python package failed with any other `--sentinel-name` | mended | [1](../../tests/bugs/clients/python_ignores_sentinel_name.py) |
+| [B349](349-python-decodes-dump.md) | `dump`, `bitfield` and `register_script` raised | mended | [1](../../tests/bugs/clients/python_decodes_dump.py) |
+| [B350](350-leases-hide-restored-etcd.md) | leases hide a restore of etcd, and acknowledged writes vanish | mended | [1](../../tests/bugs/data_loss/leases_hide_restored_etcd.py) |
+| [B351](351-primary-cut-from-other-zone.md) | a primary that reaches only its own zone keeps its role | mended | [1](../../tests/bugs/failover/primary_cut_from_other_zone.py) |
+| [B352](352-jumping-backup-elected.md) | a backup with a racing clock is elected, and never gives up | mended | [1](../../tests/bugs/failover/jumping_backup_elected_for_ever.py) |
+| [B353](353-second-zone-stops-writes.md) | a second zone's first member stops writes while it catches up | mended | [1](../../tests/bugs/failover/second_zone_stops_writes.py) |
+| [B354](354-stalled-log-reader-hangs-primary.md) | a stalled reader of standard error hung the primary's clients | mended | [1](../../tests/bugs/failover/stalled_log_reader_hangs_primary.py) [2](../../tests/bugs/failover/stuck_worker_passes_checks.py) |
+| [B355](355-flipped-note-stops-cluster.md) | one flipped bit in a backup's `digests.json` put both sound nodes in doubt | mended | [1](../../tests/bugs/storage/flipped_note_stops_cluster.py) |
+| [B356](356-recover-mistyped-cluster.md) | `recover` with a mistyped name stops the healthy cluster | mended | [1](../../tests/bugs/failover/recover_mistyped_cluster.py) |
+| [B357](357-spaced-etcd-list.md) | with spaces in the list of etcd's addresses, only the first is used | mended | [1](../../tests/bugs/failover/spaced_etcd_list_has_no_failover.py) |
+| [B358](358-full-etcd-disowns-backup.md) | while etcd takes no changes, a backup that was briefly silent never counts again | mended | [1](../../tests/bugs/failover/full_etcd_disowns_backup.py) |
+| [B359](359-restored-etcd-with-cut-backup.md) | after a restore of etcd, one backup that is cut off dismisses the primary | mended | [1](../../tests/bugs/failover/restored_etcd_with_cut_backup.py) |
+| [B360](360-recover-blames-new-members.md) | after `recover`, members that never ran count as having lost data | mended | [1](../../tests/bugs/failover/recover_blames_new_members.py) |
+| [B361](361-recover-after-restore-waits.md) | after `recover`, members that were taking their first copy count as having lost data | mended | [1](../../tests/bugs/failover/recover_after_restore_waits.py) |
+| [B362](362-piped-secret-fails-restart.md) | with a secret from a pipe, nodes exit where they should restart | mended | [1](../../tests/bugs/failover/piped_secret_fails_self_restart.py) |
+| [B363](363-removal-of-last-zone.md) | under load, a zone's last member cannot be removed | mended | [1](../../tests/bugs/failover/removal_of_last_zone_times_out.py) |
+| [B364](364-lost-syn-drops-clients.md) | one lost SYN makes HAProxy close every connection to the primary | mended | [1](../../tests/bugs/failover/one_lost_packet_drops_all_clients.py) |
+| [B365](365-bad-log-stretch-stalls-start.md) | a stretch of bad sectors in an old log stalled a start for two minutes a mebibyte | mended | [1](../../tests/bugs/storage/bad_log_stretch_stalls_start.py) |
+| [B366](366-reloaded-haproxy.md) | after a reload, HAProxy leaves waiters on a dead primary | mended | [1](../../tests/bugs/failover/reloaded_haproxy_keeps_dead_primary.py) |
+| [B367](367-missing-run-goes-unnoticed.md) | a deleted run file passed `verify`, and later ended the process | mended | [1](../../tests/bugs/storage/missing_run_goes_unnoticed.py) |
+| [B368](368-short-log-file-ends-primary.md) | a truncated old segment ended the primary | mended | [1](../../tests/bugs/storage/short_log_file_ends_primary.py) |
+| [B369](369-unreadable-file-crash-loop.md) | one small unreadable file stopped the node at every start | mended | [1](../../tests/bugs/storage/unreadable_file_crash_loop.py) |
+| [B370](370-rebuild-runs-out-of-files.md) | with a limit of 1,024 files, a rebuild failed without end | mended | [1](../../tests/bugs/storage/rebuild_runs_out_of_files.py) |
+| [B371](371-stalled-export-blocks-rebuild.md) | a paused export held up its node's rebuild for a minute | mended | [1](../../tests/bugs/storage/stalled_export_blocks_rebuild.py) |
+| [B372](372-starting-container-ignores-sigterm.md) | as process 1, a starting node ignored SIGTERM | mended | [1](../../tests/bugs/operations/starting_container_ignores_sigterm.py) |
+| [B373](373-popped-jobs-keep-disk-full.md) | jobs that are popped under `ONCE` stay on disk | mended | [1](../../tests/bugs/disk_space/popped_jobs_keep_disk_full.py) |
+| [B374](374-many-once-clients-block-flushall.md) | with 120,000 clients of `ONCE`, `FLUSHALL` frees nothing on a full disk | mended | [1](../../tests/bugs/disk_space/many_once_clients_block_flushall.py) |
+| [B375](375-prefixes-escape-budget.md) | `BCAST` prefixes take memory without bound | mended | [1](../../tests/bugs/memory/tracking_prefixes_escape_budget.py) |
+| [B376](376-stalled-subscribers-pass-budget.md) | stalled subscribers take over three times the budget | mended | [1](../../tests/bugs/memory/stalled_subscribers_pass_budget.py) |
+| [B377](377-reset-escapes-stranger-limits.md) | after `RESET` a connection has none of a stranger's limits | mended | [1](../../tests/bugs/memory/reset_escapes_stranger_limits.py) |
+| [B378](378-slow-write-refuses-unrelated-ttl.md) | a slow write outside database 0 has unrelated `SET … EX` refused | mended | [1](../../tests/bugs/requests/slow_write_refuses_unrelated_ttl.py) |
+| [B379](379-waiting-writers-stop-reads.md) | waiting writers take every thread, so `SCAN` and large reads hang | mended | [1](../../tests/bugs/requests/waiting_writers_stop_reads.py) |
+| [B380](380-slow-write-misses-own-write.md) | a pipelined block is refused for data that its connection had just removed | mended | [1](../../tests/bugs/requests/slow_write_misses_own_write.py) |
+| [B381](381-slow-read-among-deadlines-refused.md) | a slow read among short-lived keys is always refused | mended | [1](../../tests/bugs/requests/slow_read_among_deadlines_refused.py) |
+| [B382](382-fast-clock-holds-reads.md) | a backup with a racing clock neither answers nor refuses | mended | [1](../../tests/bugs/requests/fast_clock_holds_reads.py) |
+| [B383](383-wide-workers-starve.md) | workers that wait for the same 4,000 lists almost stop | mended | [1](../../tests/bugs/queues/wide_workers_starve.py) |
+| [B384](384-wide-waiter-stalls-queue.md) | behind a waiter for many keys, `BLPOP` times out on a list that has jobs | mended | [1](../../tests/bugs/queues/wide_waiter_stalls_queue.py) |
+| [B385](385-group-shares-queue-with-pops.md) | a group named `list` is never woken behind a `BLPOP` | mended | [1](../../tests/bugs/queues/waiter_never_woken.py) |
+| [B386](386-similar-strings-stall-script.md) | similar strings collided in Lua, so a script of 0.4 s was refused after 30 | mended | [1](../../tests/bugs/scripting/similar_strings_stall_script.py) |
+| [B387](387-second-lrem-is-quadratic.md) | a second `LREM` on a long list is quadratic | mended | [1](../../tests/bugs/requests/second_lrem_is_quadratic.py) |
+| [B388](388-library-loads-are-quadratic.md) | loading libraries took quadratic time | mended | [1](../../tests/bugs/scripting/library_loads_are_quadratic.py) |
+| [B389](389-zones-warning-ends-early.md) | `status` drops its `Zones:` warning before the third zone can save a write | mended | [1](../../tests/bugs/operations/zones_warning_ends_early.py) |
+| [B390](390-status-silent-about-dead-member.md) | a dead member is no trouble | mended | [1](../../tests/bugs/operations/status_silent_about_dead_member.py) |
+| [B391](391-expiring-authority-gives-no-warning.md) | with two authorities, the one in use expired with no warning | mended | [1](../../tests/bugs/operations/expiring_authority_gives_no_warning.py) |
+| [B392](392-wrong-certificate-taken-after-expiry.md) | after an expiry a certificate for the wrong host was taken, and there was no failover | mended | [1](../../tests/bugs/operations/wrong_certificate_taken_after_expiry.py) |
+| [B393](393-peer-secret-rotation-leaves-blank-line.md) | the manual's rotation left a line that kept the old secret valid | mended | [1](../../tests/bugs/operations/peer_secret_rotation_leaves_blank_line.py) |
+| [B394](394-unknown-log-level-silences-node.md) | `--log warning` turned the whole log off | mended | [1](../../tests/bugs/operations/unknown_log_level_silences_node.py) |
+| [B395](395-nightly-never-prunes-full-disk.md) | once the archives' disk was full, no night pruned or succeeded | mended | [1](../../tests/bugs/archives/nightly_never_prunes_full_disk.py) |
+| [B396](396-resumed-follower-does-not-wait.md) | a follower that started before its cluster exited after 20 s | mended | [1](../../tests/bugs/archives/resumed_follower_does_not_wait.py) |
+| [B397](397-paused-backup-fails.md) | Ctrl-Z and `bg` ended `abreast backup` | mended | [1](../../tests/bugs/archives/paused_backup_fails.py) |
+| [B398](398-killed-restore-refuses-its-draft.md) | a killed restore refused its own draft | mended | [1](../../tests/bugs/archives/killed_restore_refuses_its_draft.py) |
+| [B399](399-up-keeps-cluster-listen.md) | `abreast up` failed if the file had `cluster-listen` | mended | [1](../../tests/bugs/operations/up_keeps_cluster_listen.py) |
+| [B400](400-advertise-without-port.md) | `advertise` without a port sends Sentinel's clients to port 0 | mended | [1](../../tests/bugs/operations/advertise_without_port_gives_port_0.py) |
+| [B401](401-up-keeps-old-peer-ports.md) | `up --port` left the peer ports where they were | mended | [1](../../tests/bugs/operations/up_keeps_old_peer_ports.py) |
+| [B402](402-cut-over-from-cut-off-replica.md) | a cut-over from a replica that has lost its master exits with 0 | mended |  |
+| [B403](403-skipped-group-gives-consumers-away.md) | a group that is left out gives its consumers to the one before | mended |  |
+| [B404](404-accept-loss-forgets-shown-position.md) | `accept-loss --yes` gave up writes that the step before had promised to keep | mended | [1](../../tests/bugs/data_loss/accept_loss_forgets_shown_position.py) |
+| [B405](405-export-gives-abandoned-history.md) | an export from a node that awaited its copy had the history that was given up | mended | [1](../../tests/bugs/migration/export_gives_abandoned_history.py) |
+| [B406](406-recover-takes-founding-members.md) | `recover` took the founding members from the configuration file | mended |  |
+| [B407](407-new-member-cannot-object-to-rollback.md) | members that a rollback had forgotten could not object to it | mended | [1](../../tests/bugs/data_loss/new_member_cannot_object_to_rollback.py) |
+| [B408](408-chosen-history-loses-its-members.md) | `recover` took the members of the history that was being given up | mended | [1](../../tests/bugs/data_loss/chosen_history_loses_its_members.py) |
+| [B409](409-etcd-snapshot-from-before-upgrade.md) | restoring a snapshot of etcd from before the upgrade from 0.2 made every node exit | mended |  |
+| [B410](410-slow-lookup-fails-every-tool.md) | with the first name server down, every tool that was given a name failed | mended | [1](../../tests/bugs/operations/slow_lookup_fails_every_tool.py) |
+| [B411](411-status-waits-for-name-server.md) | `status` waited 10 s for each member while the name server was silent | mended | [1](../../tests/bugs/operations/status_waits_for_name_server.py) |
+| [B412](412-status-fails-on-old-release.md) | `status` could not read the report of a node of 0.2 | mended |  |
+| [B413](413-full-backup-counts-as-healthy.md) | a full backup that took no log counted as able to stand in for a member that was being removed | mended | [1](../../tests/bugs/disk_space/full_backup_counts_as_healthy.py) |
+| [B414](414-restart-uses-up-full-backups-reserve.md) | a short restart of one backup made a full one use up its reserve | mended | [1](../../tests/bugs/disk_space/restart_uses_up_full_backups_reserve.py) |
+| [B415](415-restored-cluster-ignores-zones.md) | a restored cluster acknowledges writes that are in only one zone | mended | [1](../../tests/bugs/data_loss/restored_cluster_ignores_zones.py) |
+| [B416](416-old-release-erases-zones.md) | one start of a 0.2 node erases every zone | mended |  |
+| [B417](417-other-zones-left-behind.md) | the primary keeps pace only with backups in its own zone | mended | [1](../../tests/bugs/failover/other_zones_left_behind.py) |
+| [B418](418-lagging-last-backup.md) | writes stop until the last backup has replayed its whole backlog | mended | [1](../../tests/bugs/failover/stuck_backup_stops_writes_in_rebuild.py) [2](../../tests/bugs/failover/lagging_last_backup_stops_writes.py) |
+| [B419](419-distant-zone-relay-stalls.md) | with no fault, writes stall every 1.6 s when a distant zone is relayed to | mended | [1](../../tests/bugs/failover/distant_zone_relay_stalls_writes.py) |
+| [B420](420-zones-line-counts-useless-zone.md) | `status` has no `Zones:` line while one of three zones is full | mended | [1](../../tests/bugs/operations/zones_line_counts_useless_zone.py) |
+| [B421](421-read-deletes-held-key.md) | a read on the primary deletes an expired key that an import holds | mended |  |
+| [B422](422-info-in-slow-write-stops-all-writes.md) | a plain `INFO` in a slow script holds up every write | mended | [1](../../tests/bugs/requests/info_in_slow_write_stops_all_writes.py) |
+| [B423](423-scan-never-ends-among-swaps.md) | a scan never ends if its database keeps being swapped | mended | [1](../../tests/bugs/transactions/scan_never_ends_among_swaps.py) |
+| [B424](424-scan-never-ends-in-mixed-cluster.md) | a scan that alternates between 0.3.0 and its successor never ends | mended |  |
+| [B425](425-script-time-follows-jump.md) | a script's `TIME` follows a jump of the monotonic clock | mended | [1](../../tests/bugs/clock/script_time_follows_jump.py) |
+| [B426](426-repeated-read-is-not-tracked.md) | a read that `ONCE` repeats is not tracked | mended |  |
+| [B427](427-switchover-drops-sent-replies.md) | a switchover destroys replies that a client is still reading | mended | [1](../../tests/bugs/clients/switchover_drops_sent_replies.py) |
+| [B428](428-job-workers-exit-at-failover.md) | Celery's and RQ's workers exit when the primary is cut off | mended | [1](../../tests/bugs/clients/job_workers_exit_at_failover.py) |
+| [B429](429-feed-stays-on-old-primary.md) | a consumer's connection to the primary is served `CHANGES` by a backup | mended | [1](../../tests/bugs/clients/feed_stays_on_old_primary.py) |
+| [B430](430-feed-stuck-at-cpu-limit.md) | with a low `--max-cpu-ms`, a consumer that has fallen behind is refused for ever | mended | [1](../../tests/bugs/clients/feed_stuck_at_cpu_limit.py) |
+| [B431](431-cluster-client-cannot-publish.md) | redis-py's cluster client cannot publish | mended | [1](../../tests/bugs/clients/cluster_publish_raises.py) |
+| [B432](432-redis-rs-recipe-hangs.md) | the manual's recipe for redis-rs hangs on a frozen node | mended | [1](../../tests/bugs/clients/redis_rs_hangs_on_frozen_node.py) |
+| [B433](433-script-loads-starve-slow-function.md) | other clients' `SCRIPT LOAD`s got a slow function refused on every try | mended | [1](../../tests/bugs/scripting/script_loads_starve_slow_function.py) |
+| [B434](434-one-script-flush-strikes-twice.md) | one `SCRIPT FLUSH` took effect twice | mended | [1](../../tests/bugs/scripting/one_script_flush_strikes_twice.py) |
+| [B435](435-python-blocking-pop-fails-at-switchover.md) | the Python package's waiting pop raised at every switchover | mended | [1](../../tests/bugs/clients/python_blocking_pop_fails_at_switchover.py) |
+| [B436](436-python-blocking-pop-hangs-on-dead-connection.md) | the Python package's `blpop` never returned if only its own connection went silent | mended | [1](../../tests/bugs/clients/python_blocking_pop_hangs_on_dead_connection.py) |
+| [B437](437-python-blocking-pop-needs-spare-connection.md) | with `max_connections`, the Python package's `blpop` failed on a healthy cluster | mended | [1](../../tests/bugs/clients/python_blocking_pop_needs_spare_connection.py) |
+| [B438](438-python-max-delay-leaks.md) | one session's `CLIENT MAX-DELAY` stayed on a shared connection | mended | [1](../../tests/bugs/clients/python_max_delay_leaks.py) |
+| [B439](439-deleted-pool-is-not-rewritten.md) | a node whose pool had been deleted restarted, which destroyed its only copy | mended | [1](../../tests/bugs/storage/deleted_pool_is_not_rewritten.py) |
+| [B440](440-deleted-segment-takes-writes.md) | nodes acknowledged writes into a segment that had been deleted | mended | [1](../../tests/bugs/storage/deleted_segment_takes_writes.py) |
+| [B441](441-follower-of-plain-archive-stays-on-stale-node.md) | a follower that continued a plain archive from a stale node never asked the others | mended | [1](../../tests/bugs/archives/follower_of_plain_archive_stays_on_stale_node.py) |
+| [B442](442-follower-wastes-time-on-dead-member.md) | a follower that worked off a burst kept leaving its healthy node for silent ones | mended | [1](../../tests/bugs/archives/follower_wastes_time_on_dead_member.py) |
+| [B443](443-stopped-follower-never-ends.md) | a stopped follower that was slower than the writes never ended | mended | [1](../../tests/bugs/archives/stopped_follower_never_ends.py) |
+| [B444](444-stuck-backup-leaks-threads.md) | a backup whose disk hung gained a thread and more log every five seconds | mended | [1](../../tests/bugs/memory/stuck_backup_leaks_threads_and_memory.py) |
+| [B445](445-unused-authority-blocks-renewal.md) | an authority that the node does not use blocked the renewal of its certificate | mended | [1](../../tests/bugs/operations/unused_authority_blocks_renewal.py) |
+| [B446](446-expired-leftover-swallows-writes.md) | followed writes land on expired keys that a hold has kept | mended | [1](../../tests/bugs/migration/expired_leftover_swallows_writes.py) |
+| [B447](447-follow-destroys-later-keys.md) | followed commands destroy keys that clients create during the import | mended | [1](../../tests/bugs/migration/follow_destroys_later_keys.py) |
+| [B448](448-cut-over-ignores-clients-writes.md) | a cut-over exits with 0 though the source built on a key that a client had changed | mended | [1](../../tests/bugs/migration/cut_over_ignores_clients_writes.py) |
+| [B449](449-restart-names-keys-without-deadlines.md) | a resumed import names writes to keys that are there | mended | [1](../../tests/bugs/migration/restart_names_keys_without_deadlines.py) |
+| [B450](450-source-flush-forgets-libraries.md) | after the source's `FLUSHALL`, a resumed import keeps deleted libraries | mended | [1](../../tests/bugs/migration/source_flush_forgets_libraries.py) |
+| [B451](451-refuses-released-nodes.md) | the importer refuses nodes of 0.3.0 | mended |  |
+| [B452](452-deleted-scratch-blocks-rebuilds.md) | a node whose empty `scratch/` had been removed could not be rebuilt | mended | [1](../../tests/bugs/storage/deleted_scratch_blocks_rebuilds.py) |
+| [B453](453-rebuild-ends-running-archive.md) | with a low limit on open files, a rebuild ends an archive that its node is sending (open) | **open** | [1](../../tests/bugs/storage/rebuild_ends_running_archive.py) |
+| [B463](463-python-blocking-move-drops-empty-element.md) | the Python package's `blmove` took an empty element for a timeout | mended |  |

@@ -2,6 +2,7 @@
 
 <!-- Written by scripts/index-journal.py. -->
 
+- [A waiter's turn looks at all its keys](a-turn-for-all-keys.md)
 - [Admission control](admission.md)
 - [No append buffers: backups replay into the table](append-buffers.md)
 - [The size of the allocator's arenas](arenas.md)
@@ -17,6 +18,7 @@
 - [Invalidations are queued at the write, and sent at its commit](client-tracking.md)
 - [Large values and long histories](cliffs.md)
 - [The round trip before a write with a time to live](clock-check-round-trip.md)
+- [Writes are left to a backup only once it is close behind](close-backups.md)
 - [The time that keys expire by](cluster-clock.md)
 - [Serving Redis Cluster's clients](cluster-port.md)
 - [Cache misses in background work](cold-caches.md)
@@ -44,6 +46,7 @@
 - [Who is primary](failover.md)
 - [One rule for clients' memory](fair-shares.md)
 - [Fewer bytes on disk](fewer-bytes.md)
+- [A follower knows how far behind it is](follower-knows-how-far-it-is.md)
 - [The fuzzer, and a limit on a request's CPU time](fuzzer.md)
 - [How compaction knows where the garbage is](garbage-estimate.md)
 - [Geo searches use their own cover, and LCS keeps one bit for each cell](geo-and-lcs.md)
@@ -52,9 +55,12 @@
 - [Evicting by learned hit density](hit-density.md)
 - [A hot partition was never merged](hot-partition-starved.md)
 - [Import and export](import-and-export.md)
+- [An import goes on only on proof](import-goes-on-only-on-proof.md)
+- [Nothing holds an invalidation up but its own position](invalidations-in-time.md)
 - [One I/O governor](io-governor.md)
 - [The keyed hash](keyed-hash.md)
 - [Notifications come from an observing view and a table of rules](keyspace-notifications.md)
+- [A leader that does not serve is replaced, whatever the cause](lapsed-leaders.md)
 - [Reads while a lease has lapsed](lapsed-lease.md)
 - [What was simplified for 0.3, and what was left](last-tidying.md)
 - [The load generator](load-generator.md)
@@ -75,6 +81,7 @@
 - [One handover, decided by the state machine](one-handover.md)
 - [One miss path](one-miss-path.md)
 - [The field in January 2027, and where Abreast should go next](one-primary-or-shards.md)
+- [One rule for whatever stores or compares a time](one-rule-for-time.md)
 - [Designing out the open bugs](open-bugs-by-design.md)
 - [Checking histories from outside](outside-check.md)
 - [Packaging](packaging.md)
@@ -98,6 +105,7 @@
 - [Rebuilds that end, and disks that fill](room.md)
 - [Serving connections in rounds](rounds.md)
 - [Scheduling: reserved cores and priorities](scheduling.md)
+- [Scripts and libraries are read as data](scripts-as-data.md)
 - [Lua scripts and functions](scripts.md)
 - [Comparing the whole state, and what to do when it differs](scrub.md)
 - [When to seal, and on which threads](sealing.md)
@@ -119,5 +127,6 @@
 - [Tests that failed now and then](tests-that-raced.md)
 - [Three workers at one claim](three-workers-at-one-claim.md)
 - [The receiver of a copy checks it against the operator's verdict](verdicts.md)
+- [A request is judged by what it does](what-a-request-does.md)
 - [The primary's write path](write-path.md)
 - [Surviving the loss of a zone](zones.md)

@@ -11,9 +11,12 @@
 - [What the outside check saw on earlier builds](earlier-checks.md)
 - [Runs of earlier builds](earlier-runs.md)
 - [Edited tests, run on their bugs](edited-tests-on-their-bugs.md)
+- [The review's leads about failover](failover-leads.md)
 - [The features of 0.3 tested together](features-together.md)
 - [What the first outside tests found](first-user.md)
 - [Outside checks of 0.3.0, at half of the peak load and beyond memory](heavy-load-checks.md)
+- [Imports against real servers, after their redesign](imports-against-real-servers.md)
+- [Leads about transactions, `ONCE` and full disks](leads-of-transactions-and-once.md)
 - [The leads of the review of a240445](leads.md)
 - [The disk that a store of level size takes](level-size.md)
 - [Libraries' own test suites, beside Redis](libraries-own-tests.md)
@@ -36,5 +39,6 @@
 - [What is left in the storage path](storage-path-what-is-left.md)
 - [Two billion objects on the LSM engine](two-billion-objects.md)
 - [Two hours with a fault each minute](two-hours-of-faults.md)
+- [Waiters and subscribers, after their fixes](waiters-and-subscribers-after-their-fixes.md)
 - [Outside checks of zones and queues, and of the rewritten main path](zone-and-queue-checks.md)
 - [Zones on separate machines](zones-on-separate-machines.md)

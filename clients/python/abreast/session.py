@@ -57,7 +57,8 @@ class Session:
         for request, wait in turns(self, args) if may_wait else [(args, None)]:
             block = self.block().execute_command(*request, **options)
             values, position = block._run(on_primary=False, wait=wait)
-            if wait is None or values[0]:
+            # For `XREAD`, redis-py turns nil into an empty list or map.
+            if wait is None or values[0] not in (None, [], {}):
                 break
         return Result(values[0], position)
 

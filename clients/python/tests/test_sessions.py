@@ -95,6 +95,12 @@ class Resp2(unittest.TestCase):
                 self.assertFalse(self.session.execute_command(command).value)
                 self.assertGreater(time.monotonic() - began, 0.45)
 
+    def test_an_empty_element_ends_a_wait(self) -> None:
+        self.session.rpush("jobs", "", "next")
+        turn = ("BLMOVE", "jobs", "taken", "LEFT", "LEFT", 1), 1
+        with patch("abreast.session.turns", return_value=[turn, turn]):
+            self.assertEqual(self.session.blmove("jobs", "taken", 0).value, "")
+
     def test_a_wait_that_loses_its_node_misses_nothing(self) -> None:
         def lose_node(*write: object) -> None:
             self.cluster.session().execute_command(*write)
