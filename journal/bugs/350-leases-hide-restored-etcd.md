@@ -16,7 +16,7 @@ With etcd, the nodes no longer take the lack of a sign for proof. If the whole s
 A member that has seen later metadata then objects, and `recover` brings the cluster back with every write. With no disk lost, a node of the old sync set has seen the later metadata itself.
 
 This also covers [B85](085-unaware-nodes.md)'s case for etcd, but not for a `file://` coordinator, where a copy always shows.
-What is left of a hidden restore takes a disk that is rolled back unnoticed, or a backup that was cut off from everything since the snapshot and never restarted.
+What is left of a hidden restore takes a disk that is rolled back unnoticed, a backup that was cut off from everything since the snapshot and never restarted, or a member that was added since ([B460](460-frozen-node-hides-restored-etcd.md)).
 
 ## Rejected
 

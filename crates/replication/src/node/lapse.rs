@@ -121,6 +121,7 @@ impl Node {
             && is_ready(&own)
             && own.coordinated
             && own.readable >= own.committed
-            && !self.is_clock_jumping()
+            // Steps that are too far apart for a run may still keep a lease from lasting.
+            && !self.has_just_woken()
     }
 }

@@ -173,3 +173,17 @@ fn a_backup_that_comes_and_goes_unseats_no_primary() {
         }
     }
 }
+
+#[test]
+fn the_role_stays_if_every_clock_steps_too_often_for_a_lease_to_last() {
+    for period in [200, 400, 550] {
+        story("---", |world| {
+            world.idle = true;
+            for _ in 0..12_000 / period {
+                inject(world, (0..3).map(StepTimeOfDay));
+                world.run_for(ms(period))?;
+            }
+            expect(world.config().epoch == Epoch(1), "the role has moved")
+        });
+    }
+}

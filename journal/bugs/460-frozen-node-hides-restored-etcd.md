@@ -1,0 +1,27 @@
+# B460: a hidden restore of etcd still loses writes, with a frozen node or a later member
+
+Found by a tester of the fix for [B350](350-leases-hide-restored-etcd.md). 0.3.0 has it too. It is open.
+
+## How it shows
+
+As in B350: the snapshot has the sync set a, b; later writes are on a and c; a loses its disk; c is away; and 400 leases hide the restore. a and b then serve the old data if either of these holds:
+
+- b was frozen since the snapshot, and never restarted;
+- c was added after the snapshot.
+
+## Cause
+
+A node that never restarted is trusted, and is a quorum by itself in a set of two. Only an election among restarted nodes waits for every member. And that knows only the members of the restored value.
+
+## Fix
+
+None was built, for lack of time. By reasoning:
+
+- For the frozen node, the election could also wait for every member if a disk is lost, and each trusted node has been out of touch with etcd since it was last fresh.
+  But then a cluster that is down to two nodes would need `accept-loss` after losing a machine that also ran etcd's leader.
+- Remembering etcd's last Raft term and index would not do. The term is the same after this restore, and the leases take the index past the old one.
+- For the later member, nothing on a, b or in the value shows that it exists. Only a surer sign of the restore itself would help.
+
+## Test
+
+`frozen_node_hides_restored_etcd.py`, plain and with `added`. Both are expected to fail.
