@@ -14,7 +14,7 @@ For some milliseconds a deadline has passed by the clock, and not yet by the log
 
 While an import watches, such a read goes the way of a slow one: it has the log's time moved on, and reads a new snapshot.
 It goes by the catalog, which is in memory. Reading the table of holds was rejected, since that may need the disk, in every cluster.
-So once the watch has ended, as by a client's `FLUSHDB`, a read can delete the key again. So can one that finds no commit possible.
+So once the watch has ended, as by a client's `FUNCTION LOAD`, a read can delete the key again. So can one that finds no commit possible.
 
 **Cost.** Those reads move to another thread, from an import's start until a client's first write after its end. Not measured.
 

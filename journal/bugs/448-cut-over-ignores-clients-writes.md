@@ -12,7 +12,7 @@ A run that was under way never read the list of clients' keys.
 
 ## Fix
 
-A followed command that names a key which a client changed is applied, and named. A flush or swap that ends the list is recorded, and is named if the copy uses that database.
+A followed command that names a key which a client changed is applied, and named. A flush or swap is recorded, during a load too, and is named if the copy uses that database.
 Naming every changed key was rejected. A write that the source never builds on is as if it had come after the cut-over, and the promise check `import_loses_its_source` makes one.
 A client's `FUNCTION FLUSH`, and anything after the list has been given up, are still not named.
 

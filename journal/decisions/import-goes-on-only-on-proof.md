@@ -21,7 +21,7 @@ an address for a cluster, and a count of keys or a live hold for "nothing has ch
 | Refuse after any other write, by the catalog's sole writer | The first design. One health check's `SET` would cost a whole new copy, and a cluster whose own keys are in use could never resume. The promise check `import_and_export` does just that. |
 | Read the change feed from the last block on | It cannot tell the import's records from others', nor a new key from a copied one, and the log may be gone. |
 | Check that the saved blocks' keys still exist | It misses changed values, and does nothing for following. |
-| **List the keys that clients write, in a bounded table** | Chosen. An entry says whether the client created the key. What cannot be listed ends the watch, which means "unknown", and that refuses. |
+| **List the keys that clients write, in a bounded table** | Chosen. An entry says whether the client created the key. What cannot be listed makes its database "unknown", and that refuses if the copy uses it. |
 
 The list is kept only while a hold is in force, so the application's first write after a cut-over ends the watch, and all its cost.
 Imports that run at once share a watch, so that a shard's import can be resumed. One with `--replace` starts a new watch, unless its source is a shard.
@@ -43,7 +43,7 @@ A test of `--replace` showed that passing a command on is not replacing: `MOVE` 
 
 [The checks](../measurements/imports-against-real-servers.md) have what was measured.
 
-- While an import's hold is in force and the list has room, clients' writes also lock the tables of holds and of listed keys, so they run one at a time.
+- While an import's hold is in force, clients' writes also lock the tables of holds and of listed keys, so they run one at a time.
 - The sweeper reads the table of holds once for each shard that it sweeps, and not only once a lap.
 - Each followed block has one more small write. A server's import into a cluster with keys reads its snapshot once more, and stores its names until the load ends.
 - Some runs that 0.3.0 resumed rightly are refused: for one, after a cut-over and a client's write to an unrelated key.

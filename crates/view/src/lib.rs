@@ -116,12 +116,23 @@ pub enum Abort {
     NotSoleWriter,
     /// It is an import's block, and expired keys that it may need have been deleted.
     HoldBroken,
+    /// It is an import's block, and would replace a key.
+    KeyExists,
 }
 
 impl From<OverBudget> for Interrupted {
     fn from(_: OverBudget) -> Self {
         Self::OverBudget
     }
+}
+
+/// The kinds of an import's commands that have to mind others' writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ImportStage {
+    /// A snapshot's keys, which must not replace any.
+    Adding,
+    /// A source's own commands.
+    Following,
 }
 
 /// Which end of a range a scan starts from.
@@ -191,12 +202,12 @@ pub trait View {
         false
     }
 
-    /// Notes that the rest of an import's block is a source's own commands.
-    fn follow_source(&mut self) {}
+    /// Notes what the rest of an import's block is.
+    fn set_import_stage(&mut self, _stage: ImportStage) {}
 
-    /// Whether it [does](Self::follow_source).
-    fn follows_source(&self) -> bool {
-        false
+    /// What has been [noted](Self::set_import_stage), if anything.
+    fn import_stage(&self) -> Option<ImportStage> {
+        None
     }
 
     /// Whether it may lack recent writes. Such a view is checked for them before it commits.

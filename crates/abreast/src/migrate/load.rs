@@ -71,11 +71,15 @@ pub(super) fn load(
     wanted: &Selection,
     to: Destination<'_>,
     lanes: &[Stored],
+    only_adds: bool,
 ) -> anyhow::Result<()> {
     std::thread::scope(|scope| {
         let start = |number: usize| {
             let (sender, parcels) = mpsc::sync_channel(1);
             let mut lane = to.lane(number, lanes[number].mark.clone());
+            if only_adds {
+                lane.only_add();
+            }
             let thread = scope.spawn(move || {
                 parcels.iter().try_for_each(|parcel| lane.send(parcel))?;
                 lane.finish()

@@ -205,14 +205,14 @@ fn a_snapshot_that_is_taken_again_leaves_nothing_of_the_first_unless_it_says_so(
     for (before, between, options) in [
         ("PING", "PING", &[][..]),
         ("SET ours 1", "INCR ours", &["--replace"]),
-        ("SET ours 1", "SWAPDB 8 9", &["--replace"]),
-        ("PING", "SWAPDB 8 9", &["--replace"]),
+        ("SET ours 1", "SWAPDB 0 9;SWAPDB 0 9", &["--replace"]),
+        ("PING", "SWAPDB 0 9;SWAPDB 0 9", &["--replace"]),
     ] {
         write(&mut primary, ["FLUSHALL", before]);
         ["price", "retired"].iter().for_each(|name| load_library(&mut client, name, 1));
         kill(stalled_import_with(&redis.url(), &cluster, options), &cluster);
         let key = primary.ask("KEYS key:*").list()[0].to_string();
-        write(&mut primary, [between]);
+        write(&mut primary, between.split(';'));
         load_library(&mut client, "price", 2);
         write(&mut client, ["FUNCTION DELETE retired", &format!("DEL {key}")]);
         let finished = import(redis.url(), &cluster, options);

@@ -20,6 +20,7 @@ use self::observer::Observer;
 use crate::command::{Command, Handler};
 use crate::events::{MAX_CHANNEL_BYTES, Message, NOTIFIED};
 use crate::failure::{Failure, Outcome};
+use crate::handlers::import::followed::placed_keys;
 use crate::handlers::import::writers::{
     note_unlisted_write, note_written_databases, note_written_key,
 };
@@ -142,6 +143,15 @@ fn note_writes(
         }
     });
     noted?;
+    let here = args.context().database.number();
+    if unnamed.len() == 1
+        && let Some((place, name)) =
+            placed_keys(command, here, args).into_iter().find(|key| key.0 != here)
+        && let Some(database) = Database::new(place.into())
+    {
+        let may_replace = args[3..].iter().any(|word| word.eq_ignore_ascii_case(b"replace"));
+        return note_written_key(view, database, name, !may_replace);
+    }
     if unnamed.is_empty() { Ok(()) } else { note_unlisted_write(view) }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use abreast_budget::Charge;
 use abreast_view::{
     Annotation, Borrower, Catalog, ClockUse, Database, Direction, Expiry, FieldRange, HEADER,
-    HashSecret, HashedKey, Interrupted, Space, SpaceTotals, Totals, View, Visitor,
+    HashSecret, HashedKey, ImportStage, Interrupted, Space, SpaceTotals, Totals, View, Visitor,
 };
 
 use super::EXPIRED;
@@ -88,8 +88,8 @@ impl View for Observer<'_> {
         fn keys(self: &mut Self, cursor: u64, count: usize, keys: &mut Vec<Vec<u8>>) -> Result<u64, Interrupted>;
         fn hold_deadlines(self: &mut Self);
         fn holds_deadlines(self: &Self) -> bool;
-        fn follow_source(self: &mut Self);
-        fn follows_source(self: &Self) -> bool;
+        fn set_import_stage(self: &mut Self, stage: ImportStage);
+        fn import_stage(self: &Self) -> Option<ImportStage>;
         fn spare_space(self: &mut Self, database: Database) -> Result<Option<Space>, Interrupted>;
         fn is_provisional(self: &Self) -> bool;
         fn totals(self: &Self) -> Totals;

@@ -27,6 +27,7 @@ const COMMANDS: &[Command] = &[
 
 #[rustfmt::skip]
 const IMPORT: &[Command] = &[
+    write("import|add", 2, KeySpec::None, import::followed::add, "Has its block end if that would replace a key.").with(IMPORTS),
     write("import|begin", 6, KeySpec::None, import::begin, "Ends its block unless a lane has the given mark.").with(IMPORTS),
     write("import|claim", -3, KeySpec::Whole, import::writers::claim, "Has the cluster note what others write from here on.").with(IMPORTS),
     write("import|consumer", -6, KeySpec::Range { first: 2, last: 2, step: 1 }, streams::import::consumer, "Gives a stream's consumer its time and its pending entries.").with(IMPORTS),

@@ -76,7 +76,7 @@ impl<'a> Destination<'a> {
 
     /// Goes on with a lane whose mark is `saved_mark`.
     pub(crate) fn lane(self, number: usize, saved_mark: String) -> Lane<'a> {
-        let (blocks, sent, faulty_blocks, is_in_doubt, needs_hold) = Default::default();
+        let (blocks, sent, faulty_blocks, is_in_doubt, opening) = Default::default();
         let window = Window {
             to: self,
             number,
@@ -85,7 +85,7 @@ impl<'a> Destination<'a> {
             sent,
             faulty_blocks,
             is_in_doubt,
-            needs_hold,
+            opening,
         };
         Lane { primary: self.cluster.primary(), window }
     }
@@ -112,7 +112,14 @@ impl Lane<'_> {
     /// From now on each block renews the import's hold, and is refused if that is broken.
     pub(crate) fn rely_on_hold(&mut self) {
         assert!(self.window.blocks.is_empty());
-        self.window.needs_hold = true;
+        let (import, ms) = (self.window.to.import, HOLD.as_millis().to_string());
+        self.window.opening.push(&["IMPORT", "RENEW", import, &ms].map(str::as_bytes));
+    }
+
+    /// From now on each block of a load is refused if it would replace a key.
+    pub(crate) fn only_add(&mut self) {
+        assert!(self.window.blocks.is_empty());
+        self.window.opening.push(&[b"IMPORT", b"ADD"]);
     }
 
     /// Waits until every block is saved.
@@ -143,7 +150,8 @@ struct Window<'a> {
     faulty_blocks: u64,
     /// Whether the last attempt failed, so that any of the blocks may have been saved.
     is_in_doubt: bool,
-    needs_hold: bool,
+    /// The commands that come before those of each block.
+    opening: Block,
 }
 
 impl Window<'_> {
@@ -174,7 +182,6 @@ impl Window<'_> {
     fn unsent(&self) -> Vec<u8> {
         let (import, lane, mut out) =
             (self.to.import.as_bytes(), self.number.to_string(), Vec::new());
-        let hold_ms = HOLD.as_millis().to_string();
         let marks = std::iter::once(&self.saved_mark).chain(self.blocks.iter().map(|it| &it.mark));
         for (block, before) in self.blocks.iter().zip(marks).skip(self.sent) {
             let database = block.database.to_string().into_bytes();
@@ -185,9 +192,7 @@ impl Window<'_> {
                 &[b"IMPORT", b"BEGIN", import, lane.as_bytes(), before.as_bytes(), &database],
                 0,
             );
-            if self.needs_hold {
-                encode(&mut out, &[b"IMPORT", b"RENEW", import, hold_ms.as_bytes()], 0);
-            }
+            out.extend_from_slice(&self.opening.commands);
             out.extend_from_slice(&block.commands);
             encode(
                 &mut out,
@@ -203,7 +208,7 @@ impl Window<'_> {
     fn receive(&mut self, node: &mut Connection) -> anyhow::Result<()> {
         let block = &mut self.blocks[0];
         let mut reply = Value::Nil;
-        for _ in 0..=block.count + FRAMING_COMMANDS + usize::from(self.needs_hold) {
+        for _ in 0..=block.count + FRAMING_COMMANDS + self.opening.count {
             reply = node.recv_response()?;
             if let Value::ServerError(error) = reply {
                 let error = anyhow::Error::from(redis::RedisError::from(error));
@@ -225,10 +230,8 @@ impl Window<'_> {
         let Value::Array(replies) = reply else { bail!("EXEC was answered with {reply:?}") };
         if replies.iter().any(|reply| matches!(reply, Value::ServerError(_))) {
             self.faulty_blocks += 1;
-            for (command, reply) in block
-                .describe()
-                .into_iter()
-                .zip(replies.into_iter().skip(1 + usize::from(self.needs_hold)))
+            for (command, reply) in
+                block.describe().into_iter().zip(replies.into_iter().skip(1 + self.opening.count))
             {
                 if let Value::ServerError(error) = reply {
                     self.to.omissions.add(command, explain(error.into()));

@@ -60,7 +60,7 @@ pub(crate) enum Writers {
     Alone,
     /// Perhaps other imports, and clients to just these keys.
     Listed(Vec<WrittenKey>),
-    /// That was given up. It has a bit for each database whose flush or swap was the reason.
+    /// That was given up. It has a bit for each database of the copy that was flushed or swapped.
     Unknown { databases: u16 },
     /// The primary runs release 0.3, which keeps no list and no notes.
     Unrecorded,
@@ -176,8 +176,9 @@ impl Records<'_> {
         })
     }
 
-    pub(crate) fn writers(&mut self) -> anyhow::Result<Writers> {
-        let (word, keys, databases): (String, Vec<redis::Value>, u16) =
+    /// Only the databases whose bits are in `used` count.
+    pub(crate) fn writers(&mut self, used: u16) -> anyhow::Result<Writers> {
+        let (word, keys, full, flushed): (String, Vec<redis::Value>, u16, u16) =
             self.ask("WRITERS", None::<u8>)?;
         let keys = keys.into_iter().map(|key| {
             let (database, name, is_new) = redis::from_owned_redis_value(key)?;
@@ -186,8 +187,10 @@ impl Records<'_> {
         Ok(match word.as_str() {
             "sole" => Writers::Sole,
             "alone" => Writers::Alone,
-            "listed" => Writers::Listed(keys.collect::<Result<_, _>>()?),
-            "unknown" => Writers::Unknown { databases },
+            "listed" if (full | flushed) & used == 0 => {
+                Writers::Listed(keys.collect::<Result<_, _>>()?)
+            }
+            "listed" | "unknown" => Writers::Unknown { databases: flushed & used },
             "" => Writers::Unrecorded,
             _ => bail!("IMPORT WRITERS was answered with {word:?}"),
         })

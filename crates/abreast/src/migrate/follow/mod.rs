@@ -43,10 +43,17 @@ pub(super) struct Following {
     /// Whether nothing has been left behind.
     pub(super) is_whole: bool,
     /// A bit for each database that the import has written.
-    #[serde(default)]
+    #[serde(default = "all_databases")]
     pub(super) databases: u16,
+    /// Whether the run ended in good order.
+    #[serde(default)]
+    pub(super) has_cut_over: bool,
     /// The cluster may have deleted an expired key that the source's commands used before this offset.
     pub(super) doubtful_until: u64,
+}
+
+pub(super) fn all_databases() -> u16 {
+    u16::MAX
 }
 
 impl Following {

@@ -10,6 +10,7 @@ use super::{Import, Snapshot};
 use crate::migrate::cluster::block::Block;
 use crate::migrate::cluster::lane::{Lane, Stored};
 use crate::migrate::cluster::records::{KeyName, List, Writers};
+use crate::migrate::follow::{Following, all_databases};
 use crate::migrate::load;
 use crate::migrate::report::{key_in, quoted};
 use crate::migrate::survey::{self, library_names};
@@ -32,6 +33,9 @@ struct Loading {
     /// Whether the cluster may have something that is [`LEFT_OVER`].
     #[serde(default)]
     has_leftovers: bool,
+    /// A bit for each database that it writes.
+    #[serde(default = "all_databases")]
+    databases: u16,
 }
 
 /// Which keys a load may have written.
@@ -42,9 +46,20 @@ enum Reach {
     Some,
     #[default]
     All,
+    /// The same, and the load was whole. The cluster may be in use, so nothing is deleted unasked.
+    Followed,
 }
 
 impl Loading {
+    /// Reads lane 0's mark. A run that followed, and never cut over, is unfinished too.
+    fn of_unfinished_run(mark: &str) -> Option<Self> {
+        let Ok(Following { run, databases, has_cut_over, .. }) = serde_json::from_str(mark) else {
+            return serde_json::from_str(mark).ok();
+        };
+        let (reach, (snapshot, now_ms, has_leftovers)) = (Reach::Followed, Default::default());
+        (!has_cut_over).then_some(Self { run, snapshot, now_ms, reach, has_leftovers, databases })
+    }
+
     /// Saves `block`, with this as the mark.
     fn save(&mut self, lane: &mut Lane<'_>, block: Block) -> anyhow::Result<()> {
         self.run = rand::random();
@@ -55,14 +70,15 @@ impl Loading {
 impl Import<'_> {
     /// Makes the cluster ready for a load, takes a hold, and returns the marks to load from.
     pub(super) fn begin(&self, snapshot: &mut Snapshot) -> anyhow::Result<Vec<Stored>> {
-        let (lanes, writers) = (self.to.read_lanes()?, self.to.records().writers()?);
+        let lanes = self.to.read_lanes()?;
+        let earlier = Loading::of_unfinished_run(&lanes[0].mark).filter(|_| !self.args.flush);
+        let used = snapshot.survey.databases | earlier.as_ref().map_or(0, |it| it.databases);
+        let writers = self.to.records().writers(used)?;
         ensure!(
             !self.args.follow || !matches!(writers, Writers::Unrecorded),
             "the primary's release cannot show that a followed copy is whole: upgrade it, or use its own program"
         );
         let lane = &mut self.to.lane(0, lanes[0].mark.clone());
-        let earlier = serde_json::from_str::<Loading>(&lanes[0].mark).ok();
-        let earlier = earlier.filter(|_| !self.args.flush);
         if earlier.as_ref().is_some_and(|it| it.has_leftovers) {
             self.to.omissions.add("some deletions", "an earlier run named them");
         }
@@ -124,15 +140,21 @@ impl Import<'_> {
         self.to.push_hold(&mut block);
         self.set_load_marks(&mut block, "");
         let (identity, now_ms) = (self.identity(snapshot), snapshot.wanted.now_ms);
-        let mut loading =
-            Loading { run: 0, snapshot: identity, now_ms, reach: Reach::Nothing, has_leftovers };
+        let mut loading = Loading {
+            run: 0,
+            snapshot: identity,
+            now_ms,
+            reach: Reach::Nothing,
+            has_leftovers,
+            databases: snapshot.survey.databases,
+        };
         loading.save(lane, block)?;
 
         records.set_libraries(&libraries)?;
         [List::Own, List::Replaced, List::Loaded]
             .into_iter()
             .try_for_each(|list| records.delete_list(list))?;
-        loading.reach = if let Writers::Sole | Writers::Unrecorded = records.writers()? {
+        loading.reach = if let Writers::Sole | Writers::Unrecorded = records.writers(0)? {
             Reach::All
         } else {
             Reach::Some
@@ -169,7 +191,9 @@ impl Import<'_> {
             block.push(&[b"FLUSHALL"]);
             block.push(&[b"FUNCTION", b"FLUSH"]);
             kept.clear();
-        } else if earlier.is_some() && matches!(writers, Writers::Sole) {
+        } else if earlier.as_ref().is_some_and(|it| it.reach != Reach::Followed)
+            && matches!(writers, Writers::Sole)
+        {
             let keys = primary.count_keys()?;
             println!("Deleting the {keys} keys of an unfinished run, and starting again.");
             block.push(&[b"IMPORT", b"GUARD", self.to.import.as_bytes()]);
@@ -184,7 +208,7 @@ impl Import<'_> {
         }
         if let Some(earlier) = &mut earlier {
             for name in &self.to.records().libraries()? & &kept {
-                if writers.keys().is_some() {
+                if writers.keys().is_some() && earlier.reach != Reach::Followed {
                     block.push(&[b"FUNCTION", b"DELETE", &name]);
                     kept.remove(&name);
                 } else if !theirs.contains(&name) {
@@ -211,7 +235,7 @@ impl Import<'_> {
             |key: &KeyName| written.as_ref().is_some_and(|keys| !keys.contains(key.0, &key.1));
         match earlier.reach {
             Reach::Nothing => Ok(()),
-            Reach::All => primary.each_key(false, &mut |database, name| {
+            Reach::All | Reach::Followed => primary.each_key(false, &mut |database, name| {
                 let is_clients = written.as_ref().is_some_and(|keys| keys.contains(database, name));
                 if !current.contains(database, name) && !is_clients {
                     self.name_leftover(earlier, &key_in(database.into(), name));

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anstream::println;
 use anyhow::{Context, anyhow, bail, ensure};
 
-use self::resume::Start;
+use self::resume::{Start, forget_flush, remember_flush};
 use super::cluster::Cluster;
 use super::cluster::block::Block;
 use super::cluster::lane::{Destination, Lane, Stored};
@@ -74,7 +74,15 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     match source {
         Source::File(..) if args.follow => bail!("--follow needs a server, not a file"),
         Source::File(path, file) => {
-            let snapshot = Snapshot::check(file, args, cluster, omissions)
+            // It has its real name only once it has been read.
+            let import = &format!("file of {} bytes", file.metadata()?.len());
+            let unread = Destination { cluster, import, omissions };
+            remember_flush(unread, args.flush)?;
+            let snapshot = Snapshot::check(file, args, cluster, omissions);
+            if snapshot.is_err() && args.flush {
+                forget_flush(unread)?;
+            }
+            let snapshot = snapshot
                 .with_context(|| format!("nothing was imported from {}", path.display()))?;
             let import = &format!("file {:016x}{only}", snapshot.survey.checksum);
             let to = Destination { cluster, import, omissions };
@@ -85,7 +93,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
             let is_shard = server.may_have_other_shards().context("cannot use the source")?;
             let to = Destination { cluster, import, omissions };
             let import = Import { args, to, is_server: true, is_shard };
-            import.remember_flush()?;
+            remember_flush(to, args.flush)?;
             if is_shard {
                 omissions.add(
                     "the keys of the other shards",
@@ -180,7 +188,9 @@ impl<'a> Import<'a> {
             };
             let state =
                 follow::follow((server, &backlog), (&mut lane, state), (self.to, own), &STOP)?;
-            self.name_flushed(&self.to.records().writers()?, state.databases);
+            self.name_flushed(&self.to.records().writers(state.databases)?);
+            let state = Following { has_cut_over: true, ..state };
+            lane.save(Block { mark: state.encode(), ..Block::default() })?;
             self.to.report_unseen_failures(lane.finish()?).and(Ok(state.offset.bytes))
         })?;
         self.to.records().renew_hold(Duration::ZERO)?;
@@ -235,6 +245,7 @@ impl<'a> Import<'a> {
             database: snapshot.survey.stream_database,
             is_whole: self.to.omissions.is_empty(),
             databases: snapshot.survey.databases,
+            has_cut_over: false,
             doubtful_until: 0,
         };
         let lane = self.end_load(&lanes, Block { mark: state.encode(), ..Block::default() })?;
@@ -252,9 +263,11 @@ impl<'a> Import<'a> {
         let Snapshot { file, survey, wanted, began } = snapshot;
         let mut primary = self.to.cluster.primary();
         primary.add_libraries(&survey.libraries, self.args.replace, self.to.omissions)?;
-        load::load(file, wanted, self.to, lanes)?;
-        let writers = self.to.records().writers()?;
-        self.name_flushed(&writers, survey.databases);
+        let only_adds =
+            !self.args.replace && !matches!(self.to.records().writers(0)?, Writers::Unrecorded);
+        load::load(file, wanted, self.to, lanes, only_adds)?;
+        let writers = self.to.records().writers(survey.databases)?;
+        self.name_flushed(&writers);
         for (database, name) in snapshot.written_keys(&writers)? {
             self.to
                 .omissions
@@ -266,10 +279,10 @@ impl<'a> Import<'a> {
         Ok(())
     }
 
-    /// Names the databases that a client has flushed or swapped, of those whose bits are in `used`.
-    fn name_flushed(&self, writers: &Writers, used: u16) {
+    /// Names the databases that a client has flushed or swapped.
+    fn name_flushed(&self, writers: &Writers) {
         let Writers::Unknown { databases } = writers else { return };
-        for number in (0..u16::BITS).filter(|number| databases & used & 1 << number != 0) {
+        for number in (0..u16::BITS).filter(|number| databases & 1 << number != 0) {
             self.to
                 .omissions
                 .add(format!("database {number}"), "a client has flushed or swapped it");

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 
 use super::Import;
 use crate::migrate::cluster::block::Block;
-use crate::migrate::cluster::lane::Lane;
+use crate::migrate::cluster::lane::{Destination, Lane};
 use crate::migrate::cluster::records::HOLD;
 use crate::migrate::follow::Following;
 use crate::migrate::follow::own::Own;
@@ -28,38 +28,22 @@ pub(super) struct Start<'a> {
 }
 
 impl<'a> Import<'a> {
-    /// Makes sure that a `--flush` is not forgotten if its run ends while it waits for the snapshot.
-    pub(super) fn remember_flush(&self) -> anyhow::Result<()> {
-        let (import, mut records) = (self.to.import, self.to.records());
-        if self.args.flush {
-            let primary = &mut self.to.cluster.primary();
-            let has_data = primary.count_keys()? > 0 || !primary.libraries()?.is_empty();
-            return records.set_note(FLUSH_DUE, if has_data { b"due" } else { b"" });
-        }
-        ensure!(
-            records.note(FLUSH_DUE)?.is_empty(),
-            "nothing was written, since the last run had --flush, and ended before it had emptied the \
-            cluster. Give --flush again or, to keep the cluster's data, first send its primary \
-            IMPORT SETNOTE {import:?} {FLUSH_DUE} \"\""
-        );
-        Ok(())
-    }
-
     /// If an earlier run was following this source, shuts it out and returns how far it came.
     pub(super) fn take_over(&self) -> anyhow::Result<Option<Start<'a>>> {
         let read_mark = || {
             let mark = self.to.read_lanes()?.swap_remove(0).mark;
             anyhow::Ok(serde_json::from_str::<Following>(&mark).ok().zip(Some(mark)))
         };
-        if read_mark()?.is_none() {
-            return Ok(None);
-        }
+        let Some((earlier, _)) = read_mark()? else { return Ok(None) };
         let mut own = Own::read(self.to, self.args.replace)?;
-        own.admit(&self.to.records().writers()?).with_context(|| self.cannot_resume())?;
+        own.admit(&self.to.records().writers(earlier.databases)?)
+            .with_context(|| self.cannot_resume())?;
         let began = Instant::now();
         while let Some((earlier, mark)) = read_mark()? {
-            let (mut state, mut block) =
-                (Following { run: rand::random(), ..earlier }, Block::default());
+            let (mut state, mut block) = (
+                Following { run: rand::random(), has_cut_over: false, ..earlier },
+                Block::default(),
+            );
             if !self.to.records().renew_hold(HOLD)? {
                 // The new hold and the doubt are one record.
                 self.to.push_hold(&mut block);
@@ -84,4 +68,25 @@ impl<'a> Import<'a> {
             self.to.import
         )
     }
+}
+
+/// Makes sure that a `--flush` is not forgotten if its run ends before it has a sound snapshot.
+pub(super) fn remember_flush(to: Destination<'_>, flushes: bool) -> anyhow::Result<()> {
+    let (import, mut records) = (to.import, to.records());
+    if flushes {
+        let primary = &mut to.cluster.primary();
+        let has_data = primary.count_keys()? > 0 || !primary.libraries()?.is_empty();
+        return records.set_note(FLUSH_DUE, if has_data { b"due" } else { b"" });
+    }
+    ensure!(
+        records.note(FLUSH_DUE)?.is_empty(),
+        "nothing was written, since the last run had --flush, and ended before it had emptied the \
+            cluster. Give --flush again or, to keep the cluster's data, first send its primary \
+            IMPORT SETNOTE {import:?} {FLUSH_DUE} \"\""
+    );
+    Ok(())
+}
+
+pub(super) fn forget_flush(to: Destination<'_>) -> anyhow::Result<()> {
+    to.records().set_note(FLUSH_DUE, b"")
 }

@@ -4,10 +4,10 @@
 //! that names a key on [the list](super::writers) fails, and the importer names it.
 
 use abreast_resp::{Reply, parse_integer};
-use abreast_view::{ByName, View};
+use abreast_view::{Abort, ByName, ImportStage, Interrupted, View};
 
 use super::WRITTEN_KEYS;
-use super::writers::{MAX_LISTED_NAME_BYTES, has_list, list_field};
+use super::writers::{MAX_LISTED_NAME_BYTES, have_others_written, list_field};
 use crate::args::keyword;
 use crate::command::Command;
 use crate::failure::{Outcome, error};
@@ -31,15 +31,19 @@ pub fn placed_keys<'a>(command: &Command, database: u8, args: &Args<'a>) -> Vec<
 }
 
 /// Calls `run` for any command, unless it is a followed source's and names a key that a client has created.
-/// If it names one that a client has changed, it fails afterwards.
+/// If it names one that a client has changed, it fails afterwards. A load's command that would replace a
+/// key ends its block.
 pub(crate) fn minding_clients(
     command: &Command,
     view: &mut dyn View,
     args: &Args,
     run: impl FnOnce(&mut dyn View) -> Outcome,
 ) -> Outcome {
-    if !view.follows_source() || !has_list(view)? {
+    if view.import_stage().is_none() || !have_others_written(view)? {
         return run(view);
+    }
+    if view.import_stage() == Some(ImportStage::Adding) {
+        return ensure_new(command, view, args).and_then(|()| run(view));
     }
     let (database, mut was_changed) = (args.context().database.number(), false);
     view.declare_name(&WRITTEN_KEYS)?;
@@ -61,6 +65,26 @@ pub(crate) fn minding_clients(
     }
     run(view)?;
     if was_changed { Err(error("ERR a client has changed one of its keys here")) } else { Ok(()) }
+}
+
+/// A load starts each key with one of these commands, and uses them for nothing else.
+fn ensure_new(command: &Command, view: &mut dyn View, args: &Args) -> Outcome {
+    if matches!(&keyword(args[0])[..], b"set" | b"mset" | b"del") {
+        for (_, name) in placed_keys(command, args.context().database.number(), args) {
+            let head = Head::load(view, Key::new(name, args.context()))?;
+            if head.kind().is_some() && head.deadline().is_none_or(|ms| ms > view.now_ms()) {
+                return Err(Interrupted::Aborted(Abort::KeyExists).into());
+            }
+        }
+    }
+    Ok(())
+}
+
+/// `IMPORT ADD` comes before a load's commands, unless those may replace keys.
+pub(crate) fn add(view: &mut dyn View, _: &Args, reply: &mut Reply) -> Outcome {
+    view.set_import_stage(ImportStage::Adding);
+    reply.ok();
+    Ok(())
 }
 
 fn exists(view: &mut dyn View, key: Key<'_>) -> Outcome<bool> {

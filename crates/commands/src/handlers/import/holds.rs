@@ -11,7 +11,7 @@ use std::ops::Bound::Unbounded;
 use std::ops::ControlFlow;
 
 use abreast_resp::Reply;
-use abreast_view::{Abort, ByName, Direction, IMPORT_HOLDS, Interrupted, View};
+use abreast_view::{Abort, ByName, Direction, IMPORT_HOLDS, ImportStage, Interrupted, View};
 
 use super::check_sizes;
 use crate::args::at_least;
@@ -107,7 +107,7 @@ pub(crate) fn renew(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
         return Err(Interrupted::Aborted(Abort::HoldBroken).into());
     };
     put(view, args[2], duration_ms);
-    view.follow_source();
+    view.set_import_stage(ImportStage::Following);
     reply.ok();
     Ok(())
 }

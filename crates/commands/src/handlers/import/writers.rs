@@ -1,8 +1,8 @@
 //! Who else has written since an import *claimed* the cluster.
 //!
 //! A claim starts a *watch*, which lies in the catalog, so every write sees it at no cost. While an import's
-//! hold is in force, the keys that clients write are listed. A write that cannot be listed ends the watch:
-//! one to a whole database or a library, one too many, or any while no hold is in force, as after a cut-over.
+//! hold is in force, the keys that clients write are listed. A database's list is given up when it is full, or at
+//! a flush or a swap. A change of a library ends the watch, and so does any write while no hold is in force.
 //!
 //! So an import can learn exactly what others have written, or else that this is unknown. It may flush the
 //! cluster only as the *sole writer*: it claimed an empty cluster, and nobody else has written since.
@@ -10,7 +10,6 @@
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::ControlFlow;
 
-use abreast_log::varint;
 use abreast_resp::{Aggregate, Reply};
 use abreast_view::{Abort, ByName, Database, Direction, Interrupted, View};
 
@@ -20,10 +19,11 @@ use crate::failure::{Outcome, SYNTAX};
 use crate::handlers::answer;
 use crate::request::Args;
 
-/// The list's fields are a database's number and a key's name. This one comes after them, and has its size.
+/// The list's fields are a database's number and a key's name. After them, this and a database's number has
+/// the size of its names, or else one of the next two.
 const LIST_SIZE: &[u8] = &[u8::MAX];
-/// This one has a bit for each database whose flush or swap ended the watch.
-const DATABASES: &[u8] = &[u8::MAX, 0];
+const FULL: u64 = u64::MAX - 1;
+const FLUSHED: u64 = u64::MAX;
 const MAX_LIST_BYTES: u64 = 1 << 20;
 pub(super) const MAX_LISTED_NAME_BYTES: usize = 512;
 
@@ -82,20 +82,39 @@ fn claim_field(tag: u32) -> [u8; 4] {
     (tag | 1).to_le_bytes()
 }
 
-/// Notes that an ordinary client has flushed or swapped these databases, and ends the watch.
+fn list_size(view: &mut dyn View, database: Database) -> Result<u64, Interrupted> {
+    let mut stored = Vec::new();
+    view.get(&WRITTEN_KEYS, &[LIST_SIZE[0], database.number()], &mut stored)?;
+    Ok(stored.try_into().map_or(0, u64::from_le_bytes))
+}
+
+fn set_list_size(view: &mut dyn View, database: Database, size: u64) {
+    view.put(&WRITTEN_KEYS, &[LIST_SIZE[0], database.number()], &size.to_le_bytes());
+}
+
+/// Notes that an ordinary client has written, and says whether that is to be listed.
+fn note_client(view: &mut dyn View) -> Result<bool, Interrupted> {
+    let (Some(watch), now_ms) = (Watch::read(view)?, view.now_ms()) else { return Ok(false) };
+    if ImportHolds::at(view, now_ms)? != ImportHolds::InForce {
+        return note_unlisted_write(view).and(Ok(false));
+    }
+    view.declare_name(&WRITTEN_KEYS)?;
+    watch.share(view).and(Ok(true))
+}
+
+/// Notes that an ordinary client has flushed or swapped these databases.
 pub(crate) fn note_written_databases(
     view: &mut dyn View,
     databases: impl Iterator<Item = Database>,
 ) -> Result<(), Interrupted> {
-    let bits = databases.fold(0_u16, |bits, database| bits | 1 << database.number());
-    view.declare_name(&WRITTEN_KEYS)?;
-    view.put(&WRITTEN_KEYS, DATABASES, &bits.to_le_bytes());
-    note_unlisted_write(view)
+    if note_client(view)? {
+        databases.for_each(|database| set_list_size(view, database, FLUSHED));
+    }
+    Ok(())
 }
 
-/// Whether clients may have written any key that is on the list.
-pub(super) fn has_list(view: &mut dyn View) -> Result<bool, Interrupted> {
-    Ok(Watch::read(view)?.is_some_and(|watch| watch.writer == SEVERAL))
+pub(super) fn have_others_written(view: &mut dyn View) -> Result<bool, Interrupted> {
+    Ok(Watch::read(view)?.is_none_or(|watch| watch.writer == SEVERAL))
 }
 
 /// A key's field in the list.
@@ -115,25 +134,22 @@ pub(crate) fn note_written_key(
     name: &[u8],
     is_new: bool,
 ) -> Result<(), Interrupted> {
-    let (Some(watch), now_ms) = (Watch::read(view)?, view.now_ms()) else { return Ok(()) };
-    if name.len() > MAX_LISTED_NAME_BYTES || ImportHolds::at(view, now_ms)? != ImportHolds::InForce
-    {
-        return note_unlisted_write(view);
+    if !note_client(view)? {
+        return Ok(());
     }
-    let (field, mut stored) = (list_field(database.number(), name), Vec::new());
-    view.declare_name(&WRITTEN_KEYS)?;
-    if !view.get(&WRITTEN_KEYS, &field, &mut Vec::new())? {
-        view.get(&WRITTEN_KEYS, LIST_SIZE, &mut stored)?;
-        let size = varint::take(&mut &stored[..]).unwrap_or(0) + field.len() as u64;
-        if size > MAX_LIST_BYTES {
-            return note_unlisted_write(view);
+    let (size, field) = (list_size(view, database)?, list_field(database.number(), name));
+    let is_short = name.len() <= MAX_LISTED_NAME_BYTES;
+    if size >= FULL || (is_short && view.get(&WRITTEN_KEYS, &field, &mut Vec::new())?) {
+        return Ok(());
+    }
+    match size + field.len() as u64 {
+        size @ ..=MAX_LIST_BYTES if is_short => {
+            set_list_size(view, database, size);
+            view.put(&WRITTEN_KEYS, &field, &[is_new.into()]);
         }
-        stored.clear();
-        varint::put(&mut stored, size);
-        view.put(&WRITTEN_KEYS, LIST_SIZE, &stored);
-        view.put(&WRITTEN_KEYS, &field, &[is_new.into()]);
+        _ => set_list_size(view, database, FULL),
     }
-    watch.share(view)
+    Ok(())
 }
 
 /// Notes a block of the named import.
@@ -180,16 +196,21 @@ pub(crate) fn guard(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
 }
 
 /// `IMPORT WRITERS name` answers with `sole`, `alone`, `listed` or `unknown`, and the list. That has each
-/// key's database and name, and whether a client created it. Last come the bits of [`DATABASES`].
+/// key's database and name, and whether a client created it. Last come a bit for each database whose list is
+/// full, and one for each that was flushed or swapped.
 pub(crate) fn writers(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     check_sizes(args)?;
     let (tags, mut claimed) = (Tags::of(args), Vec::new());
     view.declare_name(&NOTES)?;
     view.declare_name(&WRITTEN_KEYS)?;
     view.get(&NOTES, &claim_field(tags.sole), &mut claimed)?;
-    let mut databases = Vec::new();
-    view.get(&WRITTEN_KEYS, DATABASES, &mut databases)?;
-    reply.array(3);
+    let (mut full, mut flushed) = (0, 0);
+    for database in Database::all() {
+        let size = list_size(view, database)?;
+        full |= i64::from(size == FULL) << database.number();
+        flushed |= i64::from(size == FLUSHED) << database.number();
+    }
+    reply.array(4);
     reply.bulk(match Watch::read(view)? {
         Some(watch) if watch.writer == tags.sole => "sole",
         Some(watch) if watch.writer == tags.alone => "alone",
@@ -207,6 +228,7 @@ pub(crate) fn writers(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Ou
         ControlFlow::Continue(())
     })?;
     reply.end(array, count);
-    reply.integer(databases.try_into().map_or(0, u16::from_le_bytes).into());
+    reply.integer(full);
+    reply.integer(flushed);
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use abreast_log::{MAX_RECORD_BYTES, Position, Totals};
 use abreast_view::{
     Annotation, Borrower, ByName, Catalog, ClockUse, Database, Direction, Expiry, FieldRange,
-    HEADER, HashSecret, HashedKey, Interrupted, Space, SpaceTotals, View, Visitor,
+    HEADER, HashSecret, HashedKey, ImportStage, Interrupted, Space, SpaceTotals, View, Visitor,
 };
 
 use super::Transaction;
@@ -138,12 +138,12 @@ impl View for Transaction<'_> {
         self.holds_deadlines = true;
     }
 
-    fn follow_source(&mut self) {
-        self.follows_source = true;
+    fn set_import_stage(&mut self, stage: ImportStage) {
+        self.import_stage = Some(stage);
     }
 
-    fn follows_source(&self) -> bool {
-        self.follows_source
+    fn import_stage(&self) -> Option<ImportStage> {
+        self.import_stage
     }
 
     fn holds_deadlines(&self) -> bool {
