@@ -12,7 +12,7 @@ An equal number of keys was taken to show that none had expired.
 
 ## Fix
 
-The count is gone. A lapsed hold stays in its table until the sweeper is about to delete a key, so its presence is the proof.
+An equal count is no proof by itself. A lapsed hold stays in its table until the sweeper is about to delete a key, so its presence is the proof.
 
 **Cost.** See [the redesign](../decisions/import-goes-on-only-on-proof.md).
 

@@ -29,7 +29,7 @@ Imports that run at once share a watch, so that a shard's import can be resumed.
 ## Expired keys
 
 We first kept the count of keys at a clean stop, and added "and nobody else wrote". That gave no proof after a kill and ten minutes, even for data with no deadlines.
-Letting the sweeper say so is exact, and removed the count. Each followed block renews the hold and is refused if it is broken, so an importer that was paused applies nothing unchecked.
+Letting the sweeper say so is exact. The count is left only for [primaries of 0.3.0](../bugs/464-old-primary-sweeps-under-hold.md). Each followed block renews the hold and is refused if it is broken, so an importer that was paused applies nothing unchecked.
 
 After a broken hold a run goes on. Up to the source's offset at that time, it names each key that a command would read and that is missing, and each renewal.
 At first it named every such command, even if its keys were there. A tester showed that this failed copies that were exact.
@@ -53,6 +53,5 @@ A test of `--replace` showed that passing a command on is not replacing: `MOVE` 
 
 ## Left open
 
-- A primary of 0.3.0 sweeps without breaking holds. An import that is stopped before a roll-back has to start again with `--flush`.
 - Once the list has been given up, a run that is under way goes on without it, so that a cluster in heavy use can take an import. It then does not notice clients that write the source's keys.
 - A source that is a replica shows only whether it takes its link to be up. Its master may have later writes.

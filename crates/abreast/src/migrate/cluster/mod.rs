@@ -68,6 +68,11 @@ impl Cluster {
         Ok(connection)
     }
 
+    /// Its epoch when it was found.
+    pub(super) fn epoch(&self) -> String {
+        self.first.epoch.to_string()
+    }
+
     pub(super) fn primary(&self) -> Primary<'_> {
         Primary { cluster: self, connection: None }
     }

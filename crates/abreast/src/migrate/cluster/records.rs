@@ -167,12 +167,12 @@ impl Records<'_> {
         })
     }
 
-    /// Has the hold lapse after `time`. Says whether it is unbroken, and otherwise does nothing.
-    pub(crate) fn renew_hold(&mut self, time: Duration) -> anyhow::Result<bool> {
+    /// Has the hold lapse after `time`. Says whether it was in force. If it is broken, that is None.
+    pub(crate) fn renew_hold(&mut self, time: Duration) -> anyhow::Result<Option<bool>> {
         let request = self.request("RENEW", time.as_millis() as u64);
-        self.primary.retry(|node| match request.exec(node) {
-            Err(error) if error.code() == Some("EXPIRED") => Ok(false),
-            answer => Ok(answer.map(|()| true)?),
+        self.primary.retry(|node| match request.query(node) {
+            Err(error) if error.code() == Some("EXPIRED") => Ok(None),
+            answer => Ok(Some(answer?)),
         })
     }
 

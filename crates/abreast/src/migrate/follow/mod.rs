@@ -45,9 +45,12 @@ pub(super) struct Following {
     /// A bit for each database that the import has written.
     #[serde(default = "all_databases")]
     pub(super) databases: u16,
-    /// Whether the run ended in good order.
+    /// How many keys the cluster had, if the run ended in good order.
     #[serde(default)]
-    pub(super) has_cut_over: bool,
+    pub(super) keys_at_stop: Option<u64>,
+    /// The cluster's epoch when the run began.
+    #[serde(default)]
+    pub(super) epoch: String,
     /// The cluster may have deleted an expired key that the source's commands used before this offset.
     pub(super) doubtful_until: u64,
 }

@@ -53,11 +53,18 @@ enum Reach {
 impl Loading {
     /// Reads lane 0's mark. A run that followed, and never cut over, is unfinished too.
     fn of_unfinished_run(mark: &str) -> Option<Self> {
-        let Ok(Following { run, databases, has_cut_over, .. }) = serde_json::from_str(mark) else {
+        let Ok(Following { run, databases, keys_at_stop, .. }) = serde_json::from_str(mark) else {
             return serde_json::from_str(mark).ok();
         };
         let (reach, (snapshot, now_ms, has_leftovers)) = (Reach::Followed, Default::default());
-        (!has_cut_over).then_some(Self { run, snapshot, now_ms, reach, has_leftovers, databases })
+        keys_at_stop.is_none().then_some(Self {
+            run,
+            snapshot,
+            now_ms,
+            reach,
+            has_leftovers,
+            databases,
+        })
     }
 
     /// Saves `block`, with this as the mark.

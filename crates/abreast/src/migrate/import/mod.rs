@@ -180,8 +180,8 @@ impl<'a> Import<'a> {
     }
 
     fn copy_and_follow(&self, server: &Arc<Server>) -> anyhow::Result<()> {
+        let earlier = if self.args.flush { None } else { self.take_over()? };
         let offset = self.renewing_hold(|| {
-            let earlier = if self.args.flush { None } else { self.take_over()? };
             let (backlog, Start { mut lane, state, own }) = match earlier {
                 Some(start) => self.rejoin(server, start)?,
                 None => self.copy_as_replica(server)?,
@@ -189,7 +189,8 @@ impl<'a> Import<'a> {
             let state =
                 follow::follow((server, &backlog), (&mut lane, state), (self.to, own), &STOP)?;
             self.name_flushed(&self.to.records().writers(state.databases)?);
-            let state = Following { has_cut_over: true, ..state };
+            let keys_at_stop = Some(self.to.cluster.primary().count_keys()?);
+            let state = Following { keys_at_stop, ..state };
             lane.save(Block { mark: state.encode(), ..Block::default() })?;
             self.to.report_unseen_failures(lane.finish()?).and(Ok(state.offset.bytes))
         })?;
@@ -236,7 +237,7 @@ impl<'a> Import<'a> {
         let lanes = self.begin(&mut snapshot)?;
         self.load(&snapshot, &lanes)?;
         ensure!(
-            self.to.records().renew_hold(HOLD)?,
+            self.to.records().renew_hold(HOLD)?.is_some(),
             "the import was paused for too long, so keys have expired: run it again"
         );
         let state = Following {
@@ -245,7 +246,8 @@ impl<'a> Import<'a> {
             database: snapshot.survey.stream_database,
             is_whole: self.to.omissions.is_empty(),
             databases: snapshot.survey.databases,
-            has_cut_over: false,
+            keys_at_stop: None,
+            epoch: self.to.cluster.epoch(),
             doubtful_until: 0,
         };
         let lane = self.end_load(&lanes, Block { mark: state.encode(), ..Block::default() })?;

@@ -40,11 +40,10 @@ impl<'a> Import<'a> {
             .with_context(|| self.cannot_resume())?;
         let began = Instant::now();
         while let Some((earlier, mark)) = read_mark()? {
-            let (mut state, mut block) = (
-                Following { run: rand::random(), has_cut_over: false, ..earlier },
-                Block::default(),
-            );
-            if !self.to.records().renew_hold(HOLD)? {
+            let (may_have_swept, epoch) = (self.may_have_swept(&earlier)?, self.to.cluster.epoch());
+            let mut state = Following { run: rand::random(), keys_at_stop: None, epoch, ..earlier };
+            let mut block = Block::default();
+            if may_have_swept {
                 // The new hold and the doubt are one record.
                 self.to.push_hold(&mut block);
                 state.doubtful_until = Following::END_OF_DOUBT_UNKNOWN;
@@ -57,6 +56,16 @@ impl<'a> Import<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Renews the hold if it can, and says whether expired keys may have been deleted since `earlier`.
+    fn may_have_swept(&self, earlier: &Following) -> anyhow::Result<bool> {
+        let Some(was_in_force) = self.to.records().renew_hold(HOLD)? else { return Ok(true) };
+        if was_in_force || earlier.epoch == self.to.cluster.epoch() {
+            return Ok(false);
+        }
+        // A primary of release 0.3 sweeps without breaking a hold that has lapsed.
+        Ok(earlier.keys_at_stop != Some(self.to.cluster.primary().count_keys()?))
     }
 
     /// What to do if there is no way on from an earlier run.

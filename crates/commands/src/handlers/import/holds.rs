@@ -101,13 +101,14 @@ pub(crate) fn hold(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outco
 }
 
 /// `IMPORT RENEW name ms` sets when a hold lapses, and ends its block if the hold is broken.
-/// A followed source's commands come after it.
+/// It answers whether the hold was in force. A followed source's commands come after it.
 pub(crate) fn renew(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (duration_ms, true) = find(view, args)? else {
         return Err(Interrupted::Aborted(Abort::HoldBroken).into());
     };
+    let (mut until, now_ms) = (Vec::new(), view.now_ms());
+    view.get(IMPORT_HOLDS, args[2], &mut until)?;
     put(view, args[2], duration_ms);
     view.set_import_stage(ImportStage::Following);
-    reply.ok();
-    Ok(())
+    answer(reply, until.try_into().is_ok_and(|until| u64::from_le_bytes(until) > now_ms))
 }
