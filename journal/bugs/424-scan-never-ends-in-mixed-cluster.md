@@ -14,7 +14,7 @@ The fix for [B283](283-scan-skips-keys-after-swap.md) took 255 of 256 cursors of
 
 Marks are judged only in a database that has ever moved. In one that has, the page that starts again is usually the last ([B423](423-scan-never-ends-among-swaps.md)).
 
-**What remains.** In a database that has moved and has over 2^18 keys, a scan that keeps changing between the two releases does not end until they are one. Judging marks only after `finish-upgrade` would mend that, but no format level had been added to go by.
+That left larger databases that have moved: [B461](461-scan-of-flushed-database-in-mixed-cluster.md).
 
 ## Test
 

@@ -30,6 +30,17 @@ pub struct Tracked {
     pub signs_writes: bool,
 }
 
+/// How a scan starts again, the least first. The larger its page, the likelier it is to be the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ScanRestart {
+    /// It does not, since a node of version 0.3 gives cursors with no marks, and it would never end.
+    Never,
+    /// With a page that a script can `unpack`.
+    SmallPage,
+    /// With a page that has all of most databases.
+    LargePage,
+}
+
 /// What a flush has to know while a disk is nearly full.
 #[derive(Clone, Copy, Debug)]
 pub struct FullDisk {
@@ -59,6 +70,8 @@ pub struct Context {
     pub tracked: Option<Tracked>,
     /// If the disks are so full that only deletions are taken.
     pub full_disk: Option<FullDisk>,
+    /// What `SCAN` does with a cursor that lacks its space's mark.
+    pub scan_restart: ScanRestart,
     /// The node's other clients. None outside a node.
     pub audience: Option<&'static dyn Audience>,
 }
@@ -73,6 +86,7 @@ impl Context {
         attempt: Attempt::Only,
         tracked: None,
         full_disk: None,
+        scan_restart: ScanRestart::LargePage,
         audience: None,
     };
 

@@ -35,7 +35,7 @@ pub use args::{Words, keyword};
 pub use blocking::{Attempt, Wait};
 pub use changed_keys::{Changed, ChangedKeys};
 pub use command::{Access, Command, unknown_command, unknown_subcommand, wrong_arity};
-pub use context::{Context, FullDisk, Tracked, parse_database};
+pub use context::{Context, FullDisk, ScanRestart, Tracked, parse_database};
 pub use describe::{describe, help, list_categories};
 pub use events::{
     Audience, MAX_CHANNEL_BYTES, Message, NEW_REPLICA, SWITCH_MASTER, is_sentinel_channel,

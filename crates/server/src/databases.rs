@@ -51,6 +51,7 @@ pub(crate) fn run(server: &Arc<Server>) {
     loop {
         if let Some(service) = server.node.service() {
             server.spaces.refresh(&service);
+            server.has_member_without_marks.store(server.node.has_member_without_marks(), Relaxed);
             if Instant::now() >= next_count {
                 flushed = flushed_spaces(&service).unwrap_or_default();
                 next_count = Instant::now() + COUNT_INTERVAL;

@@ -170,6 +170,7 @@ impl Gossip {
         let store = shared.store();
         Self {
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
+            marks_cursors: true,
             room,
             leaves_log: log_receiver::should_leave_log_to_others(shared),
             backlogs: log_receiver::backlogs(shared),

@@ -43,6 +43,8 @@ pub(crate) enum Note {
 pub(crate) struct Gossip {
     /// The version of its program.
     pub(crate) version: Option<String>,
+    /// Its cursors of `SCAN` have [marks](abreast_view::Space::mark). Those of 0.3 have none.
+    pub(crate) marks_cursors: bool,
     pub(crate) sentinel_address: Option<String>,
     #[serde(default)]
     pub(crate) cluster_address: Option<String>,

@@ -14,7 +14,7 @@ use rand::{Rng, rng};
 
 use super::small_maps::rows_if_small;
 use crate::args::{Rest, before_nul, integer, keyword, value};
-use crate::context::Context;
+use crate::context::{Context, ScanRestart};
 use crate::failure::{Outcome, SYNTAX, error};
 use crate::glob::Glob;
 use crate::layout::{Head, Key, Kind, Map, Rows, Score, key_name};
@@ -27,6 +27,7 @@ const KEYS_STEP: usize = 1024;
 /// The first page of a scan that starts again has up to this many keys, or bytes of them. Unless the
 /// database is larger, the scan then ends however often that moves.
 const RESTART_KEYS: usize = 1 << 18;
+const RESTART_KEYS_IN_SCRIPT: usize = 4096;
 const RESTART_BYTES: usize = 16 << 20;
 
 /// A step ends once it has passed this many keys of other databases.
@@ -143,9 +144,15 @@ pub(crate) fn scan(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outco
     let context = args.context();
     let cursor = keyspace_cursor(args[1])?;
     let mut options = Options::parse(&args[2..], None)?;
+    let restart_keys = match context.scan_restart {
+        ScanRestart::Never => 0,
+        ScanRestart::SmallPage => RESTART_KEYS_IN_SCRIPT,
+        ScanRestart::LargePage => RESTART_KEYS,
+    };
     // Version 0.3 gives cursors with no mark, and they are good in a database that has never moved.
-    let restarts =
-        last_stop(cursor, context.space) != cursor && view.catalog()?.moves(context.database) > 0;
+    let restarts = restart_keys > 0
+        && last_stop(cursor, context.space) != cursor
+        && view.catalog()?.moves(context.database) > 0;
     let start = if restarts { 0 } else { cursor };
     // The page ends a little before the step does, which usually costs it one key.
     options.count = if restarts { KEYS_STEP } else { options.count + 1 };
@@ -158,7 +165,7 @@ pub(crate) fn scan(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outco
         steps.push(keys);
         match last_stop(next, context.space) {
             _ if next == 0 => break 0,
-            _ if restarts && listed < RESTART_KEYS && bytes < RESTART_BYTES => {}
+            _ if restarts && listed < restart_keys && bytes < RESTART_BYTES => {}
             end if end > start => break end,
             _ => options.count = MAX_SCAN_COUNT.min(2 * options.count),
         }
@@ -250,4 +257,34 @@ fn scan_map(view: &mut dyn View, args: &Args, kind: Kind, reply: &mut Reply) -> 
     }
     reply.end(array, len);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_resp::Protocol;
+    use abreast_view::MapView;
+
+    use super::*;
+    use crate::Command;
+
+    #[test]
+    fn a_cursor_with_no_mark_starts_again_unless_a_node_of_version_0_3_may_have_given_it() {
+        let mut view = MapView::default();
+        let mut keys_in_reply = |request: &str, scan_restart| {
+            let (words, mut out) =
+                (Vec::from_iter(request.split(' ').map(str::as_bytes)), Vec::new());
+            let context = Context { scan_restart, ..Context::PUBLIC };
+            let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+            Command::find(words[0])
+                .unwrap()
+                .run(&mut view, &Args::new(&words, &context), reply)
+                .unwrap();
+            String::from_utf8(out).unwrap().matches("key").count()
+        };
+        keys_in_reply("SWAPDB 0 1", ScanRestart::Never);
+        (0..200).for_each(|n| _ = keys_in_reply(&format!("SET key{n} v"), ScanRestart::Never));
+        let second_half = format!("SCAN {} COUNT 1000", (1_u32 << 31) + 77);
+        assert_eq!(keys_in_reply(&second_half, ScanRestart::LargePage), 200);
+        assert!((70..130).contains(&keys_in_reply(&second_half, ScanRestart::Never)));
+    }
 }

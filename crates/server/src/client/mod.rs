@@ -12,9 +12,10 @@ pub(crate) mod request;
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use abreast_commands::{Attempt, Context, Database};
+use abreast_commands::{Attempt, Context, Database, ScanRestart};
 use abreast_lobby::Pass;
 use abreast_log::Position;
 use abreast_resp::Protocol;
@@ -156,6 +157,10 @@ impl Client {
             permission: self.permission(),
             tracked: self.tracker.as_ref().map(|tracker| tracker.next_request()),
             full_disk: None,
+            scan_restart: match self.server.has_member_without_marks.load(Relaxed) {
+                true => ScanRestart::Never,
+                false => ScanRestart::LargePage,
+            },
             audience: Some(self.server.audience),
         }
     }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use abreast_commands::{Access, Args, Command, Context, Flags, ScriptKind, ServerCommand};
+use abreast_commands::{
+    Access, Args, Command, Context, Flags, ScanRestart, ScriptKind, ServerCommand,
+};
 use abreast_resp::Reply;
 use abreast_script::{Host, Script};
 use abreast_store::Versioned;
@@ -35,7 +37,8 @@ impl<'a> Calls<'a> {
         script: &'a Script,
         kind: ScriptKind,
     ) -> Self {
-        let (context, hashes) = (*request.args.context(), Vec::new());
+        let (mut context, hashes) = (*request.args.context(), Vec::new());
+        context.scan_restart = context.scan_restart.min(ScanRestart::SmallPage);
         Self { request, view, script, kind, is_read_only: true, context, hashes, entry: None }
     }
 
