@@ -24,3 +24,10 @@ Storing the log's time itself was rejected. In a cluster that 0.3 has reset, the
 
 Format: one new member of a reserved key, which 0.3 stores and ignores, so it needs no format level. After a reset by this release, a node of 0.3 still has the bug, and its deliveries look older here by that reset.
 An entry that was delivered before the clocks stepped ahead keeps the day that it aged, as keys do. Once the clock has been reset, each command on a group reads one more object. Not measured.
+
+## Attack
+
+A tester showed that cost on real nodes. After a reset of a day by this release, a job that it delivers has an idle time of 0 on 0.3.0, and one that 0.3.0 delivers is at once a day old here, and is claimed. It does not wear off. **This is not mended.**
+
+The fix was kept, since the old bug follows every reset, and this one needs a roll-back or a mixed cluster too. Writing the stream offset only after `finish-upgrade` would mend it, but there is no new format level to go by.
+Storing times of day, and shifting only those that lie in the future, was rejected: such an entry's idle time falls back to 0 when its time comes.
