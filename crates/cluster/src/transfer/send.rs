@@ -117,9 +117,11 @@ async fn send(
                 continue;
             }
         }
-        // The log has to last until the receiver has caught up with it.
+        // The log has to last until the receiver has caught up with it. One that saves the log
+        // meanwhile needs none that it has confirmed, and has just said that its own reaches the copy.
         let log = &shared.tail.log;
-        let lasts = log.history().start.position <= mark.position
+        let needed_after = mark.position.max(shared.machine(|it| it.confirmed(to.name)));
+        let lasts = log.history().start.position <= needed_after
             && log.bytes_after(mark.position) <= shared.room_for_log() / 4 * 3;
         if lasts || store.checkpointed() == mark {
             break;
