@@ -33,4 +33,4 @@ These were compared by argument.
 
 ## What is left
 
-An invalidation does not leave while its own connection's request runs on a thread of its own, or reads the disk. That connection answers no `PING` meanwhile either.
+An invalidation does not leave while its own connection's request runs on a thread of its own, or reads the disk. [B467](../bugs/467-slow-request-holds-invalidations.md) bounds most of that.

@@ -299,6 +299,7 @@ impl Command {
         }
         declared?;
         self.track(view, args);
+        let expired = key_usage::expired();
         let is_others = !view.holds_deadlines();
         let catalog = view.catalog()?;
         let is_observed =
@@ -309,6 +310,10 @@ impl Command {
         };
         let outcome =
             minding_clients(self, view, args, |view| noting_misses(self, view, args, run));
+        if context.tracked.is_some_and(|it| it.signs_writes) && key_usage::expired() != expired {
+            // An expiry is not the client's own write. With a second author, it hears of the whole record.
+            abreast_view::sign(view, abreast_view::Author::MAX);
+        }
         if !matches!(outcome, Err(Failure::Interrupted(_))) {
             view.save_counts()?;
         }

@@ -93,6 +93,11 @@ pub(crate) fn note_lookup(hash: u64, is_found: bool) {
     });
 }
 
+/// [`Lookups::expired`] so far.
+pub(crate) fn expired() -> u64 {
+    OWN.with(|own| own.lookups.get().expired)
+}
+
 pub(crate) fn note_expired() {
     OWN.with(|own| own.lookups.update(|old| Lookups { expired: old.expired + 1, ..old }));
 }

@@ -17,8 +17,10 @@ pub fn sign(view: &mut dyn View, author: Author) {
     view.log_event(SIGNED, &[&author.get().to_le_bytes()]);
 }
 
-/// Who has signed `record`, if anybody has.
+/// Who has signed `record`, if exactly one author has.
 pub fn author_of(record: Record<'_>) -> Option<Author> {
-    let event = record.events().find(|event| event.kind == SIGNED)?;
-    Author::new(u64::from_le_bytes(event.payload.try_into().ok()?))
+    let mut signatures = record.events().filter(|it| it.kind == SIGNED).map(|it| it.payload);
+    let first = signatures.next()?;
+    Author::new(u64::from_le_bytes(first.try_into().ok()?))
+        .filter(|_| signatures.all(|other| other == first))
 }

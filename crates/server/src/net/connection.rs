@@ -29,6 +29,7 @@ use crate::client::memory::KEEP_BYTES;
 use crate::client::registry::Entry;
 use crate::commands::admin;
 use crate::exec::runner::{Pause, time_for_check};
+use crate::net::alarm::Alarm;
 use crate::net::commit_watch::CommitWatch;
 use crate::net::inbox::Inbox;
 use crate::net::state::State;
@@ -79,6 +80,8 @@ pub(super) struct Connection {
     state: Option<Box<State>>,
     /// A request's wait for the disk, or its work on another thread. Nothing else goes on meanwhile.
     errand: Option<BoxFuture<Box<State>>>,
+    /// That of the last errand.
+    alarm: Option<Box<Alarm>>,
     link: Link,
 }
 
@@ -146,7 +149,7 @@ impl Connection {
         };
         let session = Session::new(client);
         let state = Box::new(State { input, session, pause: Pause::Turn });
-        Self { state: Some(state), errand: None, link }
+        Self { state: Some(state), errand: None, alarm: None, link }
     }
 
     pub(super) fn stream(&mut self) -> &mut Stream {
@@ -219,7 +222,10 @@ impl Connection {
     /// Sends the replies that are ready, settles its memory, and arranges for its next visit.
     pub(super) fn finish(&mut self, visit: &Visit<'_>) -> io::Result<Next> {
         let link = &mut self.link;
-        let Some(state) = self.state.as_deref_mut() else { return Ok(Next::Wait(None, None)) };
+        let Some(state) = self.state.as_deref_mut() else {
+            let next = self.alarm.as_mut().map(|alarm| alarm.ring(&mut link.stream, visit.now));
+            return Ok(Next::Wait(None, next.transpose()?));
+        };
         // Whoever has seen a reply must find its command in `CLIENT LIST`.
         let blocked =
             matches!(state.pause, Pause::Position(..) | Pause::Backups(_) | Pause::Blocked(_));
@@ -256,8 +262,11 @@ impl Connection {
         F: Future<Output = Box<State>> + Send + 'static,
     {
         let state = self.state.take().expect("it is on no other errand");
+        self.alarm = Alarm::of(&state.session);
         let errand = self.errand.insert(Box::pin(errand(state)));
-        let Poll::Ready(state) = self.link.poll(errand) else { return Next::Wait(None, None) };
+        let Poll::Ready(state) = self.link.poll(errand) else {
+            return Next::Wait(None, self.alarm.as_ref().map(|alarm| alarm.due));
+        };
         *errand = Box::pin(std::future::ready(state));
         Next::Round
     }

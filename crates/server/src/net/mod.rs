@@ -1,6 +1,7 @@
 //! Sockets: accepting clients, and the threads that serve their connections in rounds.
 
 pub(crate) mod accept;
+mod alarm;
 mod balance;
 mod closing;
 mod coalesce;

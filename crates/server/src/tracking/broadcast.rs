@@ -128,6 +128,13 @@ pub(crate) fn targets(server: &Server) -> Vec<Arc<Entry>> {
     listeners.iter().filter_map(|it| it.recipient.target(server).ok()).collect()
 }
 
+/// Invalidates everything at once.
+pub(super) fn raise_alarm(server: &Server) {
+    for listener in server.tracking.broadcast.lock().listeners.values() {
+        listener.recipient.invalidate(server, Vec::new(), Position::ZERO);
+    }
+}
+
 /// Invalidates everything, since the feed goes on after `position`, perhaps in another history.
 pub(crate) fn skip_to(server: &Server, position: Position) {
     for listener in server.tracking.broadcast.lock().listeners.values_mut() {

@@ -19,6 +19,7 @@ mod table;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use abreast_cluster::{Service, Unavailable};
 use abreast_log::Position;
@@ -29,6 +30,9 @@ use self::table::Table;
 use crate::Server;
 use crate::client::mailbox::{Push, PushKind};
 use crate::client::registry::Entry;
+
+/// How often a client that cannot be told of writes is told to drop everything.
+pub(crate) const ALARM_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where one client's invalidations go.
 #[derive(Clone)]
@@ -81,6 +85,8 @@ pub(crate) struct Tracking {
     /// Whether anything may have been cached since the node was last found stale. A client with `BCAST`
     /// may read on other connections, and on other nodes.
     may_be_cached: AtomicBool,
+    /// When clients were last told that the node is stale.
+    last_alarm: Mutex<Option<Instant>>,
 }
 
 impl Tracking {
@@ -92,9 +98,16 @@ impl Tracking {
             // The next service is judged at the next call.
             Some(Err(Unavailable::Ended)) => {}
             None | Some(Err(_)) => {
+                let mut last_alarm = self.last_alarm.lock();
                 if self.may_be_cached.swap(false, Relaxed) {
                     self.table.lock().invalidate_all(server, Position::ZERO);
+                } else if last_alarm.is_none_or(|time| time.elapsed() >= ALARM_INTERVAL) {
+                    // They may fill their caches again from other nodes.
+                    broadcast::raise_alarm(server);
+                } else {
+                    return;
                 }
+                *last_alarm = Some(Instant::now());
             }
         }
     }
