@@ -80,7 +80,7 @@ impl Node {
         let doorman = listener::Doorman::post(&listener, options.peer_tls.clone())?;
         let (config, hash_secret, config_copy) =
             coordinator::read_at_start(&options.coordinator, &folder)?;
-        admit(&config, name, &folder)?;
+        admit(&config, name, &options)?;
         folder.claim(&config, name, hash_secret)?;
         let balancers = Balancers::new(&options.dir);
 
@@ -417,9 +417,17 @@ impl Drop for Node {
 }
 
 /// Refuses a start before the folder is touched. A node that `config` is too old to list goes on, to
-/// record its objection.
-fn admit(config: &Config, name: Name, folder: &DataDir) -> Result<(), Halt> {
-    if config.member(name).is_none() && !folder.seen(config.cluster).outdates(config, name) {
+/// record or withdraw its objection, unless its folder was used under another cluster name.
+fn admit(config: &Config, name: Name, options: &Options) -> Result<(), Halt> {
+    let objects = |folder: crate::data_dir::Remains| {
+        (folder.cluster, folder.name) == (config.cluster, name)
+            && folder.cluster_name.is_none_or(|it| it == options.coordinator.cluster_name())
+            && folder.seen.outdates(config, name)
+    };
+    if config.member(name).is_none()
+        && !config.outdated_by.contains_key(&name)
+        && !crate::data_dir::Remains::read(&options.storage.vfs, &options.dir).is_ok_and(objects)
+    {
         return Err(Halt::NotMember);
     }
     SupportedLevels::THIS_BUILD.check(config.level).map_err(Halt::Level)

@@ -221,6 +221,8 @@ impl Node {
             self.adopt(*config);
         } else if config.outdated_by.contains_key(&self.name) {
             self.halt(Halt::WrongCluster);
+        } else if config.member(self.name).is_none() {
+            self.halt(Halt::NotMember);
         } else {
             self.run(*config);
         }
@@ -252,10 +254,12 @@ impl Node {
         if config.is_newcomer(self.name) {
             config.bystanders.insert(self.name);
         }
+        if config.outdated_by.remove(&self.name).is_some() && config.member(self.name).is_none() {
+            return self.request_first_swap(replaces, config);
+        }
         let Some(member) = config.members.iter_mut().find(|member| member.name == self.name) else {
             return self.halt(Halt::NotMember);
         };
-        config.outdated_by.remove(&self.name);
         member.incarnation = Some(Incarnation(config.version + 1));
         member.newest_level = self.levels.newest;
         member.zone = self.zone;
