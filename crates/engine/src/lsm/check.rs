@@ -49,6 +49,9 @@ pub(super) fn check_or_mark(
     has_index: bool,
     pacer: &mut Pacer<'_>,
 ) -> Result<ControlFlow<()>> {
+    if run.file.note_if_stranded() {
+        return Reader::new(run, None, pacer).check(blocks, has_index);
+    }
     match check(run, blocks.clone(), has_index, pacer) {
         Err(Error::Corrupt(what)) => {
             tracing::warn!(run = run.about.file_name(), "a run is damaged: {what}");

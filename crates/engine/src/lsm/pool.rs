@@ -68,6 +68,8 @@ pub(super) struct Pool {
     file: Option<Box<dyn File>>,
     file_id: Option<FileId>,
     is_put_back: AtomicBool,
+    /// The file has lost its name, and there was no room to put it back.
+    is_stranded: AtomicBool,
     /// How runs are opened. A copy is only ever opened to be judged, so it is read from the disk.
     reading: Open,
     /// The same file, opened again for reads that do not wait.
@@ -137,6 +139,7 @@ impl Pool {
             file,
             file_id: vfs.file_id(&dir.join(FILE)),
             is_put_back: false.into(),
+            is_stranded: false.into(),
             reading: if how == Open::Write { Open::Read } else { how },
             handles,
             spare_handles: (vfs.max_open_files() / OPEN_FILES_SHARE).into(),
@@ -244,6 +247,11 @@ impl Pool {
         Ok(())
     }
 
+    /// Whether the file has been deleted, and [`Self::put_back`] has yet to be tried.
+    pub(super) fn is_newly_deleted(&self) -> bool {
+        self.file().is_deleted() && !self.is_stranded.load(Relaxed)
+    }
+
     /// Copies the file back under its name if it has been deleted or replaced, and says whether it had.
     /// Those of the `runs` that went with it are copied too. Nothing that is written afterwards reaches that copy,
     /// so every later call fails.
@@ -254,6 +262,21 @@ impl Pool {
         let path = self.dir.join(FILE);
         let ids = self.vfs.file_id(&path).zip(self.file_id);
         if ids.is_some_and(|(found, own)| found.is_copy_of(own)) || !self.vfs.exists(&path)? {
+            let free = self.free();
+            let bytes = (u64::from(free.end) - free.holes.len() as u64) * self.extent_bytes;
+            drop(free);
+            // Checkpoints go on in the open file, so that an archive can still rescue it.
+            if self.vfs.free_bytes(&self.dir).is_ok_and(|room| room < bytes) {
+                if !self.is_stranded.swap(true, Relaxed) {
+                    tracing::error!(
+                        path = %path.display(),
+                        bytes,
+                        "this file has been deleted, and there is no room to write it again: make room \
+                         or an archive before this node is stopped"
+                    );
+                }
+                return Ok(false);
+            }
             tracing::error!(path = %path.display(), "this file has been deleted or replaced: writing it again");
             runs.iter().try_for_each(|run| run.put_back())?;
             self.vfs.put_back(self.file(), &path)?;
@@ -442,6 +465,13 @@ impl RunFile {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether it lies in a deleted pool, which no compaction mends. That is counted as hidden damage.
+    pub(super) fn note_if_stranded(&self) -> bool {
+        let is_stranded = self.pool.is_stranded.load(Relaxed) && !self.extents().is_empty();
+        self.pool.hidden_damage.fetch_add(is_stranded.into(), Relaxed);
+        is_stranded
     }
 
     /// Has compaction rewrite it. The damage `is_hidden` if [`Self::read`] does not meet it.
