@@ -12,7 +12,7 @@ A stranger's limits are the lobby's. `RESET` dropped the role, but the connectio
 
 ## Fix
 
-It goes back to the lobby, with its TLS session and any half-read request. First the worker answers the requests that it has already read, so a pipelined `RESET` and `AUTH` never leave it. It reads nothing more meanwhile, and has 10 s to send those replies.
+It goes back to the lobby, with its TLS session and any half-read request. First the worker answers the requests that it has already read, so a pipelined `RESET` and `AUTH` never leave it. It reads nothing more meanwhile. At first it had only 10 s to send those replies, which was [B473](473-reset-cuts-off-earlier-replies.md).
 
 ## What failed or was rejected
 

@@ -14,7 +14,7 @@ use crate::net::stream::Stream;
 const LINGER: Duration = Duration::from_secs(2);
 /// How long its client may take none of the last replies.
 pub(super) const UNREAD_WAIT: Duration = Duration::from_secs(10);
-const DELIVERY_POLL: Duration = Duration::from_millis(20);
+pub(super) const DELIVERY_POLL: Duration = Duration::from_millis(20);
 
 /// Closes `stream` in the background. Its client counts towards `--max-clients` until then. One that
 /// `will_reconnect` to the primary is kept until no node would send it back here.

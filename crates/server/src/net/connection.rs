@@ -119,8 +119,6 @@ struct Link {
     unread_since: Option<Instant>,
     /// With what the kernel then had yet to deliver.
     deposed_since: Option<(Instant, usize)>,
-    /// Since when it has been waiting to go back to the lobby, which it does once its replies have left.
-    logged_out_since: Option<Instant>,
     /// The readable position, and since when a reply has been held with it there.
     held_since: Option<(Position, Instant)>,
     tenure: EvictionTimer,
@@ -143,7 +141,6 @@ impl Connection {
             failure: None,
             unread_since: None,
             deposed_since: None,
-            logged_out_since: None,
             held_since: None,
             tenure: EvictionTimer::new(client.server.budget),
         };
@@ -366,7 +363,10 @@ impl Link {
             return Ok(Next::Round);
         };
         let has_logged_out = state.session.client.has_logged_out();
-        let is_done = self.closing || has_logged_out && matches!(state.pause, Pause::Input);
+        // The lobby may hang up at any time, so it goes there only once its client has all its replies.
+        let is_for_lobby = has_logged_out && matches!(state.pause, Pause::Input);
+        let is_done =
+            self.closing || is_for_lobby && closing::undelivered_bytes(self.entry.fd) == 0;
         if is_done && state.session.output.backlog() == 0 {
             return Ok(Next::Close);
         }
@@ -388,8 +388,9 @@ impl Link {
         if self.reading == Reading::Requests && !self.stream.is_readable() {
             state.input.note_idle();
         }
-        let leave_by = self.is_deposed.then(|| self.time_to_leave(visit.now)).transpose()?;
-        let leave_by = earlier(leave_by, self.time_to_log_in(has_logged_out, visit.now)?);
+        let is_leaving = self.is_deposed || has_logged_out;
+        let leave_by = is_leaving.then(|| self.time_to_leave(visit.now)).transpose()?;
+        let leave_by = earlier(leave_by, is_for_lobby.then(|| visit.now + closing::DELIVERY_POLL));
         let position = earlier(position, state.session.output.waiting_for());
         let position = earlier(position, state.session.push_awaits.take());
         if self.has_more_to_do(state, visit, position) {
@@ -483,21 +484,7 @@ impl Link {
         now - *self.unread_since.get_or_insert(now)
     }
 
-    /// When a connection that `has_logged_out` fails, unless it has left for the lobby by then.
-    #[inline]
-    fn time_to_log_in(
-        &mut self,
-        has_logged_out: bool,
-        now: Instant,
-    ) -> io::Result<Option<Instant>> {
-        self.logged_out_since = has_logged_out.then(|| self.logged_out_since.unwrap_or(now));
-        match self.logged_out_since.map(|since| since + handshake::PATIENCE) {
-            Some(until) if until <= now => Err(io::ErrorKind::TimedOut.into()),
-            until => Ok(until),
-        }
-    }
-
-    /// When a connection whose primary has stepped down fails, unless its client takes a reply first.
+    /// When a connection whose primary has stepped down, or that has logged out, fails, unless its client takes a reply first.
     /// Meanwhile it keeps that service's store in memory, which the node may have replaced.
     #[cold]
     fn time_to_leave(&mut self, now: Instant) -> io::Result<Instant> {

@@ -28,7 +28,7 @@ pub(super) const NO_ROOM: &[u8] = b"-ERR max number of clients reached\r\n";
 const STRANGER_LIMITS: Limits = Limits { max_request_bytes: 16 << 10, max_args: 16 };
 /// How many requests a stranger may make, and how long it may take.
 const MAX_REQUESTS: usize = 1000;
-pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(10);
 /// Strangers share a sixteenth of `--memory` within these bounds, or a hundredth if that is more.
 /// The upper one holds 10,000 clients that are all in mid-handshake, as after a failover.
 const LOBBY_BYTES: (usize, usize) = (64 << 20, 128 << 20);
