@@ -22,7 +22,7 @@ Not mended: a connection that still has unsent or held replies when its slow req
 
 ## Test
 
-`tests/bugs/messages/slow_request_holds_invalidations.py`, which fails on the build before the fix.
+`tests/bugs/messages/slow_request_holds_invalidations.py`, which fails on the build before the fix. With the argument `redirect`, it shows a part that is still open.
 
 ## Cost
 

@@ -6,7 +6,9 @@ application has cached, and the backup shows the new value to every other client
 The promise (docs/client-caching.md): "an invalidation comes a moment after its write is readable", and "a client's
 cache is at most that much [0.1 s] staler than a read from the node could be [2 s]".
 
-usage: slow_request_holds_invalidations.py ABREAST [control]   (control: another connection sends the script)
+usage: slow_request_holds_invalidations.py ABREAST [redirect] [control]
+  redirect: another connection reads the key, and has its invalidations sent to this one
+  control: another connection sends the script
 """
 
 import sys
@@ -25,7 +27,8 @@ writer("SET", "album:1", "public")
 began = time.monotonic()
 other("EVAL_RO", SCRIPT, 0, 10**8)
 rounds = int(10**8 * 10 / (time.monotonic() - began))
-if cache("CLIENT", "TRACKING", "ON") != "OK" or cache("GET", "album:1") != b"public":
+tracked, options = (Resp3(port), ["REDIRECT", cache("CLIENT", "ID")]) if "redirect" in sys.argv else (cache, [])
+if tracked("CLIENT", "TRACKING", "ON", *options) != "OK" or tracked("GET", "album:1") != b"public":
     no_scene("the key was not read")
 
 (other if "control" in sys.argv else cache).socket.sendall(enc(["EVAL_RO", SCRIPT, 0, rounds]))

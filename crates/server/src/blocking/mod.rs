@@ -8,6 +8,7 @@
 //! Only quick attempts are made that way. If one needs the disk, memory or a thread, its own connection
 //! is woken and [runs it](crate::session) like any other request, while the rest of the queue waits.
 
+mod line;
 mod queues;
 
 use std::sync::Arc;
@@ -22,6 +23,8 @@ use abreast_store::{IoMode, LockSet, Store, Versioned, Written};
 use abreast_view::Interrupted;
 use parking_lot::{Mutex, MutexGuard};
 
+use self::line::LapseLine;
+pub(crate) use self::line::Place;
 pub(crate) use self::queues::{InVain, Next, Queues, Turn};
 use crate::Server;
 use crate::client::memory::QUICK_LIMIT;
@@ -187,6 +190,7 @@ impl BlockedRequest {
 #[derive(Default)]
 pub(crate) struct Blocked {
     queues: Mutex<Queues>,
+    pub(crate) lapse_line: LapseLine,
     cut_off_since: Mutex<Option<Instant>>,
 }
 

@@ -11,7 +11,7 @@ use abreast_store::{KeyId, Written};
 
 use super::dispatch::load_of;
 use super::{Handled, MAX_WAIT, Session};
-use crate::blocking::{BlockedRequest, BlockingJob, Ending, InVain, Next, TimedOut, Turn};
+use crate::blocking::{BlockedRequest, BlockingJob, Ending, InVain, Next, Place, TimedOut, Turn};
 use crate::client::request::Request;
 use crate::exec::jobs::Single;
 use crate::exec::runner::{Done, Load, Pause, RequestFlags, wait_or_refuse};
@@ -71,7 +71,9 @@ impl Session {
             if self.output.backlog() > FREE_BYTES {
                 return Err(Pause::Output);
             }
-            self.outlast_lapse()?;
+            self.outlast_lapse(command)?;
+            // The next in line goes on once this one has been answered or has joined its queues.
+            let _place = self.lapse_place.take();
             let context = Context { attempt: Attempt::First, ..self.client.context() };
             let job = BlockingJob(Single { command, args: request.args(words, &context) });
             self.run_or_park(&job, load, flags)?;
@@ -83,16 +85,28 @@ impl Session {
 
     /// Holds a new command through a lapse of the lease, and then ends it as it would one that was waiting.
     /// A worker's next pop may come at any moment.
-    fn outlast_lapse(&mut self) -> Handled {
+    fn outlast_lapse(&mut self, command: &Command) -> Handled {
         let Some(service) = self.service.as_deref().filter(|it| it.sequencer.is_some()) else {
             return Ok(());
         };
-        if has_lapsed(service) {
+        let has_waited = self.waiting_since.is_some();
+        if has_waited && command.access != Access::Read && self.has_gone(service) {
+            return Err(Pause::Close);
+        }
+        let (server, is_lapse) = (&self.client.server, has_lapsed(service));
+        if is_lapse {
+            self.lapse_place.get_or_insert_with(|| Place::new(server, &self.client.entry).into());
+        }
+        if is_lapse || server.blocked.lapse_line.has_any_before(self.lapse_place.as_deref()) {
             self.waiting_since.get_or_insert_with(Instant::now);
             return Err(Pause::Overload);
         }
-        let has_waited = self.waiting_since.take().is_some();
         if has_waited && is_stale(service) { self.send_elsewhere() } else { Ok(()) }
+    }
+
+    /// Whether the client has closed its connection, or just its sending side.
+    fn has_gone(&self, service: &Service) -> bool {
+        self.max_wait < MAX_WAIT && !service.has_ended() || self.client.entry.mailbox.is_closed()
     }
 
     /// Workers take this error, and a closed connection, as a reason to look for the primary. Others end them.
@@ -182,10 +196,10 @@ impl Session {
     }
 
     fn resume(&mut self, load: Load, flags: RequestFlags) -> Handled {
+        let has_gone = self.parked.as_ref().is_some_and(|it| self.has_gone(&it.request.service));
         let parked = self.parked.as_mut().expect("a command is parked");
         let (request, id) = (Arc::clone(&parked.request), self.client.entry.id);
         let has_ended = request.service.has_ended();
-        let has_gone = self.max_wait < MAX_WAIT && !has_ended || request.entry.mailbox.is_closed();
         let overdue = parked.deadline.and_then(|it| Instant::now().checked_duration_since(it));
         let timed_out = parked.has_timed_out.then_some(Next::End(Ending::TimedOut));
         let next = timed_out.or(parked.turn.map(Next::Run)).unwrap_or_else(|| {

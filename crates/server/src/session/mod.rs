@@ -93,6 +93,8 @@ pub(crate) struct Session {
     deadline: Option<Instant>,
     /// When it began, if it is a `WAIT`, or a blocking command that has found no lease.
     waiting_since: Option<Instant>,
+    /// The place of such a blocking command among the others.
+    lapse_place: Option<Box<crate::blocking::Place>>,
     /// How far it has read the log, if it is a `CHANGES`.
     changes: Option<changes::Waiting>,
     /// How often the current request has been parked for the disk.
@@ -145,6 +147,7 @@ impl Session {
             sync: sync::SyncState::Unused,
             deadline: None,
             waiting_since: None,
+            lapse_place: None,
             changes: None,
             parks: 0,
             max_wait: MAX_WAIT,
@@ -270,7 +273,7 @@ impl Session {
             if is_answered {
                 self.held_back.end_request();
                 (self.deadline, self.parks, flags.may_park) = (None, 0, true);
-                self.waiting_since = None;
+                (self.waiting_since, self.lapse_place) = (None, None);
                 self.account.end_wait();
             }
             match handled {
