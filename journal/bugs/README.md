@@ -448,12 +448,35 @@
 | [B443](443-stopped-follower-never-ends.md) | a stopped follower that was slower than the writes never ended | mended | [1](../../tests/bugs/archives/stopped_follower_never_ends.py) |
 | [B444](444-stuck-backup-leaks-threads.md) | a backup whose disk hung gained a thread and more log every five seconds | mended | [1](../../tests/bugs/memory/stuck_backup_leaks_threads_and_memory.py) |
 | [B445](445-unused-authority-blocks-renewal.md) | an authority that the node does not use blocked the renewal of its certificate | mended | [1](../../tests/bugs/operations/unused_authority_blocks_renewal.py) |
-| [B446](446-expired-leftover-swallows-writes.md) | followed writes land on expired keys that a hold has kept | mended | [1](../../tests/bugs/migration/expired_leftover_swallows_writes.py) |
+| [B446](446-expired-leftover-swallows-writes.md) | followed writes land on expired keys that a hold has kept | mended | [1](../../tests/bugs/migration/expired_leftover_swallows_writes.py) [2](../../tests/bugs/migration/new_run_inherits_written_keys.py) |
 | [B447](447-follow-destroys-later-keys.md) | followed commands destroy keys that clients create during the import | mended | [1](../../tests/bugs/migration/follow_destroys_later_keys.py) |
-| [B448](448-cut-over-ignores-clients-writes.md) | a cut-over exits with 0 though the source built on a key that a client had changed | mended | [1](../../tests/bugs/migration/cut_over_ignores_clients_writes.py) |
+| [B448](448-cut-over-ignores-clients-writes.md) | a cut-over exits with 0 though the source built on a key that a client had changed | mended | [1](../../tests/bugs/migration/cut_over_ignores_clients_writes.py) [2](../../tests/bugs/migration/load_misses_clients_flush.py) |
 | [B449](449-restart-names-keys-without-deadlines.md) | a resumed import names writes to keys that are there | mended | [1](../../tests/bugs/migration/restart_names_keys_without_deadlines.py) |
 | [B450](450-source-flush-forgets-libraries.md) | after the source's `FLUSHALL`, a resumed import keeps deleted libraries | mended | [1](../../tests/bugs/migration/source_flush_forgets_libraries.py) |
 | [B451](451-refuses-released-nodes.md) | the importer refuses nodes of 0.3.0 | mended |  |
 | [B452](452-deleted-scratch-blocks-rebuilds.md) | a node whose empty `scratch/` had been removed could not be rebuilt | mended | [1](../../tests/bugs/storage/deleted_scratch_blocks_rebuilds.py) |
 | [B453](453-rebuild-ends-running-archive.md) | with a low limit on open files, a rebuild ends an archive that its node is sending (open) | **open** | [1](../../tests/bugs/storage/rebuild_ends_running_archive.py) |
+| [B454](454-cluster-in-use-cannot-resume.md) | an import cannot be resumed after clients' writes to another database | mended | [1](../../tests/bugs/migration/cluster_in_use_cannot_resume.py) |
+| [B455](455-two-imports-overwrite-each-other.md) | two imports at once overwrite each other's keys | mended | [1](../../tests/bugs/migration/two_imports_overwrite_each_other.py) |
+| [B456](456-killed-file-import-forgets-flush.md) | a file's import that is killed during its check forgets its `--flush` | mended | [1](../../tests/bugs/migration/killed_file_import_forgets_flush.py) |
+| [B457](457-replace-after-follow-keeps-deleted-keys.md) | `--replace` after a killed follow keeps keys that the source deleted | mended | [1](../../tests/bugs/migration/replace_after_follow_keeps_deleted_keys.py) |
+| [B458](458-two-follows-share-a-name.md) | two followed sources overwrite each other's new keys | **open** | [1](../../tests/bugs/migration/two_follows_share_a_name.py) |
+| [B459](459-shared-clock-steps-rotate-role.md) | the role goes round if every clock steps forward every 0.4 s | mended | [1](../../tests/bugs/failover/shared_clock_steps_rotate_role.py) |
+| [B460](460-frozen-node-hides-restored-etcd.md) | a hidden restore of etcd still loses writes, with a frozen node or a later member | **open** | [1](../../tests/bugs/data_loss/frozen_node_hides_restored_etcd.py) |
+| [B461](461-scan-of-flushed-database-in-mixed-cluster.md) | beside 0.3.0, a scan of a large database that was ever flushed never ends | mended |  |
+| [B462](462-scan-page-after-swap-ignores-count.md) | after a swap, a page of `SCAN` is too large for a script to unpack | mended | [1](../../tests/bugs/transactions/scan_page_after_swap_ignores_count.py) |
 | [B463](463-python-blocking-move-drops-empty-element.md) | the Python package's `blmove` took an empty element for a timeout | mended |  |
+| [B464](464-old-primary-sweeps-under-hold.md) | an import that resumes after a roll-back loses a renewed key | mended |  |
+| [B465](465-listener-warned-only-once.md) | a `BCAST` listener of a stale node is warned only once | mended | [1](../../tests/bugs/messages/bcast_listener_warned_only_once.py) |
+| [B466](466-noloop-keeps-expired-key.md) | with `NOLOOP`, a client is not told of a key that its own block found expired | mended | [1](../../tests/bugs/messages/noloop_keeps_expired_key.py) |
+| [B467](467-slow-request-holds-invalidations.md) | a slow request holds its connection's invalidations up | mended | [1](../../tests/bugs/messages/slow_request_holds_invalidations.py) |
+| [B468](468-rebuild-outrun-by-trimming.md) | under load, a rebuild was sent round after round that it did not need | mended |  |
+| [B469](469-stranger-stops-healthy-cluster.md) | a node from a rehearsal copy, which was no member, stopped a healthy cluster | mended | [1](../../tests/bugs/failover/stranger_stops_healthy_cluster.py) |
+| [B470](470-deleted-pool-without-room.md) | a deleted pool that had no room for its copy blocked every checkpoint and archive | mended | [1](../../tests/bugs/storage/deleted_pool_without_room_blocks_archive.py) |
+| [B471](471-graceful-stop-drops-deleted-pool.md) | a quiet node did not notice that its pool had been deleted | mended | [1](../../tests/bugs/storage/graceful_stop_drops_deleted_pool.py) |
+| [B472](472-deleted-store-folder.md) | a node whose whole `store/` had been deleted exited before it wrote its pool again | mended | [1](../../tests/bugs/storage/deleted_store_folder_is_not_rewritten.py) |
+| [B473](473-reset-cuts-off-earlier-replies.md) | a pipeline that ends with `RESET` is cut off while its client is reading | mended | [1](../../tests/bugs/memory/reset_cuts_off_earlier_replies.py) |
+| [B489](489-slow-script-commits-future-time.md) | a slow script can commit a reading of `TIME` that has not come | **open** | [1](../../tests/bugs/clock/slow_script_commits_future_time.py) |
+| [B490](490-reset-clock-splits-idle-times-by-version.md) | after `reset-clock`, 0.3.0 and later releases disagree about streams' idle times | **open** | [1](../../tests/bugs/clock/reset_clock_splits_idle_times_by_version.py) |
+| [B491](491-watch-misses-write-flushed-in-block.md) | `WATCH` misses a key that one block creates and flushes | **open** | [1](../../tests/bugs/transactions/watch_misses_write_flushed_in_block.py) |
+| [B492](492-large-scan-among-swaps.md) | a scan of a large database does not end while it keeps being swapped | **open** | [1](../../tests/bugs/transactions/scan_never_ends_among_swaps.py) |
