@@ -249,10 +249,12 @@ impl Command {
             _ => Counting::Uses,
         });
         let start = reply.mark();
+        // A read in a view that can write deletes the expired keys that it meets.
+        let may_write = self.access == Access::Write || view.is_writable();
         let catalog = view.catalog()?;
         let space = catalog.space(args.context().database);
-        let is_observed = args.context().tracked.is_some()
-            || (catalog.sole_writer.is_some() && self.access == Access::Write);
+        let is_observed =
+            args.context().tracked.is_some() || (catalog.sole_writer.is_some() && may_write);
         let outcome = match (space, args.context().space, catalog.notifications) {
             (Space::ZERO, Space::ZERO, 0) if !is_observed => handler(view, args, reply),
             _ => self.run_in_full(handler, space, view, args, reply),

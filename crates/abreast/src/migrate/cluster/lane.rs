@@ -12,7 +12,7 @@ use redis::{Connection, Value};
 
 use super::block::{Block, encode};
 use super::records::HOLD;
-use super::{Cluster, Divided, Primary, explained, is_transient};
+use super::{Cluster, Primary, Reshaped, explained, is_transient};
 use crate::access::explain;
 use crate::migrate::report::Omissions;
 
@@ -48,6 +48,12 @@ fn read_lanes(node: &mut Connection, import: &str) -> anyhow::Result<Vec<Stored>
             .map(|(mark, faulty_blocks)| Stored { mark, faulty_blocks })
     };
     Ok(lanes.into_iter().map(stored).collect::<Result<_, _>>()?)
+}
+
+/// Whether this is how a primary of release 0.3 refuses the opening of [`Lane::only_add`].
+fn lacks_add(error: &anyhow::Error) -> bool {
+    let detail = error.downcast_ref().and_then(redis::RedisError::detail);
+    detail.is_some_and(|it| it.starts_with("unknown subcommand 'ADD'"))
 }
 
 /// What all the lanes of one import share.
@@ -215,11 +221,15 @@ impl Window<'_> {
                 if is_transient(&error) {
                     return Err(error);
                 }
+                if lacks_add(&error) && self.opening.count > 0 {
+                    self.opening = Block::default();
+                    return Err(Reshaped.into());
+                }
                 if block.can_be_divided() {
                     // Its parts may be within the limits, or only one of them is at fault.
                     let block = self.blocks.pop_front().expect("it was just read");
                     block.divide().into_iter().for_each(|part| self.blocks.push_front(part));
-                    return Err(Divided.into());
+                    return Err(Reshaped.into());
                 }
                 let (why, commands) = (explained(error), block.describe().join(", "));
                 bail!(

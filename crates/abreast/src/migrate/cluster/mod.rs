@@ -89,14 +89,14 @@ fn is_same_cluster(a: &Status, b: &Status) -> bool {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("a block was refused, and is to be sent again in parts")]
-struct Divided;
+#[error("a block was refused, and is to be sent again in another form")]
+struct Reshaped;
 
 /// Whether the same request may succeed later, or on another node.
 fn is_transient(error: &anyhow::Error) -> bool {
     const CODES: [&str; 6] =
         ["READONLY", "MASTERDOWN", "LOADING", "TRYAGAIN", "NOREPLICAS", "UNCERTAIN"];
-    if error.is::<Divided>() {
+    if error.is::<Reshaped>() {
         return true;
     }
     let error = error.downcast_ref::<RedisError>();

@@ -52,6 +52,9 @@ pub(crate) struct WrittenKey {
     pub(crate) is_new: bool,
 }
 
+/// See `IMPORT WRITERS`.
+type WritersReply = (String, Vec<redis::Value>, u16, u16);
+
 /// Who has written since the import claimed the cluster.
 pub(crate) enum Writers {
     /// Only the import, and the cluster had no keys.
@@ -178,8 +181,7 @@ impl Records<'_> {
 
     /// Only the databases whose bits are in `used` count.
     pub(crate) fn writers(&mut self, used: u16) -> anyhow::Result<Writers> {
-        let (word, keys, full, flushed): (String, Vec<redis::Value>, u16, u16) =
-            self.ask("WRITERS", None::<u8>)?;
+        let (word, keys, full, flushed): WritersReply = self.ask("WRITERS", None::<u8>)?;
         let keys = keys.into_iter().map(|key| {
             let (database, name, is_new) = redis::from_owned_redis_value(key)?;
             anyhow::Ok(WrittenKey { database, name, is_new })
@@ -187,13 +189,19 @@ impl Records<'_> {
         Ok(match word.as_str() {
             "sole" => Writers::Sole,
             "alone" => Writers::Alone,
-            "listed" if (full | flushed) & used == 0 => {
+            "listed" | "shared" if (full | flushed) & used == 0 => {
                 Writers::Listed(keys.collect::<Result<_, _>>()?)
             }
-            "listed" | "unknown" => Writers::Unknown { databases: flushed & used },
+            "listed" | "shared" | "unknown" => Writers::Unknown { databases: flushed & used },
             "" => Writers::Unrecorded,
             _ => bail!("IMPORT WRITERS was answered with {word:?}"),
         })
+    }
+
+    /// Whether another import may have written keys, which [`Writers::Listed`] lacks.
+    pub(crate) fn is_shared(&mut self) -> anyhow::Result<bool> {
+        let (word, ..): WritersReply = self.ask("WRITERS", None::<u8>)?;
+        Ok(word == "shared")
     }
 
     /// An absent note is empty.

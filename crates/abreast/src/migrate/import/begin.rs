@@ -13,7 +13,7 @@ use crate::migrate::cluster::records::{KeyName, List, Writers};
 use crate::migrate::follow::{Following, all_databases};
 use crate::migrate::load;
 use crate::migrate::report::{key_in, quoted};
-use crate::migrate::survey::{self, library_names};
+use crate::migrate::survey::{self, KeyVisitor, library_names};
 
 const LEFT_OVER: &str = "an unfinished run may have written it, and the source does not have it";
 /// How many keys of an unfinished run are deleted in one block.
@@ -171,7 +171,7 @@ impl Import<'_> {
             if self.args.follow {
                 let replaced = snapshot.key_set()?;
                 records.save_list(List::Own, |add| {
-                    self.to.cluster.primary().each_key(true, &mut |database, name| {
+                    self.each_key_since_claim(&mut |database, name| {
                         if replaced.contains(database, name) { Ok(()) } else { add(database, name) }
                     })
                 })?;
@@ -180,6 +180,14 @@ impl Import<'_> {
         let mut block = Block::default();
         self.set_load_marks(&mut block, &load::first_mark(loading.run));
         loading.save(lane, block)
+    }
+
+    /// Shows `visit` the cluster's keys, and those that clients have deleted since the claim. Some come twice.
+    fn each_key_since_claim(&self, visit: &mut KeyVisitor<'_>) -> anyhow::Result<()> {
+        self.to.cluster.primary().each_key(true, visit)?;
+        let writers = self.to.records().writers(0)?;
+        let mut older = writers.keys().unwrap_or_default().iter().filter(|key| !key.is_new);
+        older.try_for_each(|key| visit(key.database, &key.name))
     }
 
     /// Fails if the cluster's own keys are in the way. Returns a block that deletes what has to go,
@@ -238,8 +246,10 @@ impl Import<'_> {
     ) -> anyhow::Result<()> {
         let (current, written) = (snapshot.key_set()?, writers.key_set());
         let primary = &mut self.to.cluster.primary();
-        let is_untouched =
-            |key: &KeyName| written.as_ref().is_some_and(|keys| !keys.contains(key.0, &key.1));
+        let is_shared = self.to.records().is_shared()?;
+        let is_untouched = |key: &KeyName| {
+            !is_shared && written.as_ref().is_some_and(|keys| !keys.contains(key.0, &key.1))
+        };
         match earlier.reach {
             Reach::Nothing => Ok(()),
             Reach::All | Reach::Followed => primary.each_key(false, &mut |database, name| {

@@ -39,11 +39,11 @@ pub(crate) fn minding_clients(
     args: &Args,
     run: impl FnOnce(&mut dyn View) -> Outcome,
 ) -> Outcome {
-    if view.import_stage().is_none() || !have_others_written(view)? {
-        return run(view);
-    }
     if view.import_stage() == Some(ImportStage::Adding) {
         return ensure_new(command, view, args).and_then(|()| run(view));
+    }
+    if view.import_stage().is_none() || !have_others_written(view)? {
+        return run(view);
     }
     let (database, mut was_changed) = (args.context().database.number(), false);
     view.declare_name(&WRITTEN_KEYS)?;
@@ -51,6 +51,13 @@ pub(crate) fn minding_clients(
         let (field, mut is_new) = (list_field(place, name), Vec::new());
         if name.len() > MAX_LISTED_NAME_BYTES || !view.get(&WRITTEN_KEYS, &field, &mut is_new)? {
             continue;
+        }
+        if is_new == [1] && place == database {
+            // Only the hold has kept a client's key that has expired.
+            let head = Head::load(view, Key::new(name, args.context()))?;
+            if head.deadline().is_some_and(|ms| ms <= view.now_ms()) {
+                head.delete(view);
+            }
         }
         let is_absent = place == database && !exists(view, Key::new(name, args.context()))?;
         match (is_new == [1], is_absent) {

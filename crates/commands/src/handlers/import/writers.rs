@@ -24,6 +24,8 @@ use crate::request::Args;
 const LIST_SIZE: &[u8] = &[u8::MAX];
 const FULL: u64 = u64::MAX - 1;
 const FLUSHED: u64 = u64::MAX;
+/// The list has this field if several imports have been under way during the watch.
+const SHARED: &[u8] = &[u8::MAX, u8::MAX];
 const MAX_LIST_BYTES: u64 = 1 << 20;
 pub(super) const MAX_LISTED_NAME_BYTES: usize = 512;
 
@@ -165,9 +167,9 @@ pub(super) fn note_block(view: &mut dyn View, args: &Args) -> Result<(), Interru
 /// are under way, unless it may replace their keys.
 pub(crate) fn claim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     check_sizes(args)?;
-    let now_ms = view.now_ms();
+    let (now_ms, is_shared) = (view.now_ms(), is_another_under_way(view, args[2])?);
     let may_join = match &args[3..] {
-        [] => is_another_under_way(view, args[2])?,
+        [] => is_shared,
         [word] if word.eq_ignore_ascii_case(b"replace") => false,
         _ => return Err(SYNTAX),
     };
@@ -179,6 +181,10 @@ pub(crate) fn claim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
             args.context().secret.hash_key(&[args[2], &now_ms.to_le_bytes()].concat()) as u32
         }
     };
+    if is_shared {
+        view.declare_name(&WRITTEN_KEYS)?;
+        view.put(&WRITTEN_KEYS, SHARED, &[1]);
+    }
     let (totals, catalog) = (view.space_totals()?, view.catalog()?);
     let is_empty = totals.into_keys().all(|space| catalog.database_of(space).is_none());
     let tags = Tags::of(args);
@@ -197,7 +203,8 @@ pub(crate) fn guard(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
 
 /// `IMPORT WRITERS name` answers with `sole`, `alone`, `listed` or `unknown`, and the list. That has each
 /// key's database and name, and whether a client created it. Last come a bit for each database whose list is
-/// full, and one for each that was flushed or swapped.
+/// full, and one for each that was flushed or swapped. If another import may have written too, `shared` takes
+/// the place of `listed`.
 pub(crate) fn writers(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     check_sizes(args)?;
     let (tags, mut claimed) = (Tags::of(args), Vec::new());
@@ -210,10 +217,12 @@ pub(crate) fn writers(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Ou
         full |= i64::from(size == FULL) << database.number();
         flushed |= i64::from(size == FLUSHED) << database.number();
     }
+    let is_shared = view.get(&WRITTEN_KEYS, SHARED, &mut Vec::new())?;
     reply.array(4);
     reply.bulk(match Watch::read(view)? {
         Some(watch) if watch.writer == tags.sole => "sole",
         Some(watch) if watch.writer == tags.alone => "alone",
+        Some(watch) if claimed == watch.id.to_le_bytes() && is_shared => "shared",
         Some(watch) if claimed == watch.id.to_le_bytes() => "listed",
         _ => "unknown",
     });

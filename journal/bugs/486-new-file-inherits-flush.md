@@ -1,0 +1,19 @@
+# B486: an import reports a flush that came before it began
+
+**Found by:** A tester of [the redesign of imports](../decisions/import-goes-on-only-on-proof.md).
+
+## How it showed
+
+On a cluster in use, a file's import was killed, the database was flushed, and a newer file was imported. The copy was exact, but the import named the database, and exited with 1. 0.3.0 exits with 0.
+
+## Cause
+
+A claim joins the watch of any import whose hold is in force, even a dead one's, and inherits its flushes and keys.
+
+## Fix
+
+**It is open.** No fix was built. The cluster could count each database's flushes, and an import compare them with those at its claim. Later runs would need those counts too.
+
+## Test
+
+`tests/bugs/migration/new_file_inherits_flush.py`, which the tester saw fail.

@@ -1,0 +1,19 @@
+# B493: a follower deletes a key that a client has just made again
+
+**Found by:** A tester of [the redesign of imports](../decisions/import-goes-on-only-on-proof.md).
+
+## How it showed
+
+A client deleted one of the cluster's own keys, the source named it, and the client set it again. The source's value replaced it, with exit code 0.
+
+## Cause
+
+The importer asks whether the key has gone, and later deletes it with no condition.
+
+## Fix
+
+**It is open.** No fix was built. `IMPORT UNLIST` could end its block if the key is live.
+
+## Test
+
+`tests/bugs/migration/retaken_own_key_is_deleted.py`, which the tester saw fail.

@@ -1,0 +1,19 @@
+# B494: `--replace` after a dead follower names the cluster's own keys
+
+**Found by:** A tester of [the redesign of imports](../decisions/import-goes-on-only-on-proof.md).
+
+## How it showed
+
+1,000 keys in a database that the source never used were named as leftovers, with exit code 1 and an exact copy.
+
+## Cause
+
+The fix of B457 ignores the list of the cluster's own keys.
+
+## Fix
+
+**It is open.** No fix was built. It could skip those keys, and other databases.
+
+## Test
+
+`tests/bugs/migration/replace_names_own_keys.py`, which the tester saw fail.
