@@ -14,6 +14,9 @@ from collections.abc import Callable
 
 from cluster import Cluster, Err
 
+# Of 1 MiB each.
+PHOTOS = 40
+
 
 def eventually(is_so: Callable[[], bool]) -> bool:
     end = time.time() + 60
@@ -32,6 +35,10 @@ def main() -> int:
         return 2
     if isinstance(client("ONCE", "reader", 1, "GET", "long"), Err):
         return 2
+    if any(client("SET", f"photo:{n}", os.urandom(1 << 20)) != "OK" for n in range(PHOTOS)):
+        return 2
+    if cluster.cli("verify", 0)[0] or cluster.du("n0/store") < PHOTOS:
+        return 2
     size = (shutil.disk_usage("/dev/shm").used >> 20) + 200
     subprocess.run(["mount", "-o", f"remount,size={size}m", "/dev/shm"], check=True)
     if not eventually(lambda: "nearly full" in client("SET", "k", 1)):
@@ -39,6 +46,7 @@ def main() -> int:
 
     block = client.pipe([("MULTI",), ("GET", "long"), ("DEL", "k"), ("ONCE", "reader", 2, "EXEC")])[-1]
     is_flushed = eventually(lambda: bool(client("FLUSHALL") == "OK"))
+    is_flushed = is_flushed and eventually(lambda: bool(cluster.du("n0/store") < PHOTOS / 2))
     old, latest = (client("ONCE", "c", number, "DEL", "n") for number in (1, 9))
     print(f"the block: {str(block)[:60]}; flushed: {is_flushed}; repeats: {old}, {latest}")
     return 0 if isinstance(block, Err) and is_flushed and old == 1 and latest == 9 else 1
