@@ -123,14 +123,16 @@ impl Admission {
     pub(crate) fn review(&mut self, now: Time, committed: Position, backups: &[Backup]) {
         self.history.record(now, committed, backups);
         let lags: Vec<_> = backups.iter().map(|backup| self.history.lag_of(backup)).collect();
-        let (mut pressures, mut needs) = (Vec::new(), Vec::new());
+        let (mut pressures, mut standbys, mut needs) = (Vec::new(), Vec::new(), Vec::new());
         for (backup, lag) in backups.iter().zip(&lags) {
             let replay = Pressure::of_lag(lag.expected, backup.name);
             let store = Pressure::of_store(backup.store, Some(backup.name));
             if !lag.is_stopped() {
                 // A backup that is catching up has its store at the limit, whatever is admitted.
                 let pressure = if lag.serves_reads() { store.max(replay) } else { replay };
-                pressures.push((pressure, backup.is_standby));
+                pressures.push(pressure);
+                // Not its store's: a stuck one would close the gate, and so never be left behind.
+                standbys.extend(backup.is_standby.then_some(replay));
             }
             // Fewer writes do nothing for a full disk, nor for a replay that stands still by itself.
             let pressure = match backup.store.bottleneck {
@@ -141,15 +143,15 @@ impl Admission {
             needs.push((backup.name, Need { pressure, serves_reads: lag.serves_reads() }));
         }
         self.stragglers.review(needs.into_iter());
-        pressures.sort_by(|a, b| a.0.level.total_cmp(&b.0.level));
+        pressures.sort_by(|a, b| a.level.total_cmp(&b.level));
         let median = pressures.get(pressures.len().saturating_sub(1) / 2);
-        let standby = pressures.iter().find(|(_, is_standby)| *is_standby);
+        let standby = standbys.iter().min_by(|a, b| a.level.total_cmp(&b.level));
         // Some backup must be close behind in any case, or a failover would take long.
         let closest = Pressure::of_closest(backups.iter().zip(&lags));
         self.majority = [median, standby]
             .into_iter()
             .flatten()
-            .map(|it| it.0)
+            .copied()
             .fold(Pressure::default(), Pressure::max)
             .max(closest);
     }
