@@ -12,7 +12,7 @@ The repeat is kept, and the guard of B455 refuses the load's own key. By the cod
 
 ## Fix
 
-**It is open.** No fix was built. A set of the names' hashes would skip repeats. There was no time left to test one.
+The reader keeps a 128-bit hash of each name in the database, and skips repeats. That costs the tool 20 to 40 bytes of memory a key.
 
 ## Test
 

@@ -469,14 +469,34 @@
 | [B464](464-old-primary-sweeps-under-hold.md) | an import that resumes after a roll-back loses a renewed key | mended |  |
 | [B465](465-listener-warned-only-once.md) | a `BCAST` listener of a stale node is warned only once | mended | [1](../../tests/bugs/messages/bcast_listener_warned_only_once.py) |
 | [B466](466-noloop-keeps-expired-key.md) | with `NOLOOP`, a client is not told of a key that its own block found expired | mended | [1](../../tests/bugs/messages/noloop_keeps_expired_key.py) |
-| [B467](467-slow-request-holds-invalidations.md) | a slow request holds its connection's invalidations up | mended | [1](../../tests/bugs/messages/slow_request_holds_invalidations.py) |
+| [B467](467-slow-request-holds-invalidations.md) | a slow request holds its connection's invalidations up | **open** | [1](../../tests/bugs/messages/slow_request_holds_invalidations.py) |
 | [B468](468-rebuild-outrun-by-trimming.md) | under load, a rebuild was sent round after round that it did not need | mended |  |
 | [B469](469-stranger-stops-healthy-cluster.md) | a node from a rehearsal copy, which was no member, stopped a healthy cluster | mended | [1](../../tests/bugs/failover/stranger_stops_healthy_cluster.py) |
 | [B470](470-deleted-pool-without-room.md) | a deleted pool that had no room for its copy blocked every checkpoint and archive | mended | [1](../../tests/bugs/storage/deleted_pool_without_room_blocks_archive.py) |
 | [B471](471-graceful-stop-drops-deleted-pool.md) | a quiet node did not notice that its pool had been deleted | mended | [1](../../tests/bugs/storage/graceful_stop_drops_deleted_pool.py) |
 | [B472](472-deleted-store-folder.md) | a node whose whole `store/` had been deleted exited before it wrote its pool again | mended | [1](../../tests/bugs/storage/deleted_store_folder_is_not_rewritten.py) |
 | [B473](473-reset-cuts-off-earlier-replies.md) | a pipeline that ends with `RESET` is cut off while its client is reading | mended | [1](../../tests/bugs/memory/reset_cuts_off_earlier_replies.py) |
+| [B474](474-held-pop-serves-closed-worker.md) | a pop that is held through a lapse of the lease takes a job for a worker that has closed | mended | [1](../../tests/bugs/queues/held_pop_serves_closed_worker.py) |
+| [B475](475-held-pops-lose-their-order.md) | pops that come during a lapse of the lease are served in a random order | mended | [1](../../tests/bugs/queues/held_pops_lose_their_order.py) |
+| [B476](476-rerun-deletes-other-imports-keys.md) | a rerun with `--replace` deletes another import's keys | mended | [1](../../tests/bugs/migration/rerun_deletes_other_imports_keys.py) |
+| [B477](477-pipelined-read-deletes-held-key.md) | a read behind a write silently deletes a key that the source has renewed | mended | [1](../../tests/bugs/migration/pipelined_read_deletes_held_key.py) |
+| [B478](478-write-during-check-is-replaced.md) | a load overwrites a key written during its check for clashes | mended | [1](../../tests/bugs/migration/write_during_check_is_replaced.py) |
+| [B479](479-deleted-own-key-blocks-resume.md) | a key deleted while an import starts keeps it from going on | mended | [1](../../tests/bugs/migration/deleted_own_key_blocks_resume.py) |
+| [B480](480-expired-clients-key-blocks-source.md) | a client's expired key shuts out the source's writes | mended | [1](../../tests/bugs/migration/expired_clients_key_blocks_source.py) |
+| [B481](481-failover-to-released-stops-load.md) | a load stops at a failover to a node of 0.3.0 | mended |  |
+| [B482](482-library-load-ends-all-guards.md) | a client's `FUNCTION LOAD` ends a running import's guards | **open** | [1](../../tests/bugs/migration/library_load_ends_all_guards.py) |
+| [B483](483-joining-import-opens-gap.md) | a follower's first block after another import skips the check for clients' keys | **open** | [1](../../tests/bugs/migration/joining_import_opens_gap.py) |
+| [B484](484-replace-spares-clients-key.md) | `--follow --replace` leaves out writes to a client's new key | **open** | [1](../../tests/bugs/migration/replace_spares_clients_key.py) |
+| [B485](485-other-import-blocks-resume.md) | an unrelated import with `--replace` keeps a follower from going on | **open** | [1](../../tests/bugs/migration/other_import_blocks_resume.py) |
+| [B486](486-new-file-inherits-flush.md) | an import reports a flush that came before it began | **open** | [1](../../tests/bugs/migration/new_file_inherits_flush.py) |
+| [B487](487-switchover-drops-small-jobs.md) | a switchover destroys the replies of a client that reads small ones slowly | **open** | [1](../../tests/bugs/queues/switchover_drops_small_jobs.py) |
+| [B488](488-deaf-subscriber-stalls-queue.md) | a waiter that has not read a large message holds up later waiters | **open** | [1](../../tests/bugs/queues/deaf_subscriber_stalls_queue.py) |
 | [B489](489-slow-script-commits-future-time.md) | a slow script can commit a reading of `TIME` that has not come | **open** | [1](../../tests/bugs/clock/slow_script_commits_future_time.py) |
 | [B490](490-reset-clock-splits-idle-times-by-version.md) | after `reset-clock`, 0.3.0 and later releases disagree about streams' idle times | **open** | [1](../../tests/bugs/clock/reset_clock_splits_idle_times_by_version.py) |
 | [B491](491-watch-misses-write-flushed-in-block.md) | `WATCH` misses a key that one block creates and flushes | **open** | [1](../../tests/bugs/transactions/watch_misses_write_flushed_in_block.py) |
 | [B492](492-large-scan-among-swaps.md) | a scan of a large database does not end while it keeps being swapped | **open** | [1](../../tests/bugs/transactions/scan_never_ends_among_swaps.py) |
+| [B493](493-retaken-own-key-is-deleted.md) | a follower deletes a key that a client has just made again | **open** | [1](../../tests/bugs/migration/retaken_own_key_is_deleted.py) |
+| [B494](494-replace-names-own-keys.md) | `--replace` after a dead follower names the cluster's own keys | **open** | [1](../../tests/bugs/migration/replace_names_own_keys.py) |
+| [B495](495-scan-duplicate-stops-load.md) | a key that `SCAN` gives twice stops a load | mended | [1](../../tests/bugs/migration/scan_duplicate_stops_load.py) |
+| [B496](496-stuck-standby-stops-writes.md) | a stuck store on another zone's backup got every write refused | mended | [1](../../tests/bugs/failover/stuck_standby_stops_writes.py) |
+| [B497](497-stall-with-step-splits-two-clocks.md) | a step of the clock during a stall sets two nodes apart while they wait for `reset-clock` | **open** | [1](../../tests/bugs/clock/stall_with_step_splits_two_clocks.py) |

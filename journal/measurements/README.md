@@ -11,6 +11,7 @@
 - [What the outside check saw on earlier builds](earlier-checks.md)
 - [Runs of earlier builds](earlier-runs.md)
 - [Edited tests, run on their bugs](edited-tests-on-their-bugs.md)
+- [A review of the edits to tests and promises since 0.3.0](edited-tests-since-0.3.0.md)
 - [The review's leads about failover](failover-leads.md)
 - [The features of 0.3 tested together](features-together.md)
 - [What the first outside tests found](first-user.md)

@@ -3,7 +3,7 @@
 //! It asks for a page of keys at a time. A value is fetched with `DUMP`, which is atomic. If that is refused,
 //! it is read with its type's own commands.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, Write};
 
@@ -11,6 +11,7 @@ use abreast_rdb::payload::Payload;
 use abreast_rdb::{FileWriter, KeyInfo, Omission, Output, Part, Type, Version};
 use anyhow::{Context, bail, ensure};
 use redis::{Cmd, Connection, FromRedisValue, InfoDict, RedisResult, Value, cmd};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::link::is_absent_command;
 use super::{ask_if_allowed, ensure_not_cut_off};
@@ -80,12 +81,14 @@ pub(super) fn save(
         if std::mem::replace(&mut reader.database, database) != database {
             cmd("SELECT").arg(database).exec(&mut reader.source).map_err(explain)?;
         }
-        let mut cursor = None::<u64>;
+        let (mut cursor, mut seen) = (None::<u64>, HashSet::new());
         while cursor != Some(0) && !reader.file.has_failed() {
             let page =
                 cmd("SCAN").arg((cursor.unwrap_or(0), "COUNT", PAGE)).query(&mut reader.source);
-            let (next, names): (u64, Vec<Vec<u8>>) =
+            let (next, mut names): (u64, Vec<Vec<u8>>) =
                 page.map_err(explain).context("cannot list the source's keys")?;
+            // `SCAN` may give a key twice.
+            names.retain(|name| seen.insert(xxh3_128(name)));
             bar.inc(names.len() as u64);
             let wanted = reader.save_dumps(names)?;
             reader.save_by_type(&wanted)?;
