@@ -6,6 +6,7 @@
 - [The baseline](baseline.md)
 - [Figures that the manual gave before 0.3.0](before-0.3.0.md)
 - [The commit path's cost and tail](commit-path.md)
+- [What the fixes since 0.3.0 cost on the main path](cost-of-the-fixes-since-0.3.0.md)
 - [What the fixes since a240445 cost](cost-of-the-fixes.md)
 - [Why the disk stops, and how not to make it](disk-stalls.md)
 - [What the outside check saw on earlier builds](earlier-checks.md)
@@ -38,6 +39,7 @@
 - [What holds up the slowest 1% of writes](slowest-requests.md)
 - [The storage path against its roofline](storage-path-roofline.md)
 - [What is left in the storage path](storage-path-what-is-left.md)
+- [Leads that the testers of 0.3.0 and its fixes had no time for](testers-leads.md)
 - [Two billion objects on the LSM engine](two-billion-objects.md)
 - [Two hours with a fault each minute](two-hours-of-faults.md)
 - [Waiters and subscribers, after their fixes](waiters-and-subscribers-after-their-fixes.md)
