@@ -77,3 +77,5 @@ The backup goes back to the log if all of that fits beside its reserve, the prim
 That run did not get its copy within the script's 40 s, with or without the change, since the primary's merges were slow on a crowded machine.
 
 B48 stays open for a backup on which neither the backlog nor a copy fits. That is the mode `beyond`, which is expected to fail.
+
+`partly` stays open too. It passed in one full run of the tests, and failed in the next: 40 s after the deletions the backup had 98 MiB left and took no log, while the primary's store had 287 MiB. Which of the rule's conditions kept it out is not known.
