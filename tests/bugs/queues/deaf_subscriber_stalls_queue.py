@@ -4,7 +4,7 @@ Usage: script ABREAST [control]
 
 A client subscribes, waits in `BLPOP` on `urgent` and 600 other lists, and then freezes. A message of 60 MiB is
 published to it. Three jobs are pushed to `urgent`, and three to `usual`. Another worker's `BLPOP urgent usual 2`
-must get one of the six.
+must get one of the six. So must the first client, once it has read its message.
 
 In the control, the message has 1 MiB.
 """
@@ -29,7 +29,9 @@ def scene(program: str, is_control: bool) -> tuple[object, str]:
         raise NoScene("the jobs were refused")
     reply = worker("BLPOP", "urgent", "usual", 2)
     left = [producer("LLEN", key) for key in ("urgent", "usual")]
-    return reply is None, f"the worker got {reply}, and the lists have {left} jobs"
+    frozen.read()
+    late = frozen.read()
+    return not (reply and late), f"the worker got {reply}, which left {left} jobs, and the other then got {late}"
 
 
 main(scene)

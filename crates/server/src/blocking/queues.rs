@@ -84,6 +84,8 @@ enum State {
     Parked,
     /// Its next turn is left to its own connection, which has been woken.
     HandedOver,
+    /// It has left its queues, since its connection could not take its turn.
+    Aside,
     /// It has a turn. If that is on another thread, its connection may want to hear of the end.
     Running {
         wake_after: bool,
@@ -119,6 +121,8 @@ pub(crate) enum Next {
     /// The same, even past its deadline: another thread is running its command.
     WaitForOutcome,
     Run(Turn),
+    /// Begin again, as a command that has just come.
+    Return,
     End(Ending),
 }
 
@@ -310,7 +314,7 @@ impl Queues {
                     return Some((Arc::clone(request), turn));
                 }
                 State::Parked => request.entry.mailbox.wake(),
-                State::HandedOver | State::Running { .. } => {}
+                State::HandedOver | State::Aside | State::Running { .. } => {}
             }
         }
         None
@@ -364,6 +368,20 @@ impl Queues {
         self.stop_running(id, State::HandedOver);
     }
 
+    /// Takes a waiter out of its queues if it holds them up: its connection `has_turn`, or is due one.
+    pub(crate) fn step_aside(&mut self, id: u64, has_turn: bool) {
+        let is_idle = |it: &Waiter| !matches!(it.state, State::Running { .. });
+        if has_turn || self.waiters.get(&id).is_some_and(is_idle) && self.turn_of(id).is_some() {
+            self.waiters.entry(id).and_modify(|waiter| waiter.state = State::Aside);
+            self.leave_queues(id);
+            self.wake_due();
+        }
+    }
+
+    pub(crate) fn is_aside(&self, id: u64) -> bool {
+        self.waiters.get(&id).is_some_and(|waiter| waiter.state == State::Aside)
+    }
+
     fn stop_running(&mut self, id: u64, next: State) {
         let Some(waiter) = self.waiters.get_mut(&id) else { return };
         let is_asked =
@@ -403,6 +421,9 @@ impl Queues {
         if let State::Running { wake_after } = &mut waiter.state {
             *wake_after = true;
             return Next::WaitForOutcome;
+        }
+        if waiter.state == State::Aside && waiter.ending.is_none() {
+            return Next::Return;
         }
         waiter.state =
             if turn.is_some() { State::Running { wake_after: false } } else { State::Parked };

@@ -125,6 +125,16 @@ impl Session {
         )
     }
 
+    /// Lets later waiters go first if `pause` keeps the connection from its parked command. An attempt that
+    /// itself waits for memory keeps its turn.
+    pub(super) fn step_aside_during(&mut self, pause: &Pause) {
+        let Some(parked) = &mut self.parked else { return };
+        if matches!((pause, parked.turn), (Pause::Output, _) | (Pause::Memory, None)) {
+            let has_turn = parked.turn.take().is_some();
+            parked.server.blocked.lock().step_aside(self.client.entry.id, has_turn);
+        }
+    }
+
     /// Makes an attempt. Unless that has answered the request, it returns where it found nothing.
     fn attempt(
         &mut self,
@@ -206,7 +216,9 @@ impl Session {
             let is_used =
                 request.ticket.is_some_and(|it| once::is_used(&it, &request.service.store));
             let mut queues = parked.server.blocked.lock();
-            let has_no_turn = |time| time >= LAST_TURNS_WAIT || !queues.may_soon_serve(id);
+            let has_no_turn = |time| {
+                !queues.is_aside(id) && (time >= LAST_TURNS_WAIT || !queues.may_soon_serve(id))
+            };
             let is_over =
                 is_used || overdue.is_some_and(has_no_turn) && !has_lapsed(&request.service);
             if has_ended || has_gone || is_over {
@@ -226,7 +238,7 @@ impl Session {
                 return Err(Pause::Blocked(parked.deadline.into_iter().chain(poll).min()));
             }
             Next::WaitForOutcome => return Err(Pause::Blocked(None)),
-            Next::Run(_) | Next::End(Ending::TimedOut) if has_gone => {
+            Next::Run(_) | Next::Return | Next::End(Ending::TimedOut) if has_gone => {
                 self.parked = None;
                 return Err(Pause::Close);
             }
@@ -234,10 +246,10 @@ impl Session {
                 parked.turn = Some(turn);
                 self.take_turn_in_queue(&request, turn, load, flags)?;
             }
+            Next::Return => self.begin_again(&request, load, flags)?,
             // A read on a backup goes on waiting, on the node's next service.
             Next::End(Ending::Failed(DEMOTED)) if request.service.sequencer.is_none() => {
-                let context = Context { attempt: Attempt::First, ..self.client.context() };
-                request.with_job(context, |job| self.run_or_park(job, load, flags))?;
+                self.begin_again(&request, load, flags)?;
             }
             // A copy of the request may have been served, and none may be served later.
             Next::End(Ending::TimedOut) if request.ticket.is_some() => {
@@ -253,6 +265,16 @@ impl Session {
         }
         // It may have another turn already, but other connections come first.
         if self.parked.is_some() { Err(Pause::Blocked(Some(Instant::now()))) } else { Ok(()) }
+    }
+
+    fn begin_again(
+        &mut self,
+        request: &BlockedRequest,
+        load: Load,
+        flags: RequestFlags,
+    ) -> Handled {
+        let context = Context { attempt: Attempt::First, ..self.client.context() };
+        request.with_job(context, |job| self.run_or_park(job, load, flags))
     }
 
     fn take_turn_in_queue(

@@ -164,6 +164,12 @@ impl Session {
 
     /// Answers requests from `input` until something is in the way.
     pub(crate) fn work(&mut self, input: &mut Input, patience: IoMode) -> Pause {
+        let pause = self.work_until_pause(input, patience);
+        self.step_aside_during(&pause);
+        pause
+    }
+
+    fn work_until_pause(&mut self, input: &mut Input, patience: IoMode) -> Pause {
         if let Some(pause) = self.continue_sync() {
             return pause;
         }
