@@ -23,6 +23,8 @@ The node applies them in the order in which they reach it, and nothing in them s
 A killed primary holds no connection, and the new one receives the two commands already swapped, on one connection. It cannot tell that from a client that meant this order.
 Against Redis 7.0 with Sentinel, 60 of 6,325 pairs kept the older value.
 
+On 9 January 2027, 6.4.0 was still the newest release of the library.
+
 ## The patch
 
 The first command awaited `#reset()`, an async function that awaits the scan, and so woke one or two microtasks after the commands that awaited the scan itself.

@@ -6,8 +6,9 @@ application has cached, and the backup shows the new value to every other client
 The promise (docs/client-caching.md): "an invalidation comes a moment after its write is readable", and "a client's
 cache is at most that much [0.1 s] staler than a read from the node could be [2 s]".
 
-usage: slow_request_holds_invalidations.py ABREAST [redirect] [control]
+usage: slow_request_holds_invalidations.py ABREAST [redirect] [unsent] [control]
   redirect: another connection reads the key, and has its invalidations sent to this one
+  unsent: the script follows a read of 40 MiB, whose reply the socket cannot take at once
   control: another connection sends the script
 """
 
@@ -31,15 +32,21 @@ tracked, options = (Resp3(port), ["REDIRECT", cache("CLIENT", "ID")]) if "redire
 if tracked("CLIENT", "TRACKING", "ON", *options) != "OK" or tracked("GET", "album:1") != b"public":
     no_scene("the key was not read")
 
-(other if "control" in sys.argv else cache).socket.sendall(enc(["EVAL_RO", SCRIPT, 0, rounds]))
+picture = b"p" * (40 << 20 if "unsent" in sys.argv else 1)
+writer("SET", "picture", picture)
+while not other("EXISTS", "picture"):
+    time.sleep(0.01)
+sender = other if "control" in sys.argv else cache
+sender.socket.sendall(enc(["GET", "picture"]) + enc(["EVAL_RO", SCRIPT, 0, rounds]))
 time.sleep(0.3)
 writer("SET", "album:1", "private")
 reader = Resp3(port)
 while reader("GET", "album:1") != b"private":
     time.sleep(0.01)
 readable = time.monotonic()
-while not isinstance(cache.read(), Push):
-    pass
+while not isinstance(reply := cache.read(), Push):
+    if reply not in (picture, rounds):
+        sys.exit("a reply is garbled")
 late = time.monotonic() - readable
 print(f"the invalidation came {late:.2f} s after the same node had shown the new value")
 sys.exit(int(late > 3))

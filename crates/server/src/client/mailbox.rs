@@ -38,6 +38,41 @@ pub(crate) enum PushKind {
     MonitorLines,
 }
 
+impl PushKind {
+    /// With no words, it invalidates everything at once, on any connection that can take an invalidation.
+    pub(crate) const ALARM: Self =
+        Self::Invalidation { position: Position::ZERO, is_redirected: true };
+
+    /// In RESP2, only a connection that `is_subscribed` can take an invalidation, and only another's.
+    pub(crate) fn encode(self, words: &[Bytes], reply: &mut Reply<'_>, is_subscribed: bool) {
+        match (self, reply.protocol()) {
+            (Self::MonitorLines, _) => {
+                return words.iter().for_each(|line| reply.simple(line));
+            }
+            (Self::Message, _) => reply.push(words.len()),
+            (Self::Invalidation { is_redirected, .. }, protocol) => {
+                let head: &[&str] = match protocol {
+                    Protocol::Resp3 => &["invalidate"],
+                    Protocol::Resp2 if is_redirected && is_subscribed => {
+                        &["message", "__redis__:invalidate"]
+                    }
+                    Protocol::Resp2 => return,
+                };
+                reply.push(head.len() + 1);
+                head.iter().for_each(|word| reply.bulk(word));
+                if words.is_empty() { reply.null() } else { reply.array(words.len()) }
+            }
+            (Self::BrokenRedirect(id), Protocol::Resp3) => {
+                reply.push(2);
+                reply.bulk("tracking-redir-broken");
+                reply.integer(id as i64);
+            }
+            (Self::BrokenRedirect(_), Protocol::Resp2) => {}
+        }
+        words.iter().for_each(|word| reply.bulk(word));
+    }
+}
+
 /// A RESP push.
 #[derive(Debug)]
 pub(crate) struct Push {
@@ -81,33 +116,8 @@ impl Push {
         self.words.iter().map(|word| word.len() + 20).sum::<usize>() + 64
     }
 
-    /// In RESP2, only a connection that `is_subscribed` can take an invalidation, and only another's.
     pub(crate) fn encode(&self, reply: &mut Reply<'_>, is_subscribed: bool) {
-        match (self.kind, reply.protocol()) {
-            (PushKind::MonitorLines, _) => {
-                return self.words.iter().for_each(|line| reply.simple(line));
-            }
-            (PushKind::Message, _) => reply.push(self.words.len()),
-            (PushKind::Invalidation { is_redirected, .. }, protocol) => {
-                let head: &[&str] = match protocol {
-                    Protocol::Resp3 => &["invalidate"],
-                    Protocol::Resp2 if is_redirected && is_subscribed => {
-                        &["message", "__redis__:invalidate"]
-                    }
-                    Protocol::Resp2 => return,
-                };
-                reply.push(head.len() + 1);
-                head.iter().for_each(|word| reply.bulk(word));
-                if self.words.is_empty() { reply.null() } else { reply.array(self.words.len()) }
-            }
-            (PushKind::BrokenRedirect(id), Protocol::Resp3) => {
-                reply.push(2);
-                reply.bulk("tracking-redir-broken");
-                reply.integer(id as i64);
-            }
-            (PushKind::BrokenRedirect(_), Protocol::Resp2) => {}
-        }
-        self.words.iter().for_each(|word| reply.bulk(word));
+        self.kind.encode(&self.words, reply, is_subscribed);
     }
 }
 
@@ -210,6 +220,17 @@ impl Mailbox {
             queue.others.shrink_to(8);
             self.has_mail.store(!queue.invalidations.is_empty(), Relaxed);
         }
+    }
+
+    /// How many invalidations it has ever been given.
+    pub(crate) fn invalidations_put(&self) -> u64 {
+        self.queue.lock().arrivals
+    }
+
+    /// How many of those have left it.
+    pub(crate) fn invalidations_taken(&self) -> u64 {
+        let queue = self.queue.lock();
+        queue.arrivals - queue.invalidations.len() as u64
     }
 
     /// The last position that an invalidation has, up to `limit`.

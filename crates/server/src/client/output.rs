@@ -10,6 +10,7 @@ use std::time::Instant;
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply};
 use abreast_view::prefetch::prefetch_for_writing;
+use bytes::Bytes;
 
 use crate::client::latency::{CommitTimer, PipelineWaits};
 use crate::client::memory::{KEEP_BYTES, footprint, trim};
@@ -35,11 +36,19 @@ struct Hold {
     timer: Option<CommitTimer>,
 }
 
+/// Replies that have been set aside.
+#[derive(Debug)]
+struct Piece {
+    offset: usize,
+    bytes: Bytes,
+    capacity: usize,
+}
+
 /// Offsets count from the start of the connection, so they survive the dropping of what was sent.
 #[derive(Debug, Default)]
 pub(crate) struct Output {
-    /// Replies that come before `bytes`, each piece with its offset. None is held or wholly sent.
-    earlier: VecDeque<(usize, Vec<u8>)>,
+    /// Replies that come before `bytes`. None is held or wholly sent.
+    earlier: VecDeque<Piece>,
     /// The capacity of those pieces together.
     earlier_capacity: usize,
     bytes: Vec<u8>,
@@ -251,7 +260,7 @@ impl Output {
     /// What may be sent now.
     pub(crate) fn ready(&self) -> &[u8] {
         match self.earlier.front() {
-            Some((offset, piece)) => &piece[self.sent - offset..],
+            Some(piece) => &piece.bytes[self.sent - piece.offset..],
             None => &self.bytes[self.sent - self.base..self.gate() - self.base],
         }
     }
@@ -266,17 +275,39 @@ impl Output {
         let gate = self.gate();
         if gate - self.sent.max(self.base) >= PIECE_BYTES {
             let held = self.bytes.split_off(gate - self.base);
-            self.earlier_capacity += self.bytes.capacity();
-            self.earlier.push_back((self.base, std::mem::replace(&mut self.bytes, held)));
-            self.base = gate;
+            let bytes = std::mem::replace(&mut self.bytes, held);
+            let (offset, capacity) = (std::mem::replace(&mut self.base, gate), bytes.capacity());
+            self.earlier_capacity += capacity;
+            self.earlier.push_back(Piece { offset, bytes: bytes.into(), capacity });
+        }
+    }
+
+    /// All that is unsent before the first held reply, for another thread to send. It ends where a reply does.
+    pub(crate) fn share_unsent(&mut self) -> VecDeque<Bytes> {
+        self.set_aside();
+        let end = self.holds.front().map_or(self.end(), |hold| hold.reply.start);
+        let last = &self.bytes[self.sent.saturating_sub(self.base)..end - self.base];
+        let unsent = |piece: &Piece| piece.bytes.slice(self.sent.saturating_sub(piece.offset)..);
+        let last = (!last.is_empty()).then(|| Bytes::copy_from_slice(last));
+        self.earlier.iter().map(unsent).chain(last).collect()
+    }
+
+    /// Drops the first bytes of what was [shared](Self::share_unsent), which have been `sent`.
+    pub(crate) fn advance_shared(&mut self, sent: usize) {
+        let end = self.sent + sent;
+        if let Some(hold) = self.holds.front_mut() {
+            hold.gate = hold.gate.max(end);
+        }
+        while self.sent < end {
+            self.advance(self.ready().len().min(end - self.sent));
         }
     }
 
     pub(crate) fn advance(&mut self, sent: usize) {
         self.sent += sent;
-        if let Some((offset, piece)) = self.earlier.front() {
-            if self.sent == offset + piece.len() {
-                self.earlier_capacity -= piece.capacity();
+        if let Some(piece) = self.earlier.front() {
+            if self.sent == piece.offset + piece.bytes.len() {
+                self.earlier_capacity -= piece.capacity;
                 self.earlier.pop_front();
             }
             return;
@@ -319,6 +350,30 @@ mod tests {
         let offset = output.end();
         output.reply(Protocol::Resp2).integer(value);
         output.hold(offset, Position(position), "UNCERTAIN");
+    }
+
+    #[test]
+    fn what_another_thread_has_sent_is_not_sent_again() {
+        for elsewhere in [0, 1, PIECE_BYTES, usize::MAX] {
+            let mut output = Output::default();
+            output.reply(Protocol::Resp2).bulk(vec![b'x'; 2 * PIECE_BYTES]);
+            output.no_hurry();
+            output.reply(Protocol::Resp2).ok();
+            let whole = output.since(0).to_vec();
+            held(&mut output, 1, 10);
+            output.advance(7);
+
+            let shared = Vec::from(output.share_unsent()).concat();
+            assert!(shared == whole[7..]);
+            let mut got = whole[..7 + elsewhere.min(shared.len())].to_vec();
+            output.advance_shared(got.len() - 7);
+            output.release(Position(10));
+            while !output.ready().is_empty() {
+                got.extend(output.ready());
+                output.advance(output.ready().len());
+            }
+            assert!(got == [&whole, b":1\r\n".as_slice()].concat());
+        }
     }
 
     #[test]

@@ -2,18 +2,16 @@
 
 use std::io;
 use std::os::fd::RawFd;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::client::Client;
 use crate::client::registry::Entry;
+use crate::net::patience::{LINGER, Patience};
 use crate::net::stream::Stream;
 
-/// How long a closing connection waits for its client to close, once the last reply has been delivered.
-const LINGER: Duration = Duration::from_secs(2);
-/// How long its client may take none of the last replies.
-pub(super) const UNREAD_WAIT: Duration = Duration::from_secs(10);
 pub(super) const DELIVERY_POLL: Duration = Duration::from_millis(20);
 
 /// Closes `stream` in the background. Its client counts towards `--max-clients` until then. One that
@@ -27,17 +25,20 @@ pub(super) fn spawn(stream: Stream, mut client: Client, will_reconnect: bool) {
         }
         client.stop_listening();
         let (socket, tls) = stream.into_parts();
+        // Somebody who has logged out cannot stay by sending.
+        let (dropped, may_stay) = (AtomicUsize::new(0), !client.has_logged_out());
+        let note = |len| _ = dropped.fetch_add(usize::from(may_stay) * len, Relaxed);
         let ending = async {
             let socket = tokio::net::TcpStream::from_std(socket)?;
             match tls {
-                None => shut_down(socket).await,
-                Some(tls) => shut_down(tls.resume(socket).await?).await,
+                None => shut_down(socket, note).await,
+                Some(tls) => shut_down(tls.resume(socket).await?, note).await,
             }
         };
         tokio::select! {
             biased;
             _ = ending => {}
-            () = wait_for_delivery(&entry) => {}
+            () = wait_for_delivery(&entry, &dropped) => {}
         }
     });
     server.clients.attach(id, task.abort_handle());
@@ -45,27 +46,33 @@ pub(super) fn spawn(stream: Stream, mut client: Client, will_reconnect: bool) {
 
 /// Closes a connection whose few replies are sure to have left.
 pub(super) async fn close(stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
-    tokio::time::timeout(LINGER, shut_down(stream)).await?
+    tokio::time::timeout(LINGER, shut_down(stream, drop)).await?
 }
 
 /// Waits for the client to close. A request that came to a closed socket would reset the connection, and
-/// the kernel would drop the replies that it has yet to send.
-async fn shut_down(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+/// the kernel would drop the replies that it has yet to send. `note` is told of the bytes that it drops.
+async fn shut_down(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    note: impl Fn(usize),
+) -> io::Result<()> {
     stream.shutdown().await?;
-    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)
+    let mut buffer = vec![0; 8 << 10];
+    while let len @ 1.. = stream.read(&mut buffer).await? {
+        note(len);
+    }
+    Ok(())
 }
 
 /// Waits until the client has had time to close after its last reply, or has stopped taking them.
-async fn wait_for_delivery(entry: &Entry) {
-    let (mut last, mut moved) = (0, Instant::now());
+async fn wait_for_delivery(entry: &Entry, dropped: &AtomicUsize) {
+    let began = Instant::now();
+    let mut patience = Patience::new(began);
     loop {
-        let bytes = show_undelivered(entry);
-        if std::mem::replace(&mut last, bytes) != bytes {
-            moved = Instant::now();
-        }
-        let until = moved + if bytes == 0 { LINGER } else { UNREAD_WAIT };
-        let Some(left) = until.checked_duration_since(Instant::now()) else { return };
-        tokio::time::sleep(DELIVERY_POLL.max(moved.elapsed() / 4).min(left)).await;
+        let now = Instant::now();
+        let until = patience.ends_at_last(show_undelivered(entry), dropped.load(Relaxed), now);
+        let Some(left) = until.checked_duration_since(now) else { return };
+        let poll = ((now - began) / 4).clamp(DELIVERY_POLL, LINGER / 4);
+        tokio::time::sleep(poll.min(left)).await;
     }
 }
 

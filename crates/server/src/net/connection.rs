@@ -32,6 +32,7 @@ use crate::exec::runner::{Pause, time_for_check};
 use crate::net::alarm::Alarm;
 use crate::net::commit_watch::CommitWatch;
 use crate::net::inbox::Inbox;
+use crate::net::patience::Patience;
 use crate::net::state::State;
 use crate::net::stream::Stream;
 use crate::net::{closing, handshake};
@@ -80,7 +81,7 @@ pub(super) struct Connection {
     state: Option<Box<State>>,
     /// A request's wait for the disk, or its work on another thread. Nothing else goes on meanwhile.
     errand: Option<BoxFuture<Box<State>>>,
-    /// That of the last errand.
+    /// That of the errand.
     alarm: Option<Box<Alarm>>,
     link: Link,
 }
@@ -114,11 +115,12 @@ struct Link {
     event: Option<BoxFuture<()>>,
     /// How the socket failed, while a request was waiting for a check of the clock.
     failure: Option<io::Error>,
-    /// When the client last took a reply, if replies have been piled up since; and if its primary
-    /// had stepped down.
+    /// When the client last took a reply, if replies have been piled up since.
     unread_since: Option<Instant>,
-    /// With what the kernel then had yet to deliver.
-    deposed_since: Option<(Instant, usize)>,
+    /// Since then, if its primary has stepped down or it has logged out.
+    patience: Option<Box<Patience>>,
+    /// How many bytes of input will never be answered.
+    dropped: usize,
     /// The readable position, and since when a reply has been held with it there.
     held_since: Option<(Position, Instant)>,
     tenure: EvictionTimer,
@@ -140,7 +142,8 @@ impl Connection {
             event: None,
             failure: None,
             unread_since: None,
-            deposed_since: None,
+            patience: None,
+            dropped: 0,
             held_since: None,
             tenure: EvictionTimer::new(client.server.budget),
         };
@@ -167,7 +170,11 @@ impl Connection {
             return Err(io::Error::other("it was killed"));
         }
         link.has_run = false;
-        if let Some(Poll::Ready(state)) = self.errand.as_mut().map(|errand| link.poll(errand)) {
+        if let Some(Poll::Ready(mut state)) = self.errand.as_mut().map(|errand| link.poll(errand)) {
+            if let Some(alarm) = self.alarm.take() {
+                state.session.output.advance_shared(alarm.sent);
+                Event::BytesOut.add(alarm.sent);
+            }
             link.has_run = !matches!(state.pause, Pause::Turn);
             (self.state, self.errand) = (Some(state), None);
         }
@@ -220,8 +227,9 @@ impl Connection {
     pub(super) fn finish(&mut self, visit: &Visit<'_>) -> io::Result<Next> {
         let link = &mut self.link;
         let Some(state) = self.state.as_deref_mut() else {
-            let next = self.alarm.as_mut().map(|alarm| alarm.ring(&mut link.stream, visit.now));
-            return Ok(Next::Wait(None, next.transpose()?));
+            let Some(alarm) = &mut self.alarm else { return Ok(Next::Wait(None, None)) };
+            let next = alarm.ring(&mut link.stream, &link.entry.mailbox, visit.now)?;
+            return Ok(Next::Wait(None, next));
         };
         // Whoever has seen a reply must find its command in `CLIENT LIST`.
         let blocked =
@@ -258,8 +266,8 @@ impl Connection {
     where
         F: Future<Output = Box<State>> + Send + 'static,
     {
-        let state = self.state.take().expect("it is on no other errand");
-        self.alarm = Alarm::of(&state.session);
+        let mut state = self.state.take().expect("it is on no other errand");
+        self.alarm = Alarm::of(&mut state.session);
         let errand = self.errand.insert(Box::pin(errand(state)));
         let Poll::Ready(state) = self.link.poll(errand) else {
             return Next::Wait(None, self.alarm.as_ref().map(|alarm| alarm.due));
@@ -314,6 +322,7 @@ impl Link {
         let Some(len) = read else { return Ok(false) };
         self.input_ended = len == 0;
         session.overruns = self.reading == Reading::Discard && len > 0;
+        self.dropped += usize::from(session.overruns) * len;
         self.tenure.note_traffic(len);
         Event::BytesIn.add(len);
         Ok(len > 0)
@@ -331,7 +340,7 @@ impl Link {
         if sent > 0 {
             session.output.advance(sent);
             session.wait_to_read(false);
-            (self.unread_since, self.deposed_since) = (None, None);
+            (self.unread_since, self.patience) = (None, None);
             self.tenure.note_traffic(sent);
             Event::BytesOut.add(sent);
         }
@@ -389,7 +398,8 @@ impl Link {
             state.input.note_idle();
         }
         let is_leaving = self.is_deposed || has_logged_out;
-        let leave_by = is_leaving.then(|| self.time_to_leave(visit.now)).transpose()?;
+        let leave_by =
+            is_leaving.then(|| self.time_to_leave(has_logged_out, visit.now)).transpose()?;
         let leave_by = earlier(leave_by, is_for_lobby.then(|| visit.now + closing::DELIVERY_POLL));
         let position = earlier(position, state.session.output.waiting_for());
         let position = earlier(position, state.session.push_awaits.take());
@@ -487,11 +497,11 @@ impl Link {
     /// When a connection whose primary has stepped down, or that has logged out, fails, unless its client takes a reply first.
     /// Meanwhile it keeps that service's store in memory, which the node may have replaced.
     #[cold]
-    fn time_to_leave(&mut self, now: Instant) -> io::Result<Instant> {
+    fn time_to_leave(&mut self, has_logged_out: bool, now: Instant) -> io::Result<Instant> {
         // The socket takes no more until a third of its megabytes have gone.
         let undelivered = closing::undelivered_bytes(self.entry.fd);
-        self.deposed_since.take_if(|(_, before)| *before != undelivered);
-        let until = self.deposed_since.get_or_insert((now, undelivered)).0 + closing::UNREAD_WAIT;
+        let patience = self.patience.get_or_insert_with(|| Patience::new(now).into());
+        let until = patience.ends(undelivered, if has_logged_out { 0 } else { self.dropped }, now);
         if now < until { Ok(until) } else { Err(io::ErrorKind::TimedOut.into()) }
     }
 }

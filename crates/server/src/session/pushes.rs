@@ -5,7 +5,6 @@ use std::sync::Arc;
 use abreast_budget::FREE_BYTES;
 use abreast_commands::Command;
 use abreast_log::Position;
-use abreast_resp::Reply;
 use abreast_store::IoMode;
 
 use super::{Handled, Multi, Session};
@@ -75,18 +74,6 @@ impl Session {
         push.is_alarm()
             || is_for_reads && memory::may_queue_replies(&self.account, self.output.backlog())
             || memory::may_queue_push(&self.account, &self.output, bytes)
-    }
-
-    /// The push that invalidates everything, if the client tracks keys and has been sent all its replies.
-    /// So it can go straight to the socket while the session is on another thread.
-    pub(crate) fn spare_alarm(&self) -> Option<Vec<u8>> {
-        (self.client.settings().tracking == Some(0) && self.output.backlog() == 0).then(|| {
-            let kind = PushKind::Invalidation { position: Position::ZERO, is_redirected: false };
-            let (backlog, mut bytes) = (&self.client.server.broker.backlog, Vec::new());
-            let reply = &mut Reply::new(&mut bytes, self.client.protocol);
-            Push::of_kind(kind, Vec::new(), 1, backlog).encode(reply, false);
-            bytes
-        })
     }
 
     /// Tracks the keys of the `command` that has just been answered from `offset` on, and sends the
