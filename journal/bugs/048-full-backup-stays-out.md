@@ -79,3 +79,30 @@ That run did not get its copy within the script's 40 s, with or without the chan
 B48 stays open for a backup on which neither the backlog nor a copy fits. That is the mode `beyond`, which is expected to fail.
 
 `partly` stays open too. It passed in one full run of the tests, and failed in the next: 40 s after the deletions the backup had 98 MiB left and took no log, while the primary's store had 287 MiB. Which of the rule's conditions kept it out is not known.
+
+## Why `partly` failed
+
+Eight runs of the fourth try, four at once on four busy cores, failed six times, in two ways:
+
+- In four, the backup was still taking its backlog by fits and starts. The rule was asked anew for each group, and log that was not yet checkpointed counted twice: as used, and as owed. So it stopped until its checkpoints caught up, and those slow down when no log arrives.
+- In two, it had taken the whole backlog, with 45 and 94 MiB left. It was then out of room again, and its merges had hardly begun.
+
+Both come from writing 200 MB that the same backlog deletes.
+
+## A fifth try, which replaces the fourth: the difference
+
+The primary sends every object of its checkpoint, in the engine's order. The backup walks its own beside them, and writes what differs as one more checkpoint (`store/src/checkpoint/difference.rs`, `cluster/src/transfer/difference.rs`).
+One rename of the manifest turns the old state into the new, so no store is given up before its replacement is there. A digest covers the whole listing. To the state machine it is a copy like any other.
+A difference that adds more than it deletes is not committed, so that trying cannot use up the backup's room, as the third try did.
+
+It goes by the size of the primary's live data, and not of its files, so it does not wait for the primary's merges. While it is written, the reserve is lent as it is to a merge. So it is for a copy of up to 8 MiB, as a flush leaves.
+
+Tests: `partly` and `beyond`, which fail on the build before, and `store/tests/store/full_disk.rs`, which compares random stores and covers new code.
+
+Cost: one more receipt and one more field of gossip. A backup asks for objects only if its primary gives that field, which 0.3 does not. No stored format has changed. An attempt sends the data uncompressed by the engine, and stops when the backup's disk is full. Its speed was not measured.
+
+## What no fix can mend
+
+In `newest`, the 300 MB that remain were all written after the backup left the log, and it has about 285 MiB. Random data cannot be stored in less, so its disk cannot hold the old state and the new at once.
+Every state of the log in between is larger still. So the backup must first give up data that it has not replaced, and the manual promises that it never does.
+That promise and the one that deleting is enough cannot both hold here. The first was kept, since it guards data, and `status` tells the operator how to overrule it. `newest` is expected to fail.

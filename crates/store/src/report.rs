@@ -21,6 +21,12 @@ pub enum Error {
     /// A thread could not be started.
     #[error("the store could not start a thread: {0}")]
     Thread(std::io::Error),
+    /// A [difference](crate::Store::take_difference) was not taken, and the store is as it was.
+    #[error("the other store's data {0}")]
+    Difference(&'static str),
+    /// A checkpoint came just before a difference was to be committed. The store is sound, and closed.
+    #[error("a checkpoint has overtaken the data that was to replace it")]
+    Overtaken,
     /// The store has been closed.
     #[error("the store is closed")]
     Closed,
@@ -34,7 +40,7 @@ impl Error {
 
     /// Whether the files are sound, and only have to be opened again.
     pub fn must_reopen(&self) -> bool {
-        matches!(self, Self::Engine(abreast_engine::Error::MustReopen))
+        matches!(self, Self::Engine(abreast_engine::Error::MustReopen) | Self::Overtaken)
     }
 
     /// Whether the disk is full, so that trying again may help.

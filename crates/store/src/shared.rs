@@ -48,6 +48,8 @@ pub(crate) struct Shared {
     pub(crate) underway: integrity::underway::Underway,
     /// The size of the engine's files just after the last checkpoint or merge.
     pub(crate) disk_bytes: AtomicU64,
+    /// The part of that which is not garbage, by the engine's estimate.
+    pub(crate) live_bytes: AtomicU64,
     /// The size of the engine's largest block. The evictor keeps it up to date.
     pub(crate) largest_block_bytes: AtomicU64,
     /// The checkpoint under way has found the disk full.

@@ -10,6 +10,11 @@ impl Store {
         self.shared.disk_bytes.load(Ordering::Relaxed)
     }
 
+    /// About what [`Self::disk_bytes`] would be after all merges. It does not ask the engine.
+    pub fn live_bytes(&self) -> u64 {
+        self.shared.live_bytes.load(Ordering::Relaxed)
+    }
+
     /// About the most disk that the engine needs in order to free the room of what is deleted.
     pub fn largest_merge_bytes(&self) -> u64 {
         let engine = self.shared.engine.load();

@@ -82,6 +82,7 @@ impl Store {
             last_to_verify: 0.into(),
             underway: Default::default(),
             disk_bytes: engine.stats().disk_bytes.into(),
+            live_bytes: engine.stats().disk_bytes.into(),
             largest_block_bytes: 0.into(),
             is_out_of_space: false.into(),
             was_refused: false.into(),
@@ -401,6 +402,11 @@ impl Store {
     /// Stops the background threads and frees the folder. A checkpoint under way is abandoned.
     /// Views that then need the engine are interrupted.
     pub fn close(&self) {
+        self.close_but_for(0);
+    }
+
+    /// As [`Self::close`], for a caller that has so many `handles` of the engine.
+    pub(crate) fn close_but_for(&self, handles: usize) {
         self.shared.closed.store(true, Ordering::Relaxed);
         self.checkpoints.lock().take();
         let current = std::thread::current().id();
@@ -408,7 +414,7 @@ impl Store {
             thread.join().expect("one of the store's threads panicked");
         }
         if let Some(engine) = self.shared.engine.swap(None) {
-            while Arc::strong_count(&engine) > 1 || Arc::strong_count(&*engine) > 1 {
+            while Arc::strong_count(&engine) > 1 || Arc::strong_count(&*engine) > 1 + handles {
                 std::thread::sleep(Duration::from_millis(1));
             }
         }

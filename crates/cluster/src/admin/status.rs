@@ -179,6 +179,7 @@ impl Gossip {
             snag,
             copy_error,
             store_bytes: Some(store.disk_bytes()),
+            live_bytes: Some(store.live_bytes()),
             sentinel_address: shared.options.sentinel_address.clone(),
             cluster_address: shared.options.cluster_address.clone(),
             holdup: shared.replayer.holdup(),

@@ -58,8 +58,6 @@ async fn save_batches(
 /// A backup that is out of room keeps its reserve while two others can go on taking writes. If they
 /// cannot, only deletions come, and it needs those. But first comes all that it has missed, and if that
 /// does not fit, taking it would use up the reserve for nothing.
-///
-/// It also takes a backlog whose deletions will end its shortage, if that fits beside the reserve and a copy does not.
 pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
     let room = *shared.room.lock();
     room.is_out()
@@ -70,14 +68,9 @@ pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
                 .leader
                 .map(|it| driver.peers.gossip(it))
                 .unwrap_or_default();
-            let (backlog, own) =
-                (leader.backlogs.get(&shared.name).copied(), driver.store.disk_bytes());
-            let frees_room = |(backlog, theirs)| room.could_shrink_by_log(backlog, own, theirs);
-            !backlog.zip(leader.store_bytes).is_some_and(frees_room)
-                && (backlog.is_some_and(|bytes| !room.could_catch_up(bytes))
-                    || driver.can_others_save_writes(|member| {
-                        member.report.is_some_and(|it| !it.stalled)
-                    }))
+            leader.backlogs.get(&shared.name).is_some_and(|bytes| !room.could_catch_up(*bytes))
+                || driver
+                    .can_others_save_writes(|member| member.report.is_some_and(|it| !it.stalled))
         })
 }
 

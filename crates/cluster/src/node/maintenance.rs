@@ -54,7 +54,8 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
 fn watch_room(shared: &Arc<Shared>) -> io::Result<()> {
     DiskSpace::measure(shared)?;
     // Deletions cannot reach a node that takes no log, except in a copy.
-    if log_receiver::should_leave_log_to_others(shared) && transfer::receive::would_fit(shared) {
+    if log_receiver::should_leave_log_to_others(shared) && transfer::receive::could_take_any(shared)
+    {
         shared.handle(Input::CopyWouldFit);
     }
     shared.inspect(|driver| {

@@ -70,6 +70,9 @@ pub(crate) struct Gossip {
     pub(crate) copy_error: Option<String>,
     /// See [`abreast_store::Store::disk_bytes`].
     pub(crate) store_bytes: Option<u64>,
+    /// See [`abreast_store::Store::live_bytes`]. A node that gives it can send a
+    /// [difference](crate::transfer::difference), which 0.3 cannot.
+    pub(crate) live_bytes: Option<u64>,
     /// See [`abreast_store::Store::digests_underway`].
     pub(crate) digests_underway: BTreeMap<Position, u64>,
     /// See [`abreast_store::Store::rot_found_at`].

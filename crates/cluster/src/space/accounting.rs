@@ -139,9 +139,12 @@ impl DiskSpace {
     }
 
     /// Whether a store of `new` bytes fits beside the reserve, and the node would not be short once
-    /// one of `old` bytes was gone.
+    /// one of `old` bytes was gone. What a flush leaves may have the reserve, but for the log's share.
     pub(crate) fn could_swap(self, old: u64, new: u64) -> bool {
-        self.owed + self.for_deletions() + new <= self.available && self.lacks(new) <= old
+        let is_tiny = new <= self.for_deletions() / 4;
+        let kept =
+            if is_tiny { self.for_deletions() / 2 } else { self.owed + self.for_deletions() };
+        kept + new <= self.available && self.lacks(new) <= old
     }
 
     /// Whether a node that has no store could take one of `new` bytes, and then the log. It may be short
@@ -185,11 +188,9 @@ impl DiskSpace {
         bytes <= self.for_deletions() || 2 * bytes + self.for_deletions() <= self.usable()
     }
 
-    /// Whether only a `backlog` of log can turn a store of `old` bytes into one of `new` that leaves the node room.
-    pub(crate) fn could_shrink_by_log(self, backlog: u64, old: u64, new: u64) -> bool {
-        self.owed + self.for_deletions() + backlog <= self.usable()
-            && self.lacks(new) <= old
-            && !self.could_swap(old, new)
+    /// Whether the node would take the log again, with room to spare, if its `old` bytes of data were `new`.
+    pub(crate) fn could_shrink(self, old: u64, new: u64) -> bool {
+        self.lacks(new) <= old + self.margin() / 2
     }
 
     /// How many bytes of deletions may be logged until the next measurement, unless it is [`UNLIMITED`].
@@ -226,13 +227,13 @@ impl DiskSpace {
     /// primary's `new`.
     pub(crate) fn wait(self, name: Name, old: u64, new: u64) -> String {
         let more = self.lacks(0).saturating_sub(self.margin()).div_ceil(1 << 20);
-        let beside = self.available.saturating_sub(self.owed + self.for_deletions());
-        let (most, new) = (beside.min(old.saturating_sub(self.lacks(0))) >> 20, new >> 20);
+        let most = (old + self.margin() / 2).saturating_sub(self.lacks(0)) >> 20;
+        let (free, new) = (self.available.saturating_sub(self.held) >> 20, new >> 20);
         format!(
             "{name} takes no log, so deletions do not reach it. It waits for {more} MiB more on its \
-             disk, or for the primary's store to shrink from {new} MiB to {most}, when a copy fits \
-             beside its own. Or else, if two other members agree in `abreast verify`, stop it and \
-             empty its data folder"
+             disk, or for the primary's data to shrink from {new} MiB to {most}, of which at most \
+             {free} may be newer than its own. Or else, if two other members agree in `abreast \
+             verify`, stop it and empty its data folder"
         )
     }
 

@@ -10,6 +10,7 @@
 //! A receiver that takes the log beside the copy must have the log that follows it too. If it has no
 //! room for that, the rounds are no longer paced, and at last it leaves the log to the others.
 
+pub(crate) mod difference;
 mod pace;
 pub(crate) mod receive;
 pub(crate) mod send;
@@ -50,6 +51,8 @@ enum Receipt {
     Damaged,
     /// The receiver's own log no longer reaches back to this round's checkpoint.
     Outdated,
+    /// As the first receipt: the receiver wants objects and not files, for a [`difference`].
+    WantsObjects,
 }
 
 /// What keeps a node's rebuild from ending.
@@ -95,6 +98,7 @@ impl RebuildBlocker {
 pub(crate) struct FailedCopies {
     count: u32,
     last_error: String,
+    differences: difference::Attempts,
 }
 
 impl FailedCopies {

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use abreast_log::{Mark, Position};
 use abreast_replication::{Footing, Input, Install, StoreHealth, StreamId};
-use abreast_vfs::Open;
+use abreast_vfs::{Open, TempDir};
 
+use super::difference::{self, Written};
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, RebuildBlocker, Receipt, USUAL_ROUNDS};
 use crate::digests::{Case, Lineage, Verdict};
 use crate::link::Link;
@@ -23,13 +24,27 @@ use crate::{Error, clock};
 /// How long a node that had no room waits for some, before it asks whether the data has shrunk.
 const ROOM_WAIT: Duration = Duration::from_secs(60);
 
+/// A checkpoint that has arrived.
+enum Arrival {
+    /// A folder to put in the store's place.
+    Files(TempDir),
+    /// A change to the store's own files, and the notes that go with it.
+    Difference(Written, Box<(Lineage, Case)>),
+}
+
 /// Takes a checkpoint, and installs it if the state machine still wants it.
 pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()> {
     let (stream, source, case): (StreamId, Lineage, Case) = link.receiver.receive().await?;
     let download = async {
         check_source(shared, &source)?;
-        let scratch = shared.folder.scratch()?;
         keep_alive(shared, stream, wait_for_room(shared)).await;
+        if !would_fit(shared) && difference::is_worth_trying(shared) {
+            link.sender.send(&Receipt::WantsObjects).await?;
+            let (written, mark) = difference::take(shared, stream, &mut link).await?;
+            let lineage = source.copied_to(shared.name, mark.position, None);
+            return Ok((Arrival::Difference(written, (lineage, case).into()), mark));
+        }
+        let scratch = shared.folder.scratch()?;
         link.sender.send(&Receipt::Done).await?;
         let mark = take_rounds(shared, stream, &mut link, scratch.path()).await?;
         let verdict = check_source(shared, &source)?.map(|verdict| verdict.id);
@@ -37,7 +52,7 @@ pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()>
         shared.folder.set_case(shared.folder.vfs(), scratch.path(), &case)?;
         // This syncs the folder, and with it the names of all the files.
         shared.folder.set_lineage(scratch.path(), &lineage)?;
-        io::Result::Ok((scratch, mark))
+        io::Result::Ok((Arrival::Files(scratch), mark))
     };
     // A sender that hangs breaks no connection, and its half of a copy may have the next one's room.
     let outcome = tokio::select! {
@@ -45,7 +60,7 @@ pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()>
         () = until_given_up(shared, stream) => Err(io::Error::other("its stream was given up")),
     };
     match outcome {
-        Ok((scratch, mark)) => match install(shared, stream, scratch.path(), mark, &source) {
+        Ok((arrival, mark)) => match install(shared, stream, arrival, mark, &source) {
             Ok(true) => link.sender.send(&Receipt::Done).await?,
             Ok(false) => {}
             Err(error) => shared.fail(error),
@@ -78,7 +93,7 @@ fn check_source(shared: &Shared, source: &Lineage) -> io::Result<Option<Verdict>
 
 async fn wait_for_room(shared: &Shared) {
     let Some(RebuildBlocker::NoRoom(bytes)) = *shared.rebuild_blocker.lock() else { return };
-    wait_until(|| has_room(shared, bytes) || would_fit(shared)).await;
+    wait_until(|| has_room(shared, bytes) || could_take_any(shared)).await;
 }
 
 /// False if that takes too long.
@@ -192,18 +207,25 @@ fn has_room(shared: &Shared, bytes: u64) -> bool {
 /// so the copy may borrow the margins until then. Any other is kept. A node with no store serves
 /// nobody, and the deletions that would make room may need it, so it takes a copy that leaves it short.
 pub(crate) fn fits_in(shared: &Shared, room: DiskSpace, bytes: u64) -> bool {
-    let (store, status) =
-        shared.inspect(|driver| (Arc::clone(&driver.store), driver.machine.status()));
-    let own = status.members.iter().find(|it| it.name == shared.name).and_then(|it| it.report);
-    let is_sound =
-        own.is_some_and(|it| (it.store, it.footing) == (StoreHealth::Sound, Footing::Whole));
+    let store = shared.store();
     room.lacks_for_copy(bytes) == 0
-        || is_sound && room.could_swap(store.disk_bytes(), bytes)
+        || is_sound(shared) && room.could_swap(store.disk_bytes(), bytes)
         || store.checkpointed().position == Position::ZERO && room.could_fill(bytes)
 }
 
+pub(crate) fn is_sound(shared: &Shared) -> bool {
+    let status = shared.machine(|it| it.status());
+    let own = status.members.iter().find(|it| it.name == shared.name).and_then(|it| it.report);
+    own.is_some_and(|it| (it.store, it.footing) == (StoreHealth::Sound, Footing::Whole))
+}
+
+/// Whether the primary's data may fit, as a copy or as a difference.
+pub(crate) fn could_take_any(shared: &Shared) -> bool {
+    would_fit(shared) || difference::is_worth_trying(shared)
+}
+
 /// Whether there is room for a copy of the primary's store, by what that last said of its size.
-pub(crate) fn would_fit(shared: &Shared) -> bool {
+fn would_fit(shared: &Shared) -> bool {
     let bytes = shared.inspect(|driver| {
         driver.machine.primary().and_then(|name| driver.peers.gossip(name).store_bytes)
     });
@@ -262,7 +284,11 @@ async fn is_whole(
 }
 
 /// Tells the state machine, for as long as `work` takes, that the stream is not stuck.
-async fn keep_alive<T>(shared: &Arc<Shared>, stream: StreamId, work: impl Future<Output = T>) -> T {
+pub(super) async fn keep_alive<T>(
+    shared: &Arc<Shared>,
+    stream: StreamId,
+    work: impl Future<Output = T>,
+) -> T {
     let (mut work, interval) = (std::pin::pin!(work), shared.options.tuning.timing.patience / 10);
     loop {
         shared.handle(Input::StreamProgress(stream));
@@ -277,13 +303,15 @@ async fn keep_alive<T>(shared: &Arc<Shared>, stream: StreamId, work: impl Future
 fn install(
     shared: &Arc<Shared>,
     stream: StreamId,
-    dir: &Path,
+    arrival: Arrival,
     mark: Mark,
     source: &Lineage,
 ) -> Result<bool, Error> {
     let swapping = shared.swapping.lock();
     // Verdicts are recorded under this lock, so this check is the one that decides.
-    if check_source(shared, source).is_err() {
+    // A store that is in doubt is kept, so no difference may change it.
+    let must_keep = matches!(arrival, Arrival::Difference(..)) && !is_sound(shared);
+    if must_keep || check_source(shared, source).is_err() {
         shared.handle(Input::StreamFailed(stream));
         return Ok(false);
     }
@@ -295,12 +323,26 @@ fn install(
     tracing::info!(position = %mark.position, "installing a checkpoint");
     *shared.rebuild_blocker.lock() = None;
     shared.failed_copies.lock().forget();
-    shared.replayer.stop(&old);
-    let waste = shared.folder.swap_store(dir)?;
-    // Nothing shows that the copy has all that such a store had.
-    if footing != Footing::Whole && old.checkpointed().position > Position::ZERO {
-        shared.folder.keep_replaced(&waste)?;
-    }
+    let folder = &shared.folder;
+    let waste = match arrival {
+        Arrival::Files(copy) => {
+            shared.replayer.stop(&old);
+            let waste = folder.swap_store(copy.path())?;
+            // Nothing shows that the copy has all that such a store had.
+            if footing != Footing::Whole && old.checkpointed().position > Position::ZERO {
+                folder.keep_replaced(&waste)?;
+            }
+            Some(waste)
+        }
+        Arrival::Difference(written, notes) => {
+            // After a crash, an old store may pass for a copy. A copy must not pass for a second witness.
+            folder.set_lineage(&folder.store(), &notes.0)?;
+            written.commit()?;
+            shared.replayer.stop(&old);
+            folder.set_case(folder.vfs(), &folder.store(), &notes.1)?;
+            None
+        }
+    };
     let store = shared.events.open_store(
         &shared.folder.store(),
         &shared.options,

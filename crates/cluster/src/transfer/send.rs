@@ -10,7 +10,7 @@ use abreast_replication::{Input, StreamId};
 use abreast_store::{Backlog, Bucket, CopyGuard, Export, ExportedFile, Store};
 
 use super::pace::Pace;
-use super::{Part, RETRY_PAUSE, Receipt};
+use super::{Part, RETRY_PAUSE, Receipt, difference};
 use crate::clock;
 use crate::digests::{Case, Lineage};
 use crate::link::Flow;
@@ -23,7 +23,7 @@ use crate::runtime::worker::Worker;
 const MENDING_PAUSE: Duration = Duration::from_millis(100);
 
 /// One round of a transfer, which must not take the disk and the network that writes need.
-struct Round<'a> {
+pub(super) struct Round<'a> {
     store: &'a Store,
     mark: Mark,
     unsent_bytes: u64,
@@ -32,7 +32,34 @@ struct Round<'a> {
     pace: Pace,
 }
 
-impl Round<'_> {
+impl<'a> Round<'a> {
+    pub(super) fn new(
+        shared: &Shared,
+        store: &'a Store,
+        mark: Mark,
+        unsent_bytes: u64,
+        is_paced: bool,
+    ) -> Self {
+        let room_for_log = if is_paced { shared.room_for_log() } else { 0 };
+        let bucket = Bucket::ignoring_slow_syncs();
+        let pace = Pace::new(clock::now(), shared.options.tuning.rebuild_rate);
+        Self { store, mark, unsent_bytes, room_for_log, bucket, pace }
+    }
+
+    /// Sends a frame of data, when its turn has come.
+    pub(super) async fn send(
+        &mut self,
+        shared: &Shared,
+        link: &mut Link,
+        data: &[u8],
+    ) -> io::Result<()> {
+        self.wait_for_turn(shared, data.len() as u64).await;
+        match self.pace.is_worth_compressing() {
+            true => link.sender.send_data(data).await,
+            false => link.sender.send_uncompressed(data).await,
+        }
+    }
+
     async fn wait_for_turn(&mut self, shared: &Shared, bytes: u64) {
         let commit_delay = shared.inspect(|driver| driver.commit_delay(shared.name));
         self.pace.note_chunk(clock::now(), bytes, commit_delay.unwrap_or_default());
@@ -54,7 +81,7 @@ impl Round<'_> {
             patience: Duration::MAX,
             least_rate: self.pace.rate(),
         };
-        self.unsent_bytes -= bytes;
+        self.unsent_bytes = self.unsent_bytes.saturating_sub(bytes);
         self.store.delay(&mut self.bucket, backlog, bytes)
     }
 }
@@ -91,18 +118,22 @@ async fn send(
     shared: &Shared,
     to: &Contact,
     stream: StreamId,
-    store: &Store,
+    store: &Arc<Store>,
     (lineage, case): (Lineage, Case),
 ) -> io::Result<()> {
     wait_until_mended(store).await.map_err(io::Error::other)?;
     let (mut link, _loan) = reverse_dial::connect(shared, to, Flow::Checkpoint).await?;
     link.sender.send(&(stream, lineage, case)).await?;
-    link.receiver.receive::<Receipt>().await?;
+    if let Receipt::WantsObjects = link.receiver.receive().await? {
+        difference::send(shared, &mut link, store).await?;
+        return link.receiver.receive::<Receipt>().await.map(drop);
+    }
     let (mut held, mut is_paced) = (BTreeMap::new(), true);
     loop {
         let mark = send_round(shared, &mut link, store, &mut held, is_paced).await?;
         match link.receiver.receive().await? {
             Receipt::Done => {}
+            Receipt::WantsObjects => return Err(io::Error::other("it asks for objects too late")),
             Receipt::Damaged => {
                 store.look_for_damage().map_err(|error| report(shared, error))?;
                 return Err(io::Error::other("the receiver found it damaged"));
@@ -163,10 +194,7 @@ async fn send_round(
     tracing::info!(position = %mark.position, bytes = total, "a round of the copy begins");
     link.sender.send(&Part::Begin(total)).await?;
     link.receiver.receive::<Receipt>().await?;
-    let room_for_log = if is_paced { shared.room_for_log() } else { 0 };
-    let bucket = Bucket::ignoring_slow_syncs();
-    let pace = Pace::new(clock::now(), shared.options.tuning.rebuild_rate);
-    let mut round = Round { store, mark, unsent_bytes: total, room_for_log, bucket, pace };
+    let mut round = Round::new(shared, store, mark, total, is_paced);
     for file in new {
         send_file(shared, link, file, &mut round).await?;
     }
@@ -190,18 +218,14 @@ async fn send_file(
             round.store.look_for_damage().map_err(|error| report(shared, error))?;
         }
         let chunk = chunk.map_err(io::Error::other)?;
-        round.wait_for_turn(shared, chunk.len() as u64).await;
-        match round.pace.is_worth_compressing() {
-            true => link.sender.send_data(&chunk).await?,
-            false => link.sender.send_uncompressed(&chunk).await?,
-        }
+        round.send(shared, link, &chunk).await?;
         offset += chunk.len() as u64;
     }
     Ok(())
 }
 
 /// If this node's own store is damaged, every further copy would be too. So the node gives it up.
-fn report(shared: &Shared, error: abreast_store::Error) -> io::Error {
+pub(super) fn report(shared: &Shared, error: abreast_store::Error) -> io::Error {
     let reason = io::Error::other(error.to_string());
     if error.is_damage() {
         shared.fail(error.into());

@@ -92,7 +92,9 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine, thread: usize) -> Result<
         store.compaction_is_out_of_space[thread].store(is_full, Relaxed);
         store.was_refused.fetch_or(is_full, Relaxed);
         if thread == 0 || matches!(outcome, Ok(true)) {
-            note_stats(store, &engine.stats());
+            let stats = engine.stats();
+            note_stats(store, &stats);
+            store.live_bytes.store(stats.live_bytes, Relaxed);
         }
         match outcome {
             Ok(true) => store.check_open()?,

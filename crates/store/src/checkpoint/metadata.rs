@@ -61,8 +61,12 @@ impl Metadata {
     /// A checkpoint that was made with another secret is an error.
     pub(crate) fn load(engine: &dyn Engine, secret: &HashSecret) -> Result<Self, Error> {
         let Some(json) = engine.metadata()? else { return Ok(Self::new(Mark::default(), secret)) };
+        Self::decode(&json, secret)
+    }
+
+    pub(crate) fn decode(json: &[u8], secret: &HashSecret) -> Result<Self, Error> {
         let corrupt = |error| abreast_engine::Error::Corrupt(format!("its metadata: {error}"));
-        let found: Self = serde_json::from_slice(&json).map_err(corrupt)?;
+        let found: Self = serde_json::from_slice(json).map_err(corrupt)?;
         if found.hash_fingerprint != secret.fingerprint() {
             return Err(Error::WrongSecret);
         }

@@ -7,6 +7,7 @@ mod cache;
 mod deep;
 mod expiry;
 mod failing_engine;
+mod full_disk;
 mod hashing;
 mod hot_shard;
 mod memory;

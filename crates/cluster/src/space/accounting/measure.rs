@@ -39,8 +39,10 @@ impl DiskSpace {
         let mut is_at_work = store.is_out_of_space();
         if room.is_short() {
             let written = store.passing_bytes();
+            // So is a sound store that is giving way to a smaller one.
+            let shrinks = shared.machine(|it| it.is_being_rebuilt()) && receive::is_sound(shared);
             (room, is_at_work) =
-                (room.compacting(written.min(compaction)), is_at_work || written > 0);
+                (room.compacting(written.min(compaction)), is_at_work || written > 0 || shrinks);
         }
         if pretended.is_none() {
             if room.is_short() && !store.is_out_of_space() {

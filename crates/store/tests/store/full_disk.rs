@@ -1,0 +1,108 @@
+//! The ways in which a store on a full disk comes by room.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use abreast_engine::Lsm;
+use abreast_log::{Batch, Mark, Point, Position, Record, Write};
+use abreast_store::{Digest, Error, Options, Piece, Store};
+use abreast_vfs::sim::SimDisk;
+use abreast_view::{HEADER, HashSecret};
+use rand::prelude::*;
+
+fn open(disk: &SimDisk) -> Arc<Store> {
+    let options = Options::with_public_secret(64 << 20);
+    Store::open_with(&Lsm::new(disk.vfs()), "/store".as_ref(), options, |_| {}).unwrap()
+}
+
+/// The end and the digest of a closed store.
+fn saved(disk: &SimDisk) -> Result<(Position, Digest), Error> {
+    let found =
+        abreast_store::inspect(&Lsm::new(disk.vfs()), "/store".as_ref(), &HashSecret::PUBLIC)?;
+    Ok((found.mark.position, found.digest))
+}
+
+fn wait_until(is_so: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < Duration::from_secs(120), "it did not come about");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// Publishes a record that asks for a checkpoint.
+fn publish<'a>(store: &Store, writes: impl IntoIterator<Item = Write<'a>>) {
+    let end = Mark { position: store.readable().position.next(), ..Mark::default() };
+    let batch = Batch::new([Record::default()], end, Point::Checkpoint);
+    let changes = Vec::from_iter(writes.into_iter().map(|write| store.change(end.position, write)));
+    store.install(batch.header(), &changes);
+    store.publish(batch.header());
+}
+
+fn save<'a>(store: &Store, writes: impl IntoIterator<Item = Write<'a>>) {
+    publish(store, writes);
+    wait_until(|| store.stats().checkpoints_due == 0);
+}
+
+/// Each of 300 keys is there with this chance, and so is its header and each of its members.
+fn save_random(store: &Store, chance: f64, rng: &mut StdRng) {
+    const FIELDS: [&[u8]; 4] = [HEADER, b"a", b"ab", b"b"];
+    let keys = (0..300).filter(|_| rng.random_bool(chance)).map(|it| it.to_string());
+    let keys = Vec::from_iter(keys);
+    let objects = keys.iter().flat_map(|key| FIELDS.map(|field| (key.as_bytes(), field)));
+    let write = |(key, field)| {
+        let value = FIELDS.choose(rng).copied();
+        rng.random_bool(chance).then_some(Write::Object { key, field, value })
+    };
+    save(store, objects.filter_map(write));
+}
+
+fn listing(store: &Store) -> Vec<Piece> {
+    let mut pieces = Vec::new();
+    let keep = |piece| {
+        pieces.push(piece);
+        true
+    };
+    store.list_checkpoint(keep).unwrap();
+    pieces
+}
+
+fn take(store: &Store, pieces: Vec<Piece>) -> Result<(), Error> {
+    let mut pieces = pieces.into_iter();
+    store.take_difference(|| pieces.next(), |_, commit| commit())?
+}
+
+#[test]
+fn a_difference_turns_any_store_into_a_smaller_one() {
+    for seed in 0..8 {
+        let (rng, disks) = (&mut StdRng::seed_from_u64(seed), [1, 2].map(SimDisk::new));
+        let [source, receiver] = disks.each_ref().map(open);
+        (0..seed % 3).for_each(|_| save_random(&source, 0.4, rng));
+        (0..3).for_each(|_| save_random(&receiver, 0.6, rng));
+        take(&receiver, listing(&source)).unwrap();
+        source.close();
+        assert_eq!(saved(&disks[1]).unwrap(), saved(&disks[0]).unwrap(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_difference_that_is_damaged_or_no_gain_or_does_not_fit_leaves_the_store_as_it_was() {
+    let (rng, disks) = (&mut StdRng::seed_from_u64(1), [1, 2].map(SimDisk::new));
+    save_random(&open(&disks[1]), 0.9, rng);
+    let before = saved(&disks[1]).unwrap();
+    let [source, receiver] = disks.each_ref().map(open);
+    save_random(&source, 0.5, rng);
+
+    let cut_short = |at: usize| {
+        let mut pieces = listing(&source);
+        pieces.remove(at);
+        pieces
+    };
+    for pieces in [cut_short(0), cut_short(1), listing(&receiver)] {
+        assert!(matches!(take(&receiver, pieces), Err(Error::Difference(_))));
+    }
+    disks[1].set_capacity(0);
+    assert!(take(&receiver, listing(&source)).unwrap_err().is_no_space());
+    receiver.close();
+    assert_eq!(saved(&disks[1]).unwrap(), before);
+}
