@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::failure::{Failure, Outcome, arity_text};
 use crate::flags::{Flags, Permission};
 use crate::handlers::import::followed::minding_clients;
+use crate::handlers::streams::read::place_of;
 use crate::key_spec::KeySpec;
 use crate::key_usage::Counting;
 use crate::layout::{Hint, Key, stored_key};
@@ -218,6 +219,11 @@ impl Command {
             reply.null_array();
         }
         Ok(())
+    }
+
+    /// Whether a [blocking](Flags::BLOCKING) command of these words would wait if it found nothing.
+    pub fn would_wait(&self, words: &[&[u8]]) -> bool {
+        !matches!(self.name, "xread" | "xreadgroup") || place_of(b"block", words).is_some()
     }
 
     /// The same, but a blocking command that has nothing to give writes no reply, and asks to wait.

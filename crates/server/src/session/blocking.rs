@@ -71,7 +71,9 @@ impl Session {
             if self.output.backlog() > FREE_BYTES {
                 return Err(Pause::Output);
             }
-            self.outlast_lapse(command)?;
+            if command.would_wait(words) {
+                self.outlast_lapse(command)?;
+            }
             // The next in line goes on once this one has been answered or has joined its queues.
             let _place = self.lapse_place.take();
             let context = Context { attempt: Attempt::First, ..self.client.context() };

@@ -40,19 +40,24 @@ const USUAL_COUNT_AFTER_WAIT: usize = 1000;
 /// The memory that it takes to put an ID in the place of `$`.
 const NEW_WORD_BYTES: usize = 128;
 
-/// The keys are the first half of what follows `STREAMS`. A group or a consumer may have that name too.
-pub(crate) fn key_places(words: &[&[u8]]) -> KeyPlaces {
+/// The place of the option `name`, or of `STREAMS`. A group, a consumer or a key may have such a name too.
+pub(crate) fn place_of(name: &[u8], words: &[&[u8]]) -> Option<usize> {
     let mut at = 1;
-    while let Some(word) = words.get(at) {
-        at += match &keyword(word)[..] {
-            b"streams" => return [0..0, at + 1..at + 1 + (words.len() - at - 1) / 2],
+    loop {
+        at += match &keyword(words.get(at)?)[..] {
+            option if option == name => return Some(at),
             b"group" => 3,
             b"block" | b"count" => 2,
             b"noack" => 1,
-            _ => break,
+            _ => return None,
         };
     }
-    [0..0, 0..0]
+}
+
+/// The keys are the first half of what follows `STREAMS`.
+pub(crate) fn key_places(words: &[&[u8]]) -> KeyPlaces {
+    let first = place_of(b"streams", words).map(|at| at + 1);
+    [0..0, first.map_or(0..0, |first| first..first + (words.len() - first) / 2)]
 }
 
 /// A request to read.
