@@ -1,6 +1,7 @@
 """The change feed: every committed record once, in order, from whichever node can serve it."""
 
 from collections import deque
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import redis
@@ -19,10 +20,18 @@ class Change(NamedTuple):
     """One record, and the keys that it wrote, deleted or expired.
 
     `keys` is None if the database was flushed or swapped. Any key may then have changed.
+    A name that cannot be decoded stays `bytes`.
     """
 
     position: int
     keys: list[Any] | None
+
+
+def _name(key: bytes, decode: Callable[[bytes], str | bytes]) -> str | bytes:
+    try:
+        return decode(key)
+    except UnicodeDecodeError:
+        return key
 
 
 class Changes:
@@ -76,14 +85,17 @@ class Changes:
         def attempt(node: Node) -> None:
             request = ("CHANGES", self._fetched_to, "BLOCK", BLOCK_MS, *self._options)
             try:
-                last, records = node.parse("CHANGES", node.ask([request]), {})
+                last, records = node.ask([request])
             except redis.ResponseError as error:
                 if not str(error).startswith("TRIMMED"):
                     raise
                 trimmed[node], members = f"{node.address}: {error}", self._cluster.members
                 is_final = bool(members) and all(member in trimmed for member in members)
                 raise (Trimmed if is_final else Declined)(trimmed[node]) from error
-            self._fetched.extend(Change(*record) for record in records)
+            decode = node.redis.get_encoder().decode
+            self._fetched.extend(
+                Change(position, keys and [_name(key, decode) for key in keys]) for position, keys in records
+            )
             self._fetched_to, self._node = last, node
 
         if self._node is not None:
