@@ -94,11 +94,12 @@ pub(crate) fn ignore_reload_signals() {
 }
 
 /// If `up` started this process, has it stop when `up` is killed, rather than linger unseen.
-pub(crate) fn stop_with_parent() {
+pub(crate) fn stop_with_parent() -> anyhow::Result<()> {
+    let Ok(starter) = std::env::var(PARENT_VARIABLE) else { return Ok(()) };
+    set_parent_process_death_signal(Some(Signal::KILL))?;
     let parent = getppid().map(|pid| pid.as_raw_nonzero().to_string());
-    if std::env::var(PARENT_VARIABLE).ok() == parent {
-        let _ = set_parent_process_death_signal(Some(Signal::KILL));
-    }
+    anyhow::ensure!(parent == Some(starter), "the `abreast up` that started this node has ended");
+    Ok(())
 }
 
 /// Runs a command's main loop on the calling thread.

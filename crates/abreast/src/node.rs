@@ -133,7 +133,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     machine::ignore_reload_signals();
-    machine::stop_with_parent();
+    machine::stop_with_parent()?;
     let memory = args.memory.unwrap_or(ByteSize(machine::memory() / 5));
     allocator::tune(memory.as_u64())?;
     args.logging.start()?;

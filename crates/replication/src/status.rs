@@ -386,6 +386,12 @@ pub enum Trouble {
     /// See [`Degradation`].
     #[error("{0} would hold up writes as a primary, since {1}")]
     Ailing(Name, Degradation),
+    /// See [`Command::AcceptLoss`](crate::Command::AcceptLoss).
+    #[error(
+        "a loss has been accepted on this node, and takes effect once a backup answers: to withdraw \
+         it, restart this node"
+    )]
+    LossPending,
     /// A write needs two zones.
     #[error(
         "no backup in another zone can save a write: start a member there, or add one. To go on \

@@ -269,7 +269,7 @@ fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Gossip) -
     if !incompatible.is_empty() {
         troubles.push(format!(
             "{incompatible:?} run with another peer protocol, peer secret or TLS setup than this node, and \
-             may be serving: restart them, so that all members have the same"
+             may be serving: renew any certificate that has expired, or else give all members the same"
         ));
     }
     let remarks_of = |name| if name == seen.name { own.clone() } else { driver.peers.gossip(name) };

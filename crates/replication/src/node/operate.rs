@@ -372,6 +372,8 @@ impl Node {
             let away = self.peers.iter().filter(|peer| self.live_report(peer).is_none());
             troubles.extend(away.map(|peer| Trouble::Away(peer.name)));
         }
+        let is_pending = self.acceptance.is_some() && !self.is_accepting_loss();
+        troubles.extend(is_pending.then_some(Trouble::LossPending));
         troubles.extend(self.uncounted().map(Trouble::Uncounted));
         for &(name, report) in live {
             troubles.extend(match (report.footing, report.store) {
