@@ -69,3 +69,5 @@ pub(crate) fn unavailable(why: Unavailable, writes: bool) -> &'static str {
         }
     }
 }
+pub(crate) const ORPHANED: &str =
+    "ERR the connection that redirected its invalidations here has been closed";

@@ -34,6 +34,8 @@ pub(crate) enum PushKind {
     Invalidation { position: Position, is_redirected: bool },
     /// The connection with this id was to get an invalidation, and has closed.
     BrokenRedirect(u64),
+    /// The connection whose prefixes were redirected here has been lost. This one is to close.
+    Orphaned,
     /// Each of its words is a line for `MONITOR`.
     MonitorLines,
 }
@@ -67,7 +69,7 @@ impl PushKind {
                 reply.bulk("tracking-redir-broken");
                 reply.integer(id as i64);
             }
-            (Self::BrokenRedirect(_), Protocol::Resp2) => {}
+            (Self::BrokenRedirect(_), Protocol::Resp2) | (Self::Orphaned, _) => {}
         }
         words.iter().for_each(|word| reply.bulk(word));
     }

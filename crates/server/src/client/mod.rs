@@ -130,6 +130,7 @@ impl Client {
 
     pub(crate) fn reset(&mut self) {
         self.protocol = Protocol::default();
+        self.give_up_tracking();
         self.stop_listening();
         self.role = self.server.users.get().anonymous();
         self.entry.details.lock().grant = None;

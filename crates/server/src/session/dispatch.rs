@@ -151,6 +151,7 @@ impl Session {
             ServerCommand::Quit => {
                 self.await_earlier_messages(flags)?;
                 self.client.entry.details.lock().has_quit = true;
+                self.client.give_up_tracking();
                 self.ok().and(Err(Pause::Close))
             }
             ServerCommand::Abreast => {

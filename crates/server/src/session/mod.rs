@@ -177,6 +177,10 @@ impl Session {
         let when_idle = match self.take_mail(patience) {
             Ok(()) => Pause::Input,
             Err(Pause::Output) => Pause::Output,
+            Err(Pause::Close) => {
+                self.abandon(crate::errors::ORPHANED);
+                return Pause::Close;
+            }
             Err(pause) => return pause,
         };
         let backlog = input.backlog();

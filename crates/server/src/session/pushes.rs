@@ -25,6 +25,9 @@ impl Session {
     fn take_pushes(&mut self, io_mode: IoMode) -> Handled {
         let entry = Arc::clone(&self.client.entry);
         while let Some((place, push)) = entry.mailbox.peek(|position| self.is_due(position)) {
+            if push.kind == PushKind::Orphaned {
+                return Err(Pause::Close);
+            }
             let has_ended = push.kind == PushKind::MonitorLines && self.client.monitor.is_none();
             if self.client.subscriptions.wants(&push) && !has_ended {
                 self.copy_push(&push, io_mode)?;

@@ -55,13 +55,18 @@ pub(crate) struct Tracker {
     bytes: usize,
     /// `CLIENT CACHING` has made an exception of the next command.
     has_exception: bool,
+    /// Its client has ended it, or is ending its connection, and so knows that it will be told no more.
+    is_given_up: bool,
     _feeds: (Interest, Option<Interest>),
 }
 
 impl Drop for Tracker {
     fn drop(&mut self) {
-        self.server.tracking.table.lock().remove_client(self.token);
+        let recipient = self.server.tracking.table.lock().remove_client(self.token);
         self.server.tracking.broadcast.lock().remove(self.token, &self.prefixes);
+        if let Some(recipient) = recipient.filter(|_| !self.is_given_up) {
+            recipient.say_ended(&self.server, self.options.broadcasts);
+        }
     }
 }
 
@@ -116,11 +121,21 @@ impl Client {
         tracker.has_exception &= is_exempt;
     }
 
+    /// Notes that the end of its tracking, which is to follow, is at the client's own wish.
+    pub(crate) fn give_up_tracking(&mut self) {
+        if let Some(tracker) = &mut self.tracker {
+            tracker.is_given_up = true;
+        }
+    }
+
     fn switch_tracking(&mut self, words: &[&[u8]]) -> Result<(), String> {
         let (options, prefixes) = self.parse_options(&words[1..])?;
         match &keyword(words[0])[..] {
             b"on" => self.start_tracking(options, prefixes)?,
-            b"off" => self.tracker = None,
+            b"off" => {
+                self.give_up_tracking();
+                self.tracker = None;
+            }
             _ => return Err(errors::SYNTAX.to_owned()),
         }
         let tracking = self.tracker.as_ref().map(|it| it.options.redirect.unwrap_or(0));
@@ -182,9 +197,18 @@ impl Client {
             let interest = |feed| Interest::new(&server, feed);
             let _feeds =
                 (interest(Feed::Awaited), options.broadcasts.then(|| interest(Feed::Broadcast)));
-            let (token, prefixes, bytes, has_exception) =
-                (rand::random(), BTreeSet::new(), 0, false);
-            Box::new(Tracker { server, token, options, prefixes, bytes, has_exception, _feeds })
+            let (token, (prefixes, bytes, has_exception, is_given_up)) =
+                (rand::random(), Default::default());
+            Box::new(Tracker {
+                server,
+                token,
+                options,
+                prefixes,
+                bytes,
+                has_exception,
+                is_given_up,
+                _feeds,
+            })
         });
         (tracker.options, tracker.has_exception) = (options, false);
         let recipient = Recipient { entry: Arc::clone(&self.entry), redirect: options.redirect };

@@ -54,7 +54,24 @@ impl Recipient {
         self.send(server, self.invalidation(server, keys, position, 1));
     }
 
-    /// That push, for so many `receivers` that redirect if this one does.
+    /// Tells the connection that it redirects to that no more invalidations will come. Keys are tracked again
+    /// when they are read again. But prefixes are not, so if it `broadcasts`, that connection is closed.
+    fn say_ended(&self, server: &Server, broadcasts: bool) {
+        let Some(target) = self.target(server).ok().filter(|it| it.id != self.entry.id) else {
+            return;
+        };
+        self.invalidate(server, Vec::new(), Position::ZERO);
+        if broadcasts {
+            target.mailbox.put(Push::of_kind(
+                PushKind::Orphaned,
+                Vec::new(),
+                1,
+                &server.broker.backlog,
+            ));
+        }
+    }
+
+    /// An invalidation, for so many `receivers` that redirect if this one does.
     fn invalidation(
         &self,
         server: &Server,

@@ -50,8 +50,8 @@ impl Table {
         self.clients.insert(client, recipient);
     }
 
-    pub(super) fn remove_client(&mut self, client: Author) {
-        self.clients.remove(&client);
+    pub(super) fn remove_client(&mut self, client: Author) -> Option<Recipient> {
+        self.clients.remove(&client)
     }
 
     /// Drops some entries, if no client is left. Call it many times a second.
