@@ -281,7 +281,9 @@ impl Queues {
 
     /// Whether one of a client's keys has been written, and it is not yet known whether it gets anything.
     pub(crate) fn may_soon_serve(&self, id: u64) -> bool {
-        self.waiters.get(&id).is_some_and(|waiter| self.queues_of(waiter).any(Queue::is_due))
+        self.waiters.get(&id).is_some_and(|waiter| {
+            waiter.state == State::Aside || self.queues_of(waiter).any(Queue::is_due)
+        })
     }
 
     /// A waiter's next turn. If it is only held up, it is listed for when that may have ended.
@@ -376,10 +378,6 @@ impl Queues {
             self.leave_queues(id);
             self.wake_due();
         }
-    }
-
-    pub(crate) fn is_aside(&self, id: u64) -> bool {
-        self.waiters.get(&id).is_some_and(|waiter| waiter.state == State::Aside)
     }
 
     fn stop_running(&mut self, id: u64, next: State) {

@@ -42,8 +42,10 @@ pub(super) struct Parked {
     position: Position,
     /// A turn that the connection is taking itself. It lasts through any pauses of the attempt.
     turn: Option<Turn>,
-    /// It has left its queues, and has yet to save that reply under its ticket.
+    /// It has left its queues, and has yet to take a last look, or to save its reply under its ticket.
     has_timed_out: bool,
+    /// Its timeout has passed while one of its keys had yet to be offered to the waiters.
+    may_have_item: bool,
     /// The memory that it takes.
     pub(super) bytes: usize,
     /// A backup hears of writes only through the feed.
@@ -199,6 +201,7 @@ impl Session {
                 position,
                 turn: None,
                 has_timed_out: false,
+                may_have_item: false,
                 bytes,
                 _feed,
             }
@@ -218,9 +221,8 @@ impl Session {
             let is_used =
                 request.ticket.is_some_and(|it| once::is_used(&it, &request.service.store));
             let mut queues = parked.server.blocked.lock();
-            let has_no_turn = |time| {
-                !queues.is_aside(id) && (time >= LAST_TURNS_WAIT || !queues.may_soon_serve(id))
-            };
+            parked.may_have_item = overdue.is_some() && queues.may_soon_serve(id);
+            let has_no_turn = |time| time >= LAST_TURNS_WAIT || !parked.may_have_item;
             let is_over =
                 is_used || overdue.is_some_and(has_no_turn) && !has_lapsed(&request.service);
             if has_ended || has_gone || is_over {
@@ -253,6 +255,10 @@ impl Session {
             Next::End(Ending::Failed(DEMOTED)) if request.service.sequencer.is_none() => {
                 self.begin_again(&request, load, flags)?;
             }
+            Next::End(Ending::TimedOut) if parked.may_have_item && !is_stale(&request.service) => {
+                parked.has_timed_out = true;
+                self.take_last_look(&request, load, flags)?;
+            }
             // A copy of the request may have been served, and none may be served later.
             Next::End(Ending::TimedOut) if request.ticket.is_some() => {
                 parked.has_timed_out = true;
@@ -277,6 +283,23 @@ impl Session {
     ) -> Handled {
         let context = Context { attempt: Attempt::First, ..self.client.context() };
         request.with_job(context, |job| self.run_or_park(job, load, flags))
+    }
+
+    /// Makes an attempt that overtakes all other waiters. They are stuck, and nil would be a wrong answer.
+    fn take_last_look(
+        &mut self,
+        request: &BlockedRequest,
+        load: Load,
+        flags: RequestFlags,
+    ) -> Handled {
+        let context = Context { attempt: Attempt::Again(0), ..self.client.context() };
+        if let Some((position, _)) =
+            request.with_job(context, |job| self.attempt(job, load, flags))?
+        {
+            let parked = self.parked.as_mut().expect("it has not been answered");
+            (parked.position, parked.may_have_item) = (position, false);
+        }
+        Ok(())
     }
 
     fn take_turn_in_queue(

@@ -65,6 +65,7 @@ impl Session {
         if let Some(error) = self.client.subscriptions.refusal(kind, names) {
             return self.error(error);
         }
+        self.await_own_writes()?;
         let service = self.client.server.node.service();
         if service.is_none() && names.iter().any(|name| self.client.reads_log_for(name)) {
             return self.wait_or_close(Obstacle::Node, LOADING_WAIT, errors::LOADING);
@@ -127,9 +128,7 @@ impl Session {
         if !self.client.reads_log() {
             return Ok(None);
         }
-        if let Some(own_write) = self.output.last_held() {
-            return Err(Pause::Position(own_write, None));
-        }
+        self.await_own_writes()?;
         let (server, request) = (&self.client.server, (arrival, self.client.written));
         let fence = match &mut self.fence {
             Some(fence) if fence.request == request => fence,
@@ -147,6 +146,10 @@ impl Session {
         }
         let passed = *fence.passed.get_or_insert_with(Instant::now);
         Ok(self.client.entry.mailbox.has_message_from(passed).then_some(Obstacle::Client))
+    }
+
+    fn await_own_writes(&self) -> Handled {
+        self.output.last_held().map_or(Ok(()), |last| Err(Pause::Position(last, None)))
     }
 
     /// Whether the request has waited for less than `limit`.
