@@ -58,6 +58,7 @@ impl Annotations {
         writes: &mut Writes,
         catalog: &KnownCatalog,
     ) -> Result<(), Refusal> {
+        writes.delete_dropped_keys().map_err(|_| Refusal::TooLarge)?;
         self.log(writes, catalog).map_err(|_| Refusal::TooLarge)?;
         writes.encode()
     }

@@ -41,6 +41,8 @@ pub(crate) struct Writes {
     pub(crate) events: Events,
     /// Only a transaction that has listed keys has this index.
     live_keys: Option<Box<LiveKeys>>,
+    /// The keys whose headers it wrote before a wipe. The record deletes each, so that `WATCH` notices.
+    dropped_keys: Option<Box<(HashSecret, LiveKeys)>>,
     /// The record, if `loose` does not hold it as it is to be logged. Empty until it is encoded.
     encoded: RecordBuilder,
 }
@@ -82,6 +84,7 @@ impl Drop for PooledWrites {
         let writes = &mut **self;
         if writes.compact.is_none() && writes.encoded.capacity() <= KEEP_BYTES {
             (writes.wiped, writes.count, writes.live_keys) = (false, 0, None);
+            writes.dropped_keys = None;
             writes.events.clear();
             writes.loose.clear();
             writes.encoded.clear();
@@ -127,8 +130,25 @@ impl Writes {
         self.count >= MOST_LOOSE
     }
 
-    pub(crate) fn wipe(&mut self) {
-        *self = Self { wiped: true, events: std::mem::take(&mut self.events), ..Self::default() };
+    pub(crate) fn wipe(&mut self, secret: &HashSecret) -> Result<(), OverBudget> {
+        let mut dropped = self.dropped_keys.take().map_or_else(LiveKeys::default, |it| it.1);
+        let noted = (self.keys().filter(|(_, header)| header.is_some()))
+            .try_for_each(|(key, _)| dropped.note(key, true));
+        let (events, dropped_keys) =
+            (std::mem::take(&mut self.events), Some((*secret, dropped).into()));
+        *self = Self { wiped: true, events, dropped_keys, ..Self::default() };
+        noted
+    }
+
+    /// Deletes each key that a wipe has dropped, unless it has been written again. It is the last write.
+    #[inline]
+    pub(crate) fn delete_dropped_keys(&mut self) -> Result<(), OverBudget> {
+        let Some(dropped) = self.dropped_keys.take() else { return Ok(()) };
+        let (secret, keys) = &*dropped;
+        keys.starting_at(0).try_for_each(|key| match self.get(key, HEADER) {
+            Some(_) => Ok(()),
+            None => self.set(secret, key, HEADER, None),
+        })
     }
 
     /// The size of the writes in a record, without their tags and lengths.

@@ -369,7 +369,7 @@ impl View for Transaction<'_> {
     }
 
     fn clear_all(&mut self) {
-        self.writes.wipe();
+        _ = self.writes.wipe(&self.reader.store.memory.secret);
         (self.change, self.uncounted, self.unsettled, self.counted) = Default::default();
         if let Some(catalog) = self.catalog.after_wipe(self.reader.store) {
             self.write_catalog(catalog);

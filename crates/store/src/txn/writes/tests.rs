@@ -133,7 +133,7 @@ fn the_index_of_live_keys_follows_every_write_in_both_forms() {
             let field = if rng.random_ratio(3, 4) { HEADER } else { b"member" };
             writes.set(SECRET, Key::public(&name), field, value.as_deref()).unwrap();
             if rng.random_ratio(1, 700) {
-                writes.wipe();
+                writes.wipe(SECRET).unwrap();
             }
             if rng.random_ratio(1, 10) {
                 let (start, live) = (rng.random(), writes.keys().filter(|it| it.1 == Some(true)));
