@@ -27,7 +27,7 @@ An entry that was delivered before the clocks stepped ahead keeps the day that i
 
 ## Attack
 
-A tester showed that cost on real nodes. After a reset of a day by this release, a job that it delivers has an idle time of 0 on 0.3.0, and one that 0.3.0 delivers is at once a day old here, and is claimed. It does not wear off. **This is not mended.**
+A tester showed that cost on real nodes. After a reset of a day by this release, a job that it delivers has an idle time of 0 on 0.3.0, and one that 0.3.0 delivers is at once a day old here, and is claimed. It does not wear off. It became [B490](490-reset-clock-splits-idle-times-by-version.md), whose fix replaces the stream offset.
 
 The fix was kept, since the old bug follows every reset, and this one needs a roll-back or a mixed cluster too. Writing the stream offset only after `finish-upgrade` would mend it, but there is no new format level to go by.
 Storing times of day, and shifting only those that lie in the future, was rejected: such an entry's idle time falls back to 0 when its time comes.

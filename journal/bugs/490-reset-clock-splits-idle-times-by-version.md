@@ -12,8 +12,23 @@ Since B292's fix, stored times lead the time of day by the sum of the resets. 0.
 
 ## Fix
 
-None yet. Left to try: store times of day, and shift only those from before a reset; or wait for a format level. B292's fix stays, since that bug needed no second release. The script needs 0.3.0's program in `RELEASED_ABREAST`, and has no scene without it.
+Groups store times of day again, as 0.3.0 does. A delivery also stores the clock offset that its time goes with, as a fourth number, which 0.3.0 does not read. So a reset does not move it.
+
+A delivery by 0.3.0 has no such number, and a consumer's object has no room for one. Those times go with the present offset, unless that puts them over 5 s in the future. Then they go with the offset before the last reset, which `reset-clock` stores.
+If such a time is still stored when the time of day reaches it again, its idle time starts again from 0. It never reads as older than it is, and on 0.3.0 it was 0 until then.
+
+A `reset-clock` that has nothing to do logs nothing.
+
+| rejected | why |
+| --- | --- |
+| Wait for a format level | B292 would stay until `finish-upgrade`. |
+| A second object for each consumer's offset | Every `XREADGROUP` would write it, for a time that only `XINFO` shows. |
 
 ## Test
 
-`tests/bugs/clock/reset_clock_splits_idle_times_by_version.py`, which is expected to fail.
+`tests/bugs/clock/reset_clock_splits_idle_times_by_version.py`, which failed before the fix. It needs 0.3.0's program in `RELEASED_ABREAST`, so it is not in `cases.txt`.
+`a_delivery_begins_as_release_0_3_reads_it` checks the bytes, and B292's tests pass unchanged.
+
+## Cost
+
+One more byte for each pending entry, or about four after a reset. A node of 0.3.0 still has B292 itself.

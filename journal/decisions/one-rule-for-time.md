@@ -6,7 +6,7 @@
 
 1. **A request reads the time from its view, and says so.** `ClockUse::READS_TIME`, which only `TTL` had, holds or refuses it while the time is not known to within 2 s ([B291](../bugs/291-late-clock-ages-pending-jobs.md)).
 2. **A lease starts by the later clock and ends by the earlier.** A stream's delivery is a lease.
-3. **What is stored runs with the log's time,** and is converted where a time of day comes in or goes out ([B292](../bugs/292-reset-clock-strands-pending-jobs.md)).
+3. **What is stored runs with the log's time,** or names the clock offset that it goes with, and is converted where a time of day comes in or goes out ([B292](../bugs/292-reset-clock-strands-pending-jobs.md)).
 4. **A request is never told a time before that by which it judges deadlines** ([B290](../bugs/290-slow-script-expires-its-own-key.md)).
 5. **A step of the monotonic clock counts as an error until a peer has been asked afterwards** ([B293](../bugs/293-jump-lengthens-pipelined-locks.md)).
 

@@ -1,4 +1,4 @@
-//! What a request needs of the clock, and what streams' times count from.
+//! What a request needs of the clock, and what is kept of the clock from before a reset.
 
 use std::num::NonZeroU64;
 
@@ -6,31 +6,27 @@ use abreast_log::varint;
 
 use crate::{ByName, Interrupted, RESERVED_PREFIX, View};
 
-/// The reserved key whose one member keeps the [stream offset](stream_offset_ms) through a reset of
-/// the clock. A wipe deletes it, together with every time that depends on it.
-pub const STREAM_OFFSET: &[u8] = &[RESERVED_PREFIX, 0x10, 0x30];
+/// The reserved key whose one member is the [former offset](former_offset_ms). A wipe deletes it,
+/// together with every time that depends on it.
+pub const FORMER_OFFSET: &[u8] = &[RESERVED_PREFIX, 0x10, 0x30];
 const FIELD: &[u8] = b"o";
 
-/// What to add to a time in a stream's group to get the log's time. It is the
-/// [clock offset](View::clock_offset_ms), as that was before any [reset](keep_stream_offset).
-pub fn stream_offset_ms(view: &mut dyn View) -> Result<u64, Interrupted> {
+/// The [clock offset](View::clock_offset_ms) before the last reset that [noted it](note_former_offset),
+/// or else the present one.
+pub fn former_offset_ms(view: &mut dyn View) -> Result<u64, Interrupted> {
     let mut offset_ms = view.clock_offset_ms();
-    // The clock offset only rises.
-    if offset_ms > 0 {
-        view.peek(STREAM_OFFSET, FIELD, &mut |mut value| {
-            offset_ms = varint::take(&mut value).expect("the stream offset is a varint");
-        })?;
-    }
+    view.peek(FORMER_OFFSET, FIELD, &mut |mut value| {
+        offset_ms = varint::take(&mut value).expect("the former offset is a varint");
+    })?;
     Ok(offset_ms)
 }
 
-/// Keeps the stream offset as it is, in [`STREAM_OFFSET`], which must have been declared. This must be
-/// logged before the clock offset changes.
-pub fn keep_stream_offset(view: &mut dyn View) -> Result<(), Interrupted> {
+/// Writes [`FORMER_OFFSET`], which must have been declared. This must be logged before the clock
+/// offset changes.
+pub fn note_former_offset(view: &mut dyn View) {
     let mut value = Vec::new();
-    varint::put(&mut value, stream_offset_ms(view)?);
-    view.put(STREAM_OFFSET, FIELD, &value);
-    Ok(())
+    varint::put(&mut value, view.clock_offset_ms());
+    view.put(FORMER_OFFSET, FIELD, &value);
 }
 
 /// How a request has used the clock, besides asking whether deadlines have passed.

@@ -25,7 +25,7 @@ pub use annotations::{Annotation, DATABASE_MAP_EVENT, DatabaseMap, LONG_NAME_EVE
 pub use author::{Author, author_of, sign};
 pub use by_name::ByName;
 pub use catalog::{Catalog, Database, SPACE_MARKER, Space, SpaceTotals};
-pub use clock::{ClockUse, STREAM_OFFSET, keep_stream_offset, stream_offset_ms};
+pub use clock::{ClockUse, FORMER_OFFSET, former_offset_ms, note_former_offset};
 pub use hash::{HashSecret, HashedKey};
 pub use map::MapView;
 pub use once::{ONCE_IN_USE, OnceHead, OnceTable};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use abreast_log::Point;
 use abreast_replication::{Command, CommandError, LogId, Name, StoreHealth};
 use abreast_store::IoMode;
-use abreast_view::{STREAM_OFFSET, keep_stream_offset};
+use abreast_view::{FORMER_OFFSET, note_former_offset};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -182,11 +182,14 @@ async fn mark_point(shared: &Arc<Shared>) -> Reply {
 fn prepare_clock_reset(service: &Service) -> Result<(), CommandError> {
     let (store, now_ms) = (&service.store, service.now_ms());
     let sequencer = service.sequencer.as_ref().ok_or(CommandError::NotPrimary)?;
+    if service.clock.excess_ms().is_none() {
+        return Ok(());
+    }
     let log = || {
         let mut lock_set = store.lock_set();
-        lock_set.add(STREAM_OFFSET);
+        lock_set.add(FORMER_OFFSET);
         let mut transaction = store.begin(sequencer, lock_set, now_ms, IoMode::Blocking).ok()?;
-        keep_stream_offset(&mut transaction).ok()?;
+        note_former_offset(&mut transaction);
         transaction.commit().ok()
     };
     log().map(drop).ok_or(CommandError::Unfinished)

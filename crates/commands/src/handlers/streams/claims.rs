@@ -42,7 +42,7 @@ struct Options {
 impl Options {
     fn parse(mut rest: Rest, now_ms: u64, lead: Lead) -> Outcome<Self> {
         let mut options = Self::default();
-        let is_past = |time_ms: &u64| (lead.stored_ms(0)..=now_ms).contains(time_ms);
+        let is_past = |time_ms: &u64| (lead.log_time_ms(0)..=now_ms).contains(time_ms);
         while let Some(option) = rest.split_off_first() {
             let has_value = !rest.is_empty();
             let mut take = |what| number(value(&mut rest)?, what, "XCLAIM");
@@ -54,7 +54,8 @@ impl Options {
                     options.time_ms = time_ms.ok().filter(is_past);
                 }
                 (b"time", true) => {
-                    let time_ms = u64::try_from(take("TIME option")?).map(|ms| lead.stored_ms(ms));
+                    let time_ms =
+                        u64::try_from(take("TIME option")?).map(|ms| lead.log_time_ms(ms));
                     options.time_ms = time_ms.ok().filter(is_past);
                 }
                 (b"retrycount", true) => {
@@ -88,7 +89,7 @@ impl<'a> Claim<'a> {
     fn open(view: &mut dyn View, args: &Args<'a>) -> Outcome<Self> {
         let (stream, group) = open_group(view, args)?;
         Group::check_name(args[3])?;
-        let (now, options) = (Now::read(view)?, Options::default());
+        let (now, options) = (Now::read(view), Options::default());
         let min_idle_ms = number(args[4], "min-idle-time", "XCLAIM")?.max(0) as u64;
         Ok(Self { stream, group, name: args[3], consumer: None, now, min_idle_ms, options })
     }
@@ -129,7 +130,7 @@ pub(crate) fn xclaim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
     let mut claim = Claim::open(view, args)?;
     let ids = args[5..].iter().map_while(|word| ids::exact(word).ok());
     claim.options =
-        Options::parse(&args[5 + ids.clone().count()..], claim.now.stamp_ms, Lead::read(view)?)?;
+        Options::parse(&args[5 + ids.clone().count()..], claim.now.stamp_ms, Lead::read(view))?;
     let last_id = claim.options.last_id;
     if last_id > claim.group.last_id() {
         // This is all that Redis 7.0 sends an import for each entry that a group has read.

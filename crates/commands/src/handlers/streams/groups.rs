@@ -81,7 +81,7 @@ pub(crate) fn createconsumer(view: &mut dyn View, args: &Args, reply: &mut Reply
     let mut group = subcommand_group(view, &stream, args)?;
     let is_new = group.find_consumer(view, args[4])?.is_none();
     if is_new {
-        let now = Now::read(view)?.stamp_ms;
+        let now = Now::read(view).stamp_ms;
         group.see_consumer(view, args[4], now)?;
         group.save(view);
     }

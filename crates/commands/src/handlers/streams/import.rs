@@ -20,13 +20,13 @@ pub(crate) fn consumer(view: &mut dyn View, args: &Args, reply: &mut Reply) -> O
     pending.clone().try_for_each(|entry| entry.map(drop))?;
     let stream = Stream::open(view, args.key(2))?;
     let mut group = subcommand_group(view, &stream, args)?;
-    let lead = Lead::read(view)?;
-    let (consumer, _) = group.see_consumer(view, args[4], lead.stored_ms(number(args[5])?))?;
+    let lead = Lead::read(view);
+    let (consumer, _) = group.see_consumer(view, args[4], lead.log_time_ms(number(args[5])?))?;
     for (id, time_ms, count) in pending.flatten() {
         group.set_pending(
             view,
             id,
-            Delivery { consumer, time_ms: lead.stored_ms(time_ms), count },
+            Delivery { consumer, time_ms: lead.log_time_ms(time_ms), count },
         )?;
     }
     group.save(view);

@@ -99,7 +99,7 @@ pub(crate) fn stream(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
             number_field(
                 reply,
                 "seen-time",
-                Some(Lead::read(view)?.time_of_day_ms(consumer.seen_ms)),
+                Some(Lead::read(view).time_of_day_ms(consumer.seen_ms)),
             );
             count_field(reply, "pel-count", consumer.pending_count());
             pending_field(view, group, Some(id), limit, reply)
@@ -116,7 +116,7 @@ fn pending_field(
 ) -> Outcome {
     reply.bulk("pending");
     let listing = Listing { ids: ALL_IDS, owner, limit, names_owners: owner.is_none() };
-    let lead = Lead::read(view)?;
+    let lead = Lead::read(view);
     listing.reply(view, group, |delivery| Some(lead.time_of_day_ms(delivery.time_ms)), reply)
 }
 
@@ -134,7 +134,7 @@ pub(crate) fn groups(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
 
 pub(crate) fn consumers(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let stream = open(view, args)?;
-    let (mut group, now) = (subcommand_group(view, &stream, args)?, Now::read(view)?);
+    let (mut group, now) = (subcommand_group(view, &stream, args)?, Now::read(view));
     reply.array(group.consumer_count(view)?);
     group.each_consumer(view, |view, group, id| {
         let consumer = group.consumer(view, id)?;

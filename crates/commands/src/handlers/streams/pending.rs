@@ -86,7 +86,7 @@ pub(crate) fn xpending(view: &mut dyn View, args: &Args, reply: &mut Reply) -> O
         reply.array(0);
         return Ok(());
     }
-    let now = Now::read(view)?;
+    let now = Now::read(view);
     let idle =
         |delivery: Delivery| Some(now.idle_ms(delivery.time_ms)).filter(|idle| *idle >= min_idle);
     let listing = Listing { ids, owner: owner.flatten(), limit, names_owners: true };

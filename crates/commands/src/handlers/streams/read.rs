@@ -137,7 +137,7 @@ impl<'a> Read<'a> {
             return Ok(self.entries_after(view, &mut stream, after, reply, |_| Ok(()))? > 0);
         };
         if after != Id::MAX {
-            let now = Now::read(view)?.stamp_ms;
+            let now = Now::read(view).stamp_ms;
             let (consumer, _) = group.see_consumer(view, name, now)?;
             self.history(view, &mut stream, (&mut group, consumer), after, reply)?;
             group.save(view);
@@ -152,7 +152,7 @@ impl<'a> Read<'a> {
         if ids.is_empty() {
             return Ok(false);
         }
-        let now = Now::read(view)?.stamp_ms;
+        let now = Now::read(view).stamp_ms;
         let (consumer, _) = group.see_consumer(view, name, now)?;
         for id in ids {
             lag::advance(&stream, &mut group, id);
@@ -194,7 +194,7 @@ impl<'a> Read<'a> {
         reply: &mut Reply,
     ) -> Outcome {
         let (array, mut shown, time_ms) =
-            (reply.begin(Aggregate::Array), 0, Now::read(view)?.stamp_ms);
+            (reply.begin(Aggregate::Array), 0, Now::read(view).stamp_ms);
         while shown < self.limit
             && let Some(from) = after.next()
             && let Some((id, old)) = group.pending_near(view, from, Forward, Some(consumer))?

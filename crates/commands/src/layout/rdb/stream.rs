@@ -35,7 +35,7 @@ pub(super) fn dump(view: &mut dyn View, entry: Entry<'_>, out: &mut impl Output)
     }
     out.put_length(stream.entries_added);
     out.put_length(stream.group_count(view)? as u64);
-    let lead = Lead::read(view)?;
+    let lead = Lead::read(view);
     stream.each_group(view, |view, name, group| {
         out.put_string(name);
         out.put_id(pair(group.last_id()));
@@ -107,7 +107,7 @@ pub(super) fn check(part: StreamPart<'_>) -> Outcome {
 
 pub(super) fn restore(view: &mut dyn View, entry: Entry<'_>, payload: Payload<'_>) -> Outcome {
     let (mut stream, mut last_group) = (Stream::new(entry), None::<Group>);
-    let lead = Lead::read(view)?;
+    let lead = Lead::read(view);
     payload.read_value(|part| -> Outcome {
         let Part::Stream(part) = part else { unreachable!("{ONE_KIND}") };
         match part {
@@ -127,11 +127,11 @@ pub(super) fn restore(view: &mut dyn View, entry: Entry<'_>, payload: Payload<'_
             }
             StreamPart::Consumer { name, seen_ms, pending } => {
                 let group = last_group.as_mut().expect("a consumer follows its group");
-                let (consumer, _) = group.see_consumer(view, name, lead.stored_ms(seen_ms))?;
+                let (consumer, _) = group.see_consumer(view, name, lead.log_time_ms(seen_ms))?;
                 for entry in pending {
                     let delivery = Delivery {
                         consumer,
-                        time_ms: lead.stored_ms(entry.time_ms),
+                        time_ms: lead.log_time_ms(entry.time_ms),
                         count: entry.count,
                     };
                     group.set_pending(view, id(entry.id), delivery)?;

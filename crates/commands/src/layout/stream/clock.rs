@@ -1,12 +1,17 @@
 //! The times in a stream's groups: when each entry was delivered, and when each consumer was seen.
 //!
 //! A delivery is a lease, so it is dated as a time to live is: it counts from the later of two clocks,
-//! ages by the earlier, and needs them to agree. Stored times run with the log's time, which never goes
-//! back, and are converted only where a time of day comes in or goes out.
+//! ages by the earlier, and needs them to agree. Commands work in the log's time, which never goes back.
+//!
+//! What is stored is a time of day, as release 0.3 reads it. A delivery also stores the clock offset that
+//! this goes with, which that release ignores, so that a reset of the clock does not move it.
 
-use abreast_view::{ClockUse, Interrupted, View, stream_offset_ms};
+use abreast_view::{ClockUse, Interrupted, View, former_offset_ms};
 
-/// The present, as stored times.
+/// No stamp is further ahead of a view's time, unless the clock has been reset since.
+const MOST_AHEAD_MS: u64 = 5000;
+
+/// The present, in the log's time.
 #[derive(Clone, Copy)]
 pub(crate) struct Now {
     earliest_ms: u64,
@@ -15,34 +20,42 @@ pub(crate) struct Now {
 }
 
 impl Now {
-    pub(crate) fn read(view: &mut dyn View) -> Result<Self, Interrupted> {
+    pub(crate) fn read(view: &mut dyn View) -> Self {
         view.require_clock(ClockUse::READS_TIME);
-        let offset_ms = stream_offset_ms(view)?;
-        let [earliest_ms, stamp_ms] =
-            [view.now_ms(), view.count_from_ms()].map(|ms| ms.saturating_sub(offset_ms));
-        Ok(Self { earliest_ms, stamp_ms })
+        Self { earliest_ms: view.now_ms(), stamp_ms: view.count_from_ms() }
     }
 
-    /// How long ago a stored time was.
-    pub(crate) fn idle_ms(self, stored_ms: u64) -> u64 {
-        self.earliest_ms.saturating_sub(stored_ms)
+    /// How long ago a time was.
+    pub(crate) fn idle_ms(self, time_ms: u64) -> u64 {
+        self.earliest_ms.saturating_sub(time_ms)
     }
 }
 
-/// How far stored times are ahead of times of day. It is zero unless the clock has been reset.
+/// How far the log's time is ahead of the time of day. It is zero unless the clock has been reset.
 #[derive(Clone, Copy)]
-pub(crate) struct Lead(u64);
+pub(crate) struct Lead(pub(super) u64);
 
 impl Lead {
-    pub(crate) fn read(view: &mut dyn View) -> Result<Self, Interrupted> {
-        Ok(Self(view.clock_offset_ms().saturating_sub(stream_offset_ms(view)?)))
+    pub(crate) fn read(view: &dyn View) -> Self {
+        Self(view.clock_offset_ms())
     }
 
-    pub(crate) fn time_of_day_ms(self, stored_ms: u64) -> u64 {
-        stored_ms.saturating_sub(self.0)
+    /// That of a time of day which was stored without one. Of those that it can have had, this is the
+    /// greatest, so nothing seems older than it is.
+    pub(super) fn of(view: &mut dyn View, time_of_day_ms: u64) -> Result<Self, Interrupted> {
+        let lead = Self::read(view);
+        match lead.0 > 0 && lead.log_time_ms(time_of_day_ms) > view.count_from_ms() + MOST_AHEAD_MS
+        {
+            true => former_offset_ms(view).map(Self),
+            false => Ok(lead),
+        }
     }
 
-    pub(crate) fn stored_ms(self, time_of_day_ms: u64) -> u64 {
+    pub(crate) fn time_of_day_ms(self, log_time_ms: u64) -> u64 {
+        log_time_ms.saturating_sub(self.0)
+    }
+
+    pub(crate) fn log_time_ms(self, time_of_day_ms: u64) -> u64 {
         time_of_day_ms.saturating_add(self.0)
     }
 }

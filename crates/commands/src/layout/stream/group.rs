@@ -10,7 +10,7 @@ use abreast_view::View;
 
 use super::id::SortKey;
 use super::tree::Tree;
-use super::{Id, Part, Stream, WELL_FORMED, number_bytes, take_number};
+use super::{Id, Lead, Part, Stream, WELL_FORMED, number_bytes, take_number};
 use crate::failure::{Outcome, error};
 use crate::layout::Key;
 use crate::limits::MAX_STREAM_NAME_BYTES;
@@ -27,20 +27,28 @@ pub(crate) struct ConsumerId(u64);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Delivery {
     pub(crate) consumer: ConsumerId,
-    /// Since 1970.
+    /// In the log's time.
     pub(crate) time_ms: u64,
     pub(crate) count: u64,
 }
 
 impl Delivery {
-    fn decode(mut bytes: &[u8]) -> Self {
-        let mut take = || take_number(&mut bytes);
-        Self { consumer: ConsumerId(take()), time_ms: take(), count: take() }
+    fn decode(view: &mut dyn View, mut bytes: &[u8]) -> Outcome<Self> {
+        let [consumer, time_of_day_ms, count] = [(); 3].map(|()| take_number(&mut bytes));
+        let lead = match varint::take(&mut bytes) {
+            Some(offset_ms) => Lead(offset_ms),
+            None => Lead::of(view, time_of_day_ms)?,
+        };
+        Ok(Self {
+            consumer: ConsumerId(consumer),
+            time_ms: lead.log_time_ms(time_of_day_ms),
+            count,
+        })
     }
 
-    fn encode(self) -> Vec<u8> {
+    fn encode(self, lead: Lead) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(32);
-        [self.consumer.0, self.time_ms, self.count]
+        [self.consumer.0, lead.time_of_day_ms(self.time_ms), self.count, lead.0]
             .into_iter()
             .for_each(|n| varint::put(&mut bytes, n));
         bytes
@@ -140,7 +148,7 @@ impl Tree<'_> {
 pub(crate) struct Consumer<'k> {
     id: ConsumerId,
     pub(crate) name: Vec<u8>,
-    /// Since 1970.
+    /// In the log's time.
     pub(crate) seen_ms: u64,
     /// The IDs of those of the group's pending entries that are its own.
     pending: Tree<'k>,
@@ -234,7 +242,7 @@ impl<'k> Group<'k> {
     }
 
     pub(crate) fn pending(&mut self, view: &mut dyn View, id: Id) -> Outcome<Option<Delivery>> {
-        Ok(self.pending.get(view, &id.sort_key())?.map(Delivery::decode))
+        self.pending.get(view, &id.sort_key())?.map(|row| Delivery::decode(view, row)).transpose()
     }
 
     /// The pending entry at `from`, or else the nearest in `direction`: of one consumer, or of any.
@@ -265,7 +273,8 @@ impl<'k> Group<'k> {
             }
             self.open_consumer(view, new.consumer)?.pending.put(view, &key, &[])?;
         }
-        self.pending.put(view, &key, &new.encode())
+        let row = new.encode(Lead::read(view));
+        self.pending.put(view, &key, &row)
     }
 
     /// Says whether the entry was pending.
@@ -398,6 +407,7 @@ impl<'k> Group<'k> {
             consumer.pending.decode(bytes);
         })?;
         assert!(exists, "a consumer that has a number has an object");
+        consumer.seen_ms = Lead::of(view, consumer.seen_ms)?.log_time_ms(consumer.seen_ms);
         Ok(consumer)
     }
 
@@ -405,9 +415,24 @@ impl<'k> Group<'k> {
         if consumer.was_seen || consumer.pending.has_changed() {
             let mut bytes = Vec::with_capacity(512);
             varint::put_bytes(&mut bytes, &consumer.name);
-            varint::put(&mut bytes, consumer.seen_ms);
+            varint::put(&mut bytes, Lead::read(view).time_of_day_ms(consumer.seen_ms));
             consumer.pending.encode(view, &mut bytes);
             view.write(self.key.hashed(), &self.consumer_field(consumer.id), &[&bytes]);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_view::MapView;
+
+    use super::*;
+
+    #[test]
+    fn a_delivery_begins_as_release_0_3_reads_it() {
+        let row = Delivery { consumer: ConsumerId(1), time_ms: 100, count: 3 }.encode(Lead(60));
+        assert_eq!(row, [1, 40, 3, 60]);
+        let time_of = |row| Some(Delivery::decode(&mut MapView::default(), row).ok()?.time_ms);
+        assert_eq!([time_of(&row[..]), time_of(&row[..3])], [Some(100), Some(40)]);
     }
 }
