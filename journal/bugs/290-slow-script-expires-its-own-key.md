@@ -28,3 +28,4 @@ Letting it always run on was rejected, since a script can then store a time that
 An aimed script that waits for `TIME` takes one more run, and the wait for its reply. If it stores a reading, others can see that up to the script's length before it has come.
 Avoiding that would take holding the log's time, and so every writer, for as long.
 A script or a block that calls `TIME` is refused while the clocks differ by over 2 s.
+That became [B489](489-slow-script-commits-future-time.md), whose fix replaces the clock that runs on.

@@ -73,7 +73,7 @@ pub use admin::failovers::Failover;
 pub use admin::status::{Holding, MemberStatus, Status};
 pub use admin::verify::{MemberDigest, Verification};
 pub use balancer::wait_for_balancers;
-pub use clock::{ClockDoubt, ClockTrust, ClusterClock, Moment, wall_ms};
+pub use clock::{ClockDoubt, ClockTrust, ClusterClock, LogStop, Moment, wall_ms};
 pub use coordinator::recover::{RecoverOutcome, recover};
 pub use coordinator::{init, members, move_members};
 pub use digests::{DigestCheck, Pass, ScrubProgress};

@@ -97,6 +97,8 @@ pub(super) struct Agreement {
     /// The latest time that the primary may have logged, which an idle log does not show.
     primary_time: Micros,
     peers: BTreeMap<Name, Peer>,
+    /// The times at which running scripts have stopped the log's.
+    stops: Vec<Micros>,
     /// What it says of peers' clocks stays as it is while none has a vote.
     estimate: Estimate,
     #[cfg(test)]
@@ -113,6 +115,7 @@ impl Agreement {
             log,
             primary_time: 0,
             peers: BTreeMap::new(),
+            stops: Vec::new(),
             estimate: Estimate::alone(local.monotonic, log.time, log.offset),
             #[cfg(test)]
             mutation: None,
@@ -170,6 +173,20 @@ impl Agreement {
             (self.estimate.offset, self.steady) = (log.offset, local.wall + log.offset);
         }
         self.settle(elapsed);
+    }
+
+    /// Keeps the log's time where it is `now`, until the result is given to [`Self::resume_log`].
+    pub(super) fn stop_log(&mut self, now: Micros) -> Micros {
+        let time = self.estimate.confirmed(now);
+        self.stops.push(time);
+        self.estimate.stopped_at = self.stops.iter().copied().min();
+        time
+    }
+
+    pub(super) fn resume_log(&mut self, stopped_at: Micros) {
+        let place = self.stops.iter().position(|time| *time == stopped_at);
+        self.stops.swap_remove(place.expect("each stop ends once"));
+        self.estimate.stopped_at = self.stops.iter().copied().min();
     }
 
     /// Whether `peer` has sent a stamp that it made after `moment`.

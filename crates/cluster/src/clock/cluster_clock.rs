@@ -47,6 +47,21 @@ impl Moment {
     }
 }
 
+/// While this exists, the log's time [stands still](ClusterClock::stop_log).
+#[derive(Debug)]
+pub struct LogStop<'a> {
+    clock: &'a ClusterClock,
+    stopped_at: Micros,
+    /// A time that has come, and that [`ClusterClock::now_ms`] has not passed.
+    pub time_ms: u64,
+}
+
+impl Drop for LogStop<'_> {
+    fn drop(&mut self) {
+        self.clock.change(|agreement, _| agreement.resume_log(self.stopped_at));
+    }
+}
+
 impl ClusterClock {
     /// For a node whose log ends at `end`.
     pub(crate) fn new(end: Mark) -> Self {
@@ -64,7 +79,23 @@ impl ClusterClock {
     /// What the log's time should be now, in milliseconds.
     #[inline]
     pub fn now_ms(&self) -> u64 {
-        to_ms(self.estimate.load().log_time(monotonic()))
+        let now = monotonic();
+        to_ms(self.estimate.load().log_time(now))
+    }
+
+    /// Stops [`Self::now_ms`], as a slow link would. Writes go on, and so does the time of day. But
+    /// no key expires, so a request that meets one which is due has to wait.
+    pub fn stop_log(&self) -> LogStop<'_> {
+        let mut stopped_at = 0;
+        self.change(|agreement, local| stopped_at = agreement.stop_log(local.monotonic));
+        // Others may have read a later time before they could see the stop.
+        let time_ms = to_ms(self.estimate.load().confirmed(monotonic()).max(stopped_at));
+        LogStop { clock: self, stopped_at, time_ms }
+    }
+
+    /// Whether it [is stopped](Self::stop_log).
+    pub fn is_log_stopped(&self) -> bool {
+        self.estimate.load().stopped_at.is_some()
     }
 
     /// As [`Self::now_ms`], even if no peer has confirmed it. It is for backups, which log nothing

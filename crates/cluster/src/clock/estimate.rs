@@ -69,6 +69,8 @@ pub(super) struct Estimate {
     pub(super) origin: Micros,
     /// The log's time stops here until there is another update.
     pub(super) limit: Micros,
+    /// It also stops here, [for a script](super::ClusterClock::stop_log).
+    pub(super) stopped_at: Option<Micros>,
     /// What it may have reached already. It stands still there if the steady clock is put back.
     pub(super) logged: Micros,
     /// The log's time less the time since 1970.
@@ -91,6 +93,7 @@ impl Estimate {
         Self {
             origin: 0,
             limit: time,
+            stopped_at: None,
             logged: time,
             offset,
             lead: 0,
@@ -105,6 +108,12 @@ impl Estimate {
     /// The time that a primary may log.
     #[inline]
     pub(super) fn log_time(&self, now: Micros) -> Micros {
+        self.confirmed(now).min(self.stopped_at.unwrap_or(UNBOUNDED))
+    }
+
+    /// The same, if no script had stopped it.
+    #[inline]
+    pub(super) fn confirmed(&self, now: Micros) -> Micros {
         (now + self.origin).min(self.limit)
     }
 
@@ -140,6 +149,7 @@ impl Estimate {
         ClockTrust {
             knows_time,
             knows_time_of_day: self.excess.is_none(),
+            is_long_stopped: self.stopped_at.is_some() && latest - time > MAX_SKEW,
             is_checked: arrival < asked_at && asked_at <= now,
             is_patient: self.refuses_from.is_none_or(|moment| now < moment),
             shortest_ttl_ms,
@@ -170,6 +180,8 @@ pub struct ClockTrust {
     knows_time: bool,
     /// It is not far ahead of the wall clocks.
     knows_time_of_day: bool,
+    /// A script has kept it more than [`MAX_SKEW`] behind.
+    is_long_stopped: bool,
     /// A peer's clock has been read since the request came.
     is_checked: bool,
     /// No disagreement has lasted for long.
@@ -232,6 +244,7 @@ impl ClockTrust {
             Some(ttl_ms) if ttl_ms.get() < self.shortest_ttl_ms => Err(disagreement),
             Some(ttl_ms) if ttl_ms.get() < self.shortest_sure_ttl_ms => Err(ClockDoubt::Brief),
             _ if relies_on(self.awaited_ms) => Err(ClockDoubt::Brief),
+            _ if used.reads_time && self.is_long_stopped => Err(ClockDoubt::Brief),
             _ => Ok(()),
         }
     }

@@ -33,7 +33,7 @@ use std::time::{Duration, SystemTime};
 use abreast_replication::Time;
 use rustix::time::{ClockId, clock_gettime};
 
-pub use self::cluster_clock::{ClusterClock, Moment};
+pub use self::cluster_clock::{ClusterClock, LogStop, Moment};
 pub use self::estimate::{ClockDoubt, ClockTrust};
 pub(crate) use self::peer::Stamp;
 pub(crate) use self::troubles::troubles;

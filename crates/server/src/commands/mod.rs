@@ -242,7 +242,7 @@ mod tests {
         let (sequencer, ms) = (Sequencer::new(store.readable(), Epoch(1)), Duration::from_millis);
         let transaction = &mut store.dry_run(&sequencer, 1000, IoMode::Blocking).unwrap();
         assert_eq!(time_in(transaction, ms(1001)), Ok(ms(1001)));
-        transaction.postpone(4000, Default::default());
+        transaction.postpone(4000);
         assert_eq!(time_in(transaction, ms(1002)), Ok(ms(4000)));
     }
 }

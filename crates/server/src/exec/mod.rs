@@ -153,7 +153,7 @@ impl<E> Outcome<E> {
 /// What a transaction is checked against, once it has run and before it commits.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Limits<'a> {
-    /// The service whose disks must have room for the record. They may fill while the job runs.
+    /// For a write: its service, whose disks must have room for the record. They may fill while the job runs.
     disks: Option<&'a Service>,
     /// Which deadlines it may set, and which it may rely on.
     clock: ClockTrust,

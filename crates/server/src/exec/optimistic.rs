@@ -18,12 +18,15 @@
 //! of expiring keys every run would be. So a job that has lost two that way *aims*: it judges deadlines
 //! by a time at which it will have finished, and waits for that time to commit. Later records
 //! give way for a moment. If it misses all the same, the sequencer refuses it.
+//!
+//! A script that waits for `TIME` to advance cannot aim, since it needs a stretch of time in which no
+//! deadline passes. So the log's time [stands still](abreast_cluster::ClusterClock::stop_log) while it runs.
 
 use std::time::{Duration, Instant};
 
 use abreast_log::Sequencer;
 use abreast_resp::Reply;
-use abreast_store::{IoMode, Reservation, Store, ToldTime, Undeclared};
+use abreast_store::{IoMode, Reservation, Store, Undeclared};
 use abreast_view::{Interrupted, View};
 
 use super::{Job, Limits, Outcome, commit};
@@ -48,27 +51,12 @@ pub(super) fn transact<J: Job>(
     limits: Limits<'_>,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
-    let mut told_time = ToldTime::default();
-    let outcome = run_and_commit(job, (store, sequencer), &now_ms, &mut told_time, limits, reply)?;
-    if matches!(outcome, Outcome::Tentative(..)) && told_time.latest_ms() > 0 {
-        std::thread::sleep(Duration::from_millis(told_time.latest_ms().saturating_sub(now_ms())));
-    }
-    Ok(outcome)
-}
-
-fn run_and_commit<J: Job>(
-    job: &J,
-    (store, sequencer): (&Store, &Sequencer),
-    now_ms: impl Fn() -> u64,
-    told_time: &mut ToldTime,
-    limits: Limits<'_>,
-    reply: &mut Reply<'_>,
-) -> Result<Outcome<J::Effect>, Interrupted> {
     let (start, lock_set) = (reply.mark(), job.lock_set(store));
     let (mut undeclared, mut runs) = (Undeclared::default(), 0);
     let (mut reservation, mut needs_everything, mut outdated) = (None::<Reservation>, false, 0);
     // How long the last run took, and the last that came so far took to lock and encode.
     let (mut running, mut committing) = (Duration::ZERO, Duration::ZERO);
+    let mut waits_for_time = false;
     while runs < MOST_RUNS {
         reply.rewind(start);
         match &reservation {
@@ -86,16 +74,19 @@ fn run_and_commit<J: Job>(
             }
         }
         let late_reservation;
-        let mut transaction = store.dry_run(sequencer, now_ms(), IoMode::Blocking)?;
+        let stop = limits.disks.filter(|_| waits_for_time).map(|service| service.clock.stop_log());
+        let time_ms = stop.as_ref().map_or_else(&now_ms, |stop| stop.time_ms);
+        let mut transaction = store.dry_run(sequencer, time_ms, IoMode::Blocking)?;
         transaction.count_from(limits.clock.count_from_ms());
         if let Some(reservation) = &reservation {
             transaction.rely_on(reservation);
         }
         let allow = |work: Duration| (work + AIM_SLACK) * (outdated + 1) / 2;
-        let lead = (outdated >= AIM_AFTER).then(|| allow(running) + allow(committing));
+        let aims = outdated >= AIM_AFTER && !waits_for_time;
+        let lead = aims.then(|| allow(running) + allow(committing));
         let (began, aim_ms) = (Instant::now(), lead.map(|it| now_ms() + it.as_millis() as u64));
         if let Some(aim_ms) = aim_ms {
-            transaction.postpone(aim_ms, *told_time);
+            transaction.postpone(aim_ms);
         }
         // The cluster's clock may run a little slow.
         let give_up = began + lead.unwrap_or_default() * 5 / 4 + AIM_SLACK;
@@ -108,7 +99,7 @@ fn run_and_commit<J: Job>(
         let ran = job.run(&mut transaction, reply);
         let ran = ran.and_then(|effect| transaction.check_pins().map(|()| effect));
         transaction.swap_undeclared(&mut undeclared);
-        *told_time = transaction.told_time();
+        waits_for_time |= transaction.waits_for_time();
         let keys = all_keys(job, &undeclared);
         needs_everything |= transaction.depends_on_all_keys();
         let effect = match ran {

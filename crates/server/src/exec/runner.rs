@@ -393,7 +393,9 @@ impl Runner<'_> {
                 return hold_back(overload, *spent, errors::OVERLOADED, &mut reply);
             }
             (Outcome::ClockHeld, _) => {
-                return hold_back(clock, *spent, errors::CLOCKS_DISAGREE, &mut reply);
+                let is_stopped = self.service.is_some_and(|it| it.clock.is_log_stopped());
+                let error = if is_stopped { errors::TIME_STOPPED } else { errors::CLOCKS_DISAGREE };
+                return hold_back(clock, *spent, error, &mut reply);
             }
             (Outcome::ClockUnchecked, _) => {
                 return await_check(check, self.service, how.arrival, &mut reply);

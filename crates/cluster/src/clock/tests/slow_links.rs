@@ -183,3 +183,19 @@ fn a_distant_backup_knows_the_time() {
         assert!(world.estimate(1).doubt <= delay / 19 + 2 * JITTER);
     }
 }
+
+#[test]
+fn a_stopped_log_holds_only_what_needs_its_time() {
+    let mut world = World::right(3);
+    let (began, monotonic) = (world.now, world.local(0).monotonic);
+    let stop = world.clock_mut(0).stop_log(monotonic);
+    world.assert_serves(0, SECOND);
+    let meets = |deadline| world.trust(0, monotonic).admit(ClockUse::NONE, Some(to_ms(deadline)));
+    assert_eq!([began + TICK, world.now + TICK].map(meets), [Err(ClockDoubt::Brief), Ok(())]);
+    assert!(world.request(0, ClockUse::READS_TIME).is_ok());
+    world.assert_serves(0, MAX_SKEW);
+    assert_eq!(world.request(0, ClockUse::READS_TIME), Err(ClockDoubt::Brief));
+    assert_eq!(world.nodes[0].log.time, began);
+    world.clock_mut(0).resume_log(stop);
+    assert_eq!(world.log_time(0), world.now);
+}

@@ -250,7 +250,7 @@ impl World {
         self.nodes[node].clock.as_ref().expect("it is up")
     }
 
-    fn clock_mut(&mut self, node: usize) -> &mut Agreement {
+    pub(super) fn clock_mut(&mut self, node: usize) -> &mut Agreement {
         self.nodes[node].clock.as_mut().expect("it is up")
     }
 
