@@ -32,7 +32,7 @@ Holding the log's time whenever only two nodes are up in this state was rejected
 **The price.** If both clocks of one of the two jump together, or miss a pause, nothing tells which node is right. What needs the time is then refused until a third node starts or the clocks are mended and reset. The node that had missed a pause used to follow the other.
 No message or format has changed.
 
-**What remains,** by reading. A node that starts takes its only peer's clock, so both clocks of that peer jumping while it was alone still end keys early.
+A node that starts still took its only peer's clock, even after both clocks of that peer had jumped: [B502](502-starting-node-follows-lone-peers-jump.md).
 
 ## Test
 

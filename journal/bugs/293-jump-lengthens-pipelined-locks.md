@@ -19,7 +19,8 @@ The first try made them wait after every such step. The seeded test `with_right_
 
 With that first try the script still saw 1,121 ms. The log's time may run 0.15 s ahead before the jump is taken back, and times to live count from there. So short ones also wait while the log is ahead of the clock.
 
-**What remains.** A jump of *both* clocks looks like a stall, and so does any jump until the next update, 10 ms later. The log's lead can then lengthen a time to live by up to 0.15 s, which for one under a second is up to 50 ms too much.
+That left a jump of *both* clocks, which looks like a stall, as any jump does until the next update. The log's lead of 0.15 s was then up to 50 ms too much for a time to live under a second.
+The fix of [B252](252-hidden-lead-lengthens-lock.md) keeps that lead to 0.1 s. `no_jump_puts_the_log_ahead_by_more_than_a_time_to_live_may_gain` failed before it.
 
 Going by the check's age was rejected: behind a slow link every check is old, and short times to live would always be refused.
 

@@ -12,8 +12,14 @@ Since B257's fix, such a node counts the lesser of its two clocks' advances, so 
 
 ## Fix
 
-None yet. Left to try: go by the monotonic clock when the time of day has gone back. B257's fix stays, since that bug ended keys early.
+The node still counts the lesser advance. But its peer may then raise it by as much as it left out, since the peer's clock and its own monotonic clock are two against one.
+
+Going by the monotonic clock whenever the time of day has gone back was rejected. It misses a step that is shorter than the stall.
 
 ## Test
 
-`tests/bugs/clock/stall_with_step_splits_two_clocks.py`, which is expected to fail.
+`tests/bugs/clock/stall_with_step_splits_two_clocks.py`, and `a_step_back_during_a_stall_loses_no_time` in the clock's tests. Both failed before the fix.
+
+## Cost
+
+None.

@@ -85,6 +85,7 @@ Taking every time to live up to a difference of 2 s was weighed. No key would en
 **An error that a round trip hides (B252).** "The primary is 0.35 s ahead, and what it sends is 0.35 s late" gives the same readings as "all clocks are right, and what it receives is 0.35 s late".
 Counting from the peer's reading would end a lock early in the second scene, and refusing would be B113. So it counts from its own clock, and in the first scene a lock of 1 s lasts 1.36 s. The first clock gave 1.26 s there.
 Unlike B209, this needs the clock to go wrong while the link is already slow, since a clock that was outvoted stays so.
+This argument overlooked what earlier round trips show, by which [it was mended](../bugs/252-hidden-lead-lengthens-lock.md).
 
 **The round trip stays.** Without it, keys that are set just before and just after a pause that both clocks miss get the same deadline, and one of them is wrong. The mutation `NoRoundTrip` shows that.
 A second, slow time line as in etcd's leases avoids the trip by being late, but its lost time adds up over stalls and failovers. Starting a time to live at its commit would too, but the expiry index needs deadlines that are final when they are logged.

@@ -77,6 +77,9 @@ class Clocked(Cluster):
     def set_monotonic(self, i: int, seconds: float) -> None:
         os.pwrite(self.files[i], struct.pack("q", int(seconds * 1000)), 8)
 
+    def set_both(self, i: int, wall: float, monotonic: float) -> None:
+        os.pwrite(self.files[i], struct.pack("qq", int(wall * 1000), int(monotonic * 1000)), 0)
+
     def run_fast(self, i: int, percent: int) -> None:
         os.pwrite(self.files[i], struct.pack("q", int(time.time() * 1000)), 24)
         os.pwrite(self.files[i], struct.pack("q", percent), 16)

@@ -2,11 +2,14 @@
 //!
 //! Times are in the log's time, which is the time since 1970 plus the log's clock offset.
 
+mod ahead_of_wall;
+
 use std::collections::BTreeMap;
 
 use abreast_replication::Name;
 
 use super::estimate::{Check, Estimate};
+use super::hidden_lead::HiddenLead;
 use super::peer::{Bounds, Peer, Stamp};
 use super::{
     DRIFT_DIVISOR, JITTER, MAX_LEAD, MAX_SKEW, MILLISECOND, Micros, SECOND, TOLERANCE, UNBOUNDED,
@@ -93,6 +96,10 @@ pub(super) struct Agreement {
     /// clock behind the log then does not show this node to be the wrong one. One peer can raise it
     /// only by this much, which a round trip may have hidden.
     keeps_time: Option<Micros>,
+    /// The steady clock without the leaps that it has made while ahead of the wall clock, until a peer
+    /// bears them out. Each was a stall, or a jump of both clocks.
+    proven: Option<Micros>,
+    hidden_lead: HiddenLead,
     log: LogState,
     /// The latest time that the primary may have logged, which an idle log does not show.
     primary_time: Micros,
@@ -112,6 +119,8 @@ impl Agreement {
             local,
             steady: local.wall + log.offset,
             keeps_time: None,
+            proven: None,
+            hidden_lead: HiddenLead::UNKNOWN,
             log,
             primary_time: 0,
             peers: BTreeMap::new(),
@@ -150,13 +159,22 @@ impl Agreement {
         if self.has(Mutation::NoRoundTrip) {
             peer.asked_at = Some(local.monotonic);
         }
-        peer.correction = self.peers.get(&from).and_then(|earlier| earlier.correction);
+        let earlier = self.peers.get(&from);
+        let has_started = earlier.is_none_or(|earlier| earlier.stamp.run != stamp.run);
+        let last_lag = earlier.and_then(|earlier| earlier.lag);
+        peer.correction = earlier.and_then(|earlier| earlier.correction);
+        if stamp.offset == self.estimate.offset {
+            self.judge_leaps(stamp, has_started, peer.correction.unwrap_or(0));
+        }
         if peer.asked_at.is_some() && stamp.offset == self.estimate.offset {
             let clock = peer.steady(local.monotonic);
             self.restore_correction(clock, stamp.echo.and_then(|echo| echo.correction));
             if clock.gap(self.steady) <= TOLERANCE {
                 peer.correction = Some(stamp.steady - stamp.wall - stamp.offset);
             }
+        }
+        if stamp.offset == self.estimate.offset {
+            self.hidden_lead.hear(*peer.lag.insert(self.steady - stamp.steady), last_lag);
         }
         if let Some(time) = stamp.primary_time.filter(|_| !self.log.is_primary) {
             self.primary_time = time;
@@ -171,6 +189,7 @@ impl Agreement {
         self.log = log;
         if log.offset != self.estimate.offset {
             (self.estimate.offset, self.steady) = (log.offset, local.wall + log.offset);
+            (self.proven, self.hidden_lead) = (None, HiddenLead::UNKNOWN);
         }
         self.settle(elapsed);
     }
@@ -228,6 +247,8 @@ impl Agreement {
         let by_wall = local.wall - self.local.wall;
         self.estimate.leaps.update(local.monotonic, by_wall, self.estimate.check);
         let elapsed = self.elapsed(local);
+        self.note_step(elapsed, local.monotonic - self.local.monotonic);
+        self.hidden_lead.advance(elapsed);
         (self.local, self.steady) = (local, self.steady + elapsed);
         elapsed
     }
@@ -250,7 +271,8 @@ impl Agreement {
         let heard = self.peers.values().filter(|peer| self.is_heard(peer));
         let walls = self.vote(self.wall(), heard.map(|peer| peer.wall(now, offset)));
         self.correct_steady_clock(walls.map(Vote::bounds), elapsed);
-        self.estimate.origin = self.steady - now;
+        (self.estimate.origin, self.estimate.hidden_lead) =
+            (self.steady - now, self.hidden_lead.most);
         let excess = walls.map(|walls| self.time() - walls.bounds().most);
         self.estimate.excess = excess.filter(|excess| *excess > MAX_SKEW);
 
@@ -285,39 +307,6 @@ impl Agreement {
         }
     }
 
-    /// While no wall clock tells the log's time, the steady clocks outvote each other. Two cannot.
-    fn follow_steady_clocks(&mut self) {
-        let peers = self.voters().map(|peer| peer.steady(self.local.monotonic));
-        match self.vote(self.steady, peers).filter(|_| self.voters().count() > 1) {
-            Some(vote) => {
-                self.steady = self.steady.clamp(vote.reached, vote.bounds().most).max(self.time());
-            }
-            None => self.raise_if_surely_wrong(),
-        }
-    }
-
-    fn note_agreement(&mut self) {
-        let clocks = self.voters().map(|peer| peer.steady(self.local.monotonic));
-        let agreeing = clocks.filter(|clock| clock.gap(self.steady) <= TOLERANCE);
-        let hidden = agreeing.map(|clock| (clock.most - self.steady).max(0));
-        let least = hidden.chain(self.keeps_time).min();
-        self.keeps_time = least.filter(|_| !self.has(Mutation::FollowLaterClock));
-    }
-
-    /// A wall clock that is behind the log's time is the wrong one, so every peer's is right.
-    fn raise_if_surely_wrong(&mut self) {
-        if self.time() - self.wall() > SURELY_WRONG {
-            let readings = self.voters().map(|peer| peer.stamp.steady);
-            let gains = readings.chain([self.time()]).map(|reading| reading - self.steady);
-            let allowed = gains.filter(|gain| self.keeps_time.is_none_or(|most| *gain <= most));
-            let gain = allowed.fold(0, Micros::max);
-            self.steady += gain;
-            self.keeps_time = self.keeps_time.map(|most| most - gain);
-        } else if self.has(Mutation::FollowLog) {
-            self.steady = self.steady.max(self.time());
-        }
-    }
-
     /// Rule 2. A reading does not run on, since that would be by the very clock that it is to check.
     fn limit_log(&mut self, steadies: Option<Vote>) {
         let readings = self.voters().map(|peer| match self.has(Mutation::AgedLimit) {
@@ -327,8 +316,9 @@ impl Agreement {
         if let Some((reading, steadies)) = readings.max().zip(steadies) {
             // What most clocks have not passed matters only if two clocks of four or more are ahead.
             let limit = reading.min(steadies.not_passed) + MAX_LEAD;
-            // If the peer is the one that is ahead, the estimate must still not drift for long.
-            self.estimate.limit = limit.min(self.steady + MAX_SILENCE);
+            // No time to live counts from before the log's time, so that may lead by no more than one may gain.
+            let sure = (self.steady - self.hidden_lead.most).max(reading.min(self.steady));
+            self.estimate.limit = limit.min(sure + TOLERANCE);
         }
         if self.log.is_primary {
             self.primary_time = self.primary_time.max(self.steady.min(self.estimate.limit));

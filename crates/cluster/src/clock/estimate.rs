@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use abreast_view::ClockUse;
 
+use super::peer::at_least;
 use super::{DRIFT_DIVISOR, JITTER, MAX_SKEW, Micros, TOLERANCE, UNBOUNDED, to_ms};
 
 /// A peer's steady clock, read after a known moment.
@@ -77,6 +78,8 @@ pub(super) struct Estimate {
     pub(super) offset: Micros,
     /// How far the steady clock is ahead of the peers', if they do not bear it out. Usually 0.
     pub(super) lead: Micros,
+    /// How far it [may be](super::hidden_lead).
+    pub(super) hidden_lead: Micros,
     /// How much later than [`Self::best`] the true time can be.
     pub(super) doubt: Micros,
     /// How far the log's time is ahead of most wall clocks, if that is over [`MAX_SKEW`].
@@ -97,6 +100,7 @@ impl Estimate {
             logged: time,
             offset,
             lead: 0,
+            hidden_lead: UNBOUNDED,
             doubt: UNBOUNDED,
             excess: None,
             check: Check::NONE,
@@ -138,14 +142,16 @@ impl Estimate {
         let knows_time = self.doubt <= MAX_SKEW;
         let leaps = self.leaps.until(now, self.check);
         let shortest_sure_ttl_ms = shortest_ttl_ms(leaps.denied.max(self.logged - steady));
-        // Rule 3 takes any reading since the request came, so leaps since then can be left out.
-        let own = (now - leaps.length).max(arrival.min(now)) + self.origin;
+        // Rule 3 takes any reading since the request came, so what may be an error can be left out.
+        let without = |error: Micros| steady - error.min(at_least(now - arrival).max(0));
+        let hidden = (self.hidden_lead - gap.max(TOLERANCE)).max(0);
+        let own = without(leaps.length.max(hidden));
         // Times to live count from the later clock and end by the earlier, so they last longer by the gap.
         let (count_from, shortest_ttl_ms) = match gap <= MAX_SKEW {
             true => (own.max(reading - JITTER), shortest_ttl_ms(gap)),
             false => (0, u64::MAX),
         };
-        let awaited = steady.min(latest);
+        let awaited = without(hidden).min(latest);
         ClockTrust {
             knows_time,
             knows_time_of_day: self.excess.is_none(),

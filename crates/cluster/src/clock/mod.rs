@@ -13,7 +13,8 @@
 //!    after the request came. One of the two is right, so **it never starts before its request**.
 //!
 //! No key can then end early, however the log's time steps forward. What remains is to keep keys
-//! from lasting too long. [`ClockTrust`] holds back or refuses a request when that could happen.
+//! from lasting too long. So rules 2 and 3 leave out any [lead that may be hidden](hidden_lead), and
+//! [`ClockTrust`] holds back or refuses a request when clocks are seen to disagree.
 //!
 //! [`agreement`] has the rules, with no I/O. `docs/time.md` describes what users see, and
 //! `journal/decisions/steady-clocks.md` has the proofs of what cannot be done.
@@ -21,6 +22,7 @@
 mod agreement;
 mod cluster_clock;
 mod estimate;
+mod hidden_lead;
 pub(crate) mod jumps;
 mod pauses;
 mod peer;

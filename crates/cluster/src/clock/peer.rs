@@ -66,6 +66,8 @@ pub(super) struct Peer {
     pub(super) asked_at: Option<Micros>,
     /// The longest that the stamp can have been on its way.
     pub(super) delay: Micros,
+    /// How far its steady clock was behind this node's, as the stamp came.
+    pub(super) lag: Option<Micros>,
     /// Its steady clock less its wall clock, when its steady clock last agreed with this node's.
     /// The peer gets this back, so that it does not forget at a restart that its wall clock is wrong.
     pub(super) correction: Option<Micros>,
@@ -78,7 +80,7 @@ impl Peer {
         let delay = echo
             .map_or(UNBOUNDED, |echo| (at_most(now - echo.monotonic) - at_least(echo.held)).max(0));
         let asked_at = echo.map(|echo| echo.monotonic);
-        Self { stamp, heard_at: now, asked_at, delay, correction: None }
+        Self { stamp, heard_at: now, asked_at, delay, lag: None, correction: None }
     }
 
     pub(super) fn echo(&self, now: Micros) -> Echo {
@@ -106,7 +108,8 @@ impl Peer {
 }
 
 /// The least time that can have passed while a monotonic clock has `counted` this much.
-fn at_least(counted: Micros) -> Micros {
+#[inline]
+pub(super) fn at_least(counted: Micros) -> Micros {
     counted - counted / DRIFT_DIVISOR
 }
 

@@ -127,3 +127,49 @@ fn a_node_that_took_its_time_over_a_slow_link_catches_up_and_follows_no_jump() {
         assert_eq!(world.request(0, ttl(MILLISECOND)).is_ok(), jump == 0);
     }
 }
+
+#[test]
+fn a_step_back_during_a_stall_loses_no_time() {
+    for (node, stall) in (0..2).flat_map(|it| [(it, 600 * MILLISECOND), (it, 3 * SECOND)]) {
+        for step in [stall / 2, stall, 10 * SECOND] {
+            let mut world = set_back(2, DAY);
+            world.nodes[node].stalled_until = world.now + stall;
+            world.jump(node, 0, -step);
+            world.run(stall + SECOND);
+            assert!(world.all().all(|node| (world.error(node) - DAY).abs() <= TOLERANCE));
+            assert!(world.request(0, ttl(MILLISECOND)).is_ok(), "n{node}: {step} in {stall}");
+        }
+    }
+}
+
+#[test]
+fn a_lone_nodes_stall_is_counted_and_a_jump_of_both_its_clocks_is_not() {
+    let lengths = [3 * SECOND, 3600 * SECOND, DAY, 3 * DAY];
+    for (size, lone) in [(2, 0), (2, 1), (3, 1)] {
+        for (by, is_stall) in lengths.into_iter().flat_map(|by| [(by, false), (by, true)]) {
+            let mut world = set_back(size, 2 * DAY);
+            world.all().filter(|node| *node != lone).for_each(|node| world.kill(node));
+            world.run(5 * SECOND);
+            match is_stall {
+                true => world.now += by.min(DAY),
+                false => world.jump(lone, by, by),
+            }
+            world.run(5 * SECOND);
+            world.restart(1 - lone);
+            world.run(2 * SECOND);
+            let early = world.nodes[0].log.time - world.now - 2 * DAY;
+            assert!(early.abs() <= TOLERANCE, "{early} after {by} on n{lone}, stall: {is_stall}");
+            assert!(world.request(0, ttl(MILLISECOND)).is_ok());
+        }
+    }
+}
+
+#[test]
+fn a_restart_of_the_right_node_of_two_does_not_make_it_follow_the_others_jump() {
+    let mut world = set_back(2, DAY);
+    world.jump(1, 3600 * SECOND, 3600 * SECOND);
+    world.run(5 * SECOND);
+    world.restart(0);
+    world.run(2 * SECOND);
+    assert!((world.nodes[0].log.time - world.now - DAY).abs() <= TOLERANCE);
+}

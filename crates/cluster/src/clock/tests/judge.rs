@@ -21,7 +21,7 @@ pub(super) enum Property {
     LogNeverLeads,
     /// No time to live counts from before its request came.
     TtlNeverStartsEarly,
-    /// A short one starts no later than the tolerance and a link's round trip can explain.
+    /// A short one starts no later than the tolerance allows.
     TtlStartsInTime,
     /// A node that serves knows how late the true time can be, and so shows no key over 2 s late.
     NoKeyShownLate,
@@ -86,7 +86,7 @@ impl Judge {
             });
         }
         if is_informed && trust.admit(ttl(SHORT_TTL), None).is_ok() {
-            let allowed = TOLERANCE + SHORT_TTL / 20 + longest_round_trip(world, node);
+            let allowed = TOLERANCE + SHORT_TTL / 20;
             self.require(Property::TtlStartsInTime, late - allowed - SLACK, || {
                 world.describe(node)
             });
@@ -116,10 +116,4 @@ impl Judge {
             None => panic!("{property:?} is missed by {missed_by} µs on {}", node()),
         }
     }
-}
-
-fn longest_round_trip(world: &World, node: usize) -> Micros {
-    let trips = world.links.iter().filter_map(|links| links[node].last);
-    let recent = trips.filter(|trip| world.now - trip.received < MAX_SKEW);
-    recent.filter_map(|trip| Some(trip.received - trip.began?)).max().unwrap_or(0)
 }

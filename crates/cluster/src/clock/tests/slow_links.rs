@@ -199,3 +199,30 @@ fn a_stopped_log_holds_only_what_needs_its_time() {
     world.clock_mut(0).resume_log(stop);
     assert_eq!(world.log_time(0), world.now);
 }
+
+#[test]
+fn a_lead_that_a_slow_way_out_hides_lengthens_no_time_to_live() {
+    let faults: [fn(&mut World, Micros); 4] = [
+        |world, lead| {
+            world.set_wall(0, lead);
+            world.restart_all();
+        },
+        |world, lead| world.jump(0, lead, lead),
+        |world, lead| world.jump(0, lead, 0),
+        |world, _| world.set_drift(0, 45, 45),
+    ];
+    for (size, delay) in sizes_and_delays(2..=4, &[200, 350, 450]) {
+        for (number, fault) in faults.into_iter().enumerate() {
+            let mut world = World::right(size);
+            world.slow_way_out(0, delay);
+            world.run(SECOND);
+            fault(&mut world, delay);
+            let end = world.now + 20 * delay;
+            while world.now < end {
+                let late = world.request(0, ttl(SECOND)).expect("it is taken");
+                let late = late.max(world.log_time(0) - world.now);
+                assert!(late <= TOLERANCE + JITTER, "{late} after fault {number}, of {delay}");
+            }
+        }
+    }
+}

@@ -40,7 +40,6 @@ pub(super) struct Trip {
     /// When the last message was sent that the sender of this one had heard from its receiver.
     pub(super) began: Option<Micros>,
     pub(super) sent: Micros,
-    pub(super) received: Micros,
 }
 
 /// One direction between two nodes. Like TCP, it keeps messages in order.
@@ -211,7 +210,7 @@ impl World {
         }
         for to in self.all().filter(|to| *to != node) {
             let began = self.links[to][node].last.map(|trip| trip.sent);
-            let trip = Trip { began, sent: self.now, received: 0 };
+            let trip = Trip { began, sent: self.now };
             let stamp = self.clock(node).stamp(local, name(to));
             let (log, link) = (self.nodes[node].log, &mut self.links[node][to]);
             if !link.is_cut {
@@ -224,7 +223,7 @@ impl World {
         let link = &mut self.links[from][to];
         link.in_flight.front().filter(|(trip, ..)| trip.sent + link.delay <= self.now)?;
         let (trip, stamp, log) = link.in_flight.pop_front()?;
-        link.last = Some(Trip { received: self.now, ..trip });
+        link.last = Some(trip);
         Some((stamp, log))
     }
 

@@ -389,3 +389,18 @@ fn after_all_clocks_were_far_ahead_it_runs_on_until_the_offset_is_raised() {
     world.assert_serves(2, SECOND);
     world.assert_error(0);
 }
+
+/// Times to live count from no earlier than the log's time.
+#[test]
+fn no_jump_puts_the_log_ahead_by_more_than_a_time_to_live_may_gain() {
+    for (size, with_wall, phase) in (0..20).map(|it| (2 + it % 2, it / 2 % 2, it / 4)) {
+        let mut world = World::right(size as usize);
+        world.run(phase * TICK);
+        world.jump(0, 400 * MILLISECOND, 400 * MILLISECOND * with_wall);
+        for _ in 0..SECOND / TICK {
+            let lead = world.log_time(0) - world.now;
+            assert!(lead <= TOLERANCE, "it leads by {lead}");
+            world.run(TICK);
+        }
+    }
+}
