@@ -20,6 +20,8 @@ Every reading, message and file of both nodes is the same in the two, which `a_r
 The first holds for every design. The second holds while a deadline is one number on one time line, as the stored format has it. A second line for such keys, which is joined to the first once the time is known, would avoid it.
 That needs a new format for every deadline and for the expiry index, and those keys could still tell no `EXPIRETIME`. It was not built.
 
+A third node that is up and unheard adds no reading, so the same holds. One that is heard and hears nobody gives only a lower bound, which can show that a clock is behind, but never that one is ahead.
+
 etcd's clock could be a third vote. But its API tells no time of day, and the cluster must serve while etcd is down.
 
 The manual's table refuses from 0.1 s and 5%, not 0.35 s. The 0.25 s between cannot be spent twice: the log's lead needs 0.1 s of it, and the rest would end locks early on purpose.

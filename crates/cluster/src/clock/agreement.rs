@@ -166,9 +166,17 @@ impl Agreement {
         if stamp.offset == self.estimate.offset {
             self.judge_leaps(stamp, has_started, peer.correction.unwrap_or(0));
         }
+        let own_correction = stamp.echo.and_then(|echo| echo.correction);
+        // The peer would bear the clock out without a small one too, and then forget it.
+        if let Some(small) = own_correction.filter(|it| it.abs() <= SURELY_WRONG)
+            && self.peers.is_empty()
+            && (self.steady - self.wall()).abs() <= JITTER
+        {
+            self.steady = self.wall() + small;
+        }
         if peer.asked_at.is_some() && stamp.offset == self.estimate.offset {
             let clock = peer.steady(local.monotonic);
-            self.restore_correction(clock, stamp.echo.and_then(|echo| echo.correction));
+            self.restore_correction(clock, own_correction);
             if clock.gap(self.steady) <= TOLERANCE {
                 peer.correction = Some(stamp.steady - stamp.wall - stamp.offset);
             }
@@ -302,7 +310,11 @@ impl Agreement {
             }
             walls => {
                 self.raise_if_surely_wrong();
-                self.steady = walls.map_or(self.steady, |walls| walls.nearest(self.steady));
+                let Some(walls) = walls else { return };
+                // The upper bound has a whole round trip in it, so a clock that was far ahead goes back further.
+                let is_far_ahead = self.steady - walls.most > SURELY_WRONG;
+                self.steady =
+                    walls.nearest(if is_far_ahead { walls.most - 2 * JITTER } else { self.steady });
             }
         }
     }
@@ -316,9 +328,14 @@ impl Agreement {
         if let Some((reading, steadies)) = readings.max().zip(steadies) {
             // What most clocks have not passed matters only if two clocks of four or more are ahead.
             let limit = reading.min(steadies.not_passed) + MAX_LEAD;
-            // No time to live counts from before the log's time, so that may lead by no more than one may gain.
-            let sure = (self.steady - self.hidden_lead.most).max(reading.min(self.steady));
-            self.estimate.limit = limit.min(sure + TOLERANCE);
+            let without = |lead: Micros| (self.steady - lead).max(reading.min(self.steady));
+            let HiddenLead { most, ceiling } = self.hidden_lead;
+            self.estimate.limit = limit.min(match self.steady - without(most) > SURELY_WRONG {
+                // A lead lets the log keep up with this clock, and here it could not anyway.
+                true => without(ceiling) + 2 * JITTER,
+                // No time to live counts from before the log's time, and none may gain more.
+                false => without(most) + TOLERANCE,
+            });
         }
         if self.log.is_primary {
             self.primary_time = self.primary_time.max(self.steady.min(self.estimate.limit));

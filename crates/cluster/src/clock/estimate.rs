@@ -147,8 +147,9 @@ impl Estimate {
         let hidden = (self.hidden_lead - gap.max(TOLERANCE)).max(0);
         let own = without(leaps.length.max(hidden));
         // Times to live count from the later clock and end by the earlier, so they last longer by the gap.
+        let gain = if knows_time { gap } else { self.doubt };
         let (count_from, shortest_ttl_ms) = match gap <= MAX_SKEW {
-            true => (own.max(reading - JITTER), shortest_ttl_ms(gap)),
+            true => (own.max(reading - JITTER), shortest_ttl_ms(gain)),
             false => (0, u64::MAX),
         };
         let awaited = without(hidden).min(latest);
@@ -239,7 +240,9 @@ impl ClockTrust {
     pub fn admit(self, used: ClockUse, valid_before_ms: Option<u64>) -> Result<(), ClockDoubt> {
         let disagreement = if self.is_patient { ClockDoubt::Brief } else { ClockDoubt::Lasting };
         let relies_on = |time_ms| valid_before_ms.is_some_and(|deadline| deadline <= time_ms);
-        if !self.knows_time && (used != ClockUse::NONE || relies_on(self.doubtful_until_ms)) {
+        let is_too_short = used.shortest_ttl_ms.is_some_and(|ms| ms.get() < self.shortest_ttl_ms);
+        let needs_time = used.reads_time || used.sets_time_of_day || is_too_short;
+        if !self.knows_time && (needs_time || relies_on(self.doubtful_until_ms)) {
             return Err(disagreement);
         }
         if used.sets_time_of_day && !self.knows_time_of_day {
@@ -247,7 +250,7 @@ impl ClockTrust {
         }
         match used.shortest_ttl_ms {
             Some(_) if !self.is_checked => Err(ClockDoubt::Unchecked),
-            Some(ttl_ms) if ttl_ms.get() < self.shortest_ttl_ms => Err(disagreement),
+            Some(_) if is_too_short => Err(disagreement),
             Some(ttl_ms) if ttl_ms.get() < self.shortest_sure_ttl_ms => Err(ClockDoubt::Brief),
             _ if relies_on(self.awaited_ms) => Err(ClockDoubt::Brief),
             _ if used.reads_time && self.is_long_stopped => Err(ClockDoubt::Brief),

@@ -12,7 +12,7 @@ const USUAL_STEP: Micros = 2 * JITTER;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct HiddenLead {
     /// The least of the lags so far, each with all that drift and leaps can have added since.
-    ceiling: Micros,
+    pub(super) ceiling: Micros,
     /// The part of that by which lags have really grown.
     pub(super) most: Micros,
 }

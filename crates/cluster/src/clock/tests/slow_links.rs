@@ -167,8 +167,7 @@ fn one_of_two_nodes_that_restarts_with_a_wrong_clock_does_not_move_the_time() {
         world.reboot(1);
         world.run(10 * SECOND);
         assert!(world.nodes[0].log.time <= world.now, "seed {seed}");
-        // With the round trip, a greater error can seem to be over `MAX_SKEW`.
-        assert!(error > SECOND || world.request(0, ttl(60 * SECOND)).is_ok(), "seed {seed}");
+        assert!(world.request(0, ttl(60 * SECOND)).is_ok(), "seed {seed}");
     }
 }
 

@@ -18,43 +18,16 @@ fn one_wall_clock_changes_nothing_whatever_it_does_and_whoever_leads() {
             let node = rng.random_range(world.all());
             match rng.random_range(0..4) {
                 0 => world.set_wall(faulty, rng.random_range(-DAY..DAY)),
-                1 => world.set_wall(faulty, rng.random_range(-5..5) * SECOND),
-                2 => world.primary = Some(node),
-                _ => world.reboot(node),
-            }
-            world.run(rng.random_range(4 * HEARTBEAT..SECOND));
-            world.assert_error(0);
-            world.assert_serves(node, 0);
-            let skew = world.clock(faulty).skew(None).unwrap();
-            assert!((skew - world.nodes[faulty].error.wall).abs() <= 2 * JITTER, "seed {seed}");
-            assert_eq!(world.estimate(node).excess, None);
-        }
-    }
-}
-
-/// A step within the tolerance is followed, so the clocks are only that exact.
-#[test]
-fn one_wall_clock_that_steps_by_any_amount_moves_the_time_only_within_the_tolerance() {
-    for seed in 0..200 {
-        let rng = &mut SmallRng::seed_from_u64(seed);
-        let mut world = World::right(rng.random_range(2..=5));
-        let faulty = rng.random_range(world.all());
-        for _ in 0..40 {
-            let node = rng.random_range(world.all());
-            match rng.random_range(0..4) {
-                0 => world.set_wall(faulty, rng.random_range(-DAY..DAY)),
                 1 => world.set_wall(faulty, rng.random_range(-5 * SECOND..5 * SECOND)),
                 2 => world.primary = Some(node),
                 _ => world.reboot(node),
             }
             world.run(rng.random_range(4 * HEARTBEAT..2 * SECOND));
-            for node in world.all() {
-                let error = world.error(node);
-                assert!(error.abs() <= TOLERANCE + 2 * JITTER, "seed {seed}, n{node}: {error}");
-            }
-            let late = world.request(node, ttl(MILLISECOND).and(TIME_OF_DAY));
-            let allowed = -2 * JITTER..=TOLERANCE + 2 * JITTER;
-            assert!(late.is_ok_and(|late| allowed.contains(&late)), "seed {seed}: {late:?}");
+            world.assert_error(0);
+            world.assert_serves(node, 0);
+            let skew = world.clock(faulty).skew(None).unwrap();
+            assert!((skew - world.nodes[faulty].error.wall).abs() <= 2 * JITTER, "seed {seed}");
+            assert_eq!(world.estimate(node).excess, None);
         }
     }
 }
@@ -252,7 +225,7 @@ fn a_fast_node_that_was_cut_off_does_not_bring_its_drift_to_an_election() {
         for _ in 0..5 * SECOND / TICK {
             world.run(TICK);
             let early = world.nodes[1].log.time - world.now;
-            assert!(early <= MAX_LEAD, "keys end {early} early");
+            assert!(early <= 2 * JITTER, "keys end {early} early");
         }
     }
 }
