@@ -73,7 +73,7 @@ impl Sizes {
         fan_out: 64,
         rehash_step: 16,
         stream_chunk: 100,
-        stream_node: 384,
+        stream_node: 400,
     };
 
     /// For tests. With these a few dozen members or bytes reach every case of every layout.
