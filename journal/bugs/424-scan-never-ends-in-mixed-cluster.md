@@ -18,7 +18,7 @@ That left larger databases that have moved: [B461](461-scan-of-flushed-database-
 
 ## Test
 
-`a_cursor_of_version_0_3_resumes_in_a_database_that_has_never_moved`. The tester's script, which needs the released program, passes too.
+The tester's script, which needs the released program. This fix and its unit test were removed for [B511](511-scan-on-lagging-backup-skips-keys.md).
 
 ## Cost
 

@@ -12,8 +12,29 @@ A scan starts again when its database moves, and the large first page of [B423](
 
 ## Fix
 
-None yet. B423's entry has the options that lost. An order of keys that does not depend on the database's space would mend it, and is a change of format.
+A space's order depends only on the space and the names. So a place in it stays good however the space is flushed and refilled, and a database that is reloaded goes round only a few spaces.
+After a move, a cursor keeps a place in two spaces, with 7 and 6 bits (`handlers/scan_cursor.rs`). Back in either, the scan goes on with B423's large page, which always reaches the next such place.
+In a third space it usually keeps the further of the two, and now and then the other, since the database may never come back to one.
+
+**What remains.** That page must cover a 64th of the store, so this holds up to 15 million keys, or 245,000 for a scan in a script. It also needs spaces below 32, which a flush takes unless 16 flushed ones await deletion.
+Beyond that a scan starts again at each move, as before.
+
+**Why no cursor of 32 bits mends it all.** Spaces' orders are independent, so a page of bounded work can only extend a prefix of the present order. If the database moves after every page, the scan ends only if some space's prefix outlives the pages in the other.
+With pages of 4,000 among 2 billion keys that place takes 19 bits, the present one as many, and each needs a mark. A cursor of 53 bits, which doubles hold, would do with one exact place and a coarser one. But the manual promises 32.
+
+| rejected | why |
+| --- | --- |
+| Order by the name alone | It moves every stored key outside database 0. |
+| List a slice of the names' own order, by reading the whole database for each page | One swap would make the rest of a scan quadratic. |
+| Remember the other places on the node | Scans share cursors, so one could be given another's place, and skip keys. |
+| A larger first page | It only moves the limit, by a reply of millions of keys. |
 
 ## Test
 
-`tests/bugs/transactions/scan_never_ends_among_swaps.py large`, which is expected to fail.
+`tests/bugs/transactions/scan_never_ends_among_swaps.py large`, which failed before the fix, and `a_scan_skips_nothing_and_ends_though_its_database_moves_after_every_page`.
+`script_scan_never_ends_among_swaps.py` is expected to fail.
+
+## Cost
+
+After a move, each page has at least a 128th of the database, whatever `COUNT` says. A plain cursor has a 64th fewer places to stop at.
+One cursor of 0.3 in 512 has the form of a pair, and one in 8,000 also names its database's space. If a scan holds such a one just as the last node of 0.3 is upgraded, it can skip keys.

@@ -20,6 +20,7 @@ pub(crate) mod maps;
 pub(crate) mod object;
 pub(crate) mod publish;
 pub(crate) mod ranges;
+mod scan_cursor;
 pub(crate) mod scans;
 pub(crate) mod sets;
 mod small_maps;

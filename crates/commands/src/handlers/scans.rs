@@ -1,17 +1,14 @@
 //! Walks over the keyspace or a map. A cursor is a hash, so no node remembers anything of a scan.
 //!
 //! Clients keep cursors in signed integers and in doubles, so none that they get has over 32 bits.
-//!
-//! A key's hash depends on its space, so a swap or a flush gives a database another order. `SCAN`
-//! therefore stops only at cursors that end in its space's [mark](Space::mark), and takes one with
-//! any other mark for the start. The scan then repeats keys, and misses none.
 
 use abreast_budget::Charge;
 use abreast_resp::{Aggregate, Double, Reply};
-use abreast_view::{Space, View};
+use abreast_view::View;
 use rand::seq::IndexedRandom;
 use rand::{Rng, rng};
 
+use super::scan_cursor::{Cursor, KEPT_PLACES};
 use super::small_maps::rows_if_small;
 use crate::args::{Rest, before_nul, integer, keyword, value};
 use crate::context::{Context, ScanRestart};
@@ -24,8 +21,8 @@ use crate::request::Args;
 /// `KEYS` asks the view for this many at a time.
 const KEYS_STEP: usize = 1024;
 
-/// The first page of a scan that starts again has up to this many keys, or bytes of them. Unless the
-/// database is larger, the scan then ends however often that moves.
+/// The first page after a move of the database has up to this many keys, or bytes of them. Unless the
+/// database is larger, it is the last.
 const RESTART_KEYS: usize = 1 << 18;
 const RESTART_KEYS_IN_SCRIPT: usize = 4096;
 const RESTART_BYTES: usize = 16 << 20;
@@ -122,17 +119,11 @@ fn cursor(arg: &[u8]) -> Outcome<u64> {
     number.map(|number| number as u64).ok_or(error("ERR invalid cursor"))
 }
 
-/// The view's cursor for a client's. Only the top half of the view's counts, and clients get that.
-fn keyspace_cursor(arg: &[u8]) -> Outcome<u64> {
+/// The 32 bits of a cursor of `SCAN`.
+fn keyspace_cursor(arg: &[u8]) -> Outcome<u32> {
     let cursor = cursor(arg)?;
-    // Cursors stay good for ever, and version 0.2 gave out the view's, which are all larger.
-    Ok(if cursor > u32::MAX.into() { cursor } else { cursor << u32::BITS })
-}
-
-/// The last of the view's cursors up to `cursor` that has the mark of `space`, or else 0.
-fn last_stop(cursor: u64, space: Space) -> u64 {
-    let [mark, period] = [space.mark(), Space::MARKS].map(|it| u64::from(it) << u32::BITS);
-    cursor.checked_sub(mark).map_or(0, |since_first| cursor - since_first % period)
+    // Cursors stay good for ever, and version 0.2 gave out the view's, of which only the top half counts.
+    Ok(cursor.try_into().unwrap_or((cursor >> u32::BITS) as u32))
 }
 
 fn begin_page(reply: &mut Reply, next: u32) {
@@ -142,36 +133,37 @@ fn begin_page(reply: &mut Reply, next: u32) {
 
 pub(crate) fn scan(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let context = args.context();
-    let cursor = keyspace_cursor(args[1])?;
+    let bits = keyspace_cursor(args[1])?;
     let mut options = Options::parse(&args[2..], None)?;
     let restart_keys = match context.scan_restart {
         ScanRestart::Never => 0,
         ScanRestart::SmallPage => RESTART_KEYS_IN_SCRIPT,
         ScanRestart::LargePage => RESTART_KEYS,
     };
-    // Version 0.3 gives cursors with no mark, and they are good in a database that has never moved.
-    let restarts = restart_keys > 0
-        && last_stop(cursor, context.space) != cursor
-        && view.catalog()?.moves(context.database) > 0;
-    let start = if restarts { 0 } else { cursor };
+    // Pairs are of use if one such page may not end the scan, but reaches a place that they can keep.
+    let paired = KEYS_STEP..restart_keys * (KEPT_PLACES - 4);
+    let (cursor, restarts) = match context.scan_restart {
+        ScanRestart::Never => (Cursor::at(u64::from(bits) << u32::BITS, context.space), false),
+        _ => Cursor::resume(bits, context.space, paired.contains(&(view.totals().keys as usize))),
+    };
     // The page ends a little before the step does, which usually costs it one key.
     options.count = if restarts { KEYS_STEP } else { options.count + 1 };
-    let (mut steps, mut next, mut listed, mut bytes) = (Vec::new(), start, 0, 0);
-    let end = loop {
+    let (mut steps, mut next, mut listed, mut bytes) = (Vec::new(), cursor.start(), 0, 0);
+    let (end, bits) = loop {
         let keys;
         (keys, next) = options.step(view, context, next)?;
         listed += options.count;
         bytes += keys.members().map(<[u8]>::len).sum::<usize>();
         steps.push(keys);
-        match last_stop(next, context.space) {
-            _ if next == 0 => break 0,
+        match cursor.last_stop(next) {
+            _ if next == 0 => break (0, 0),
             _ if restarts && listed < restart_keys && bytes < RESTART_BYTES => {}
-            end if end > start => break end,
-            _ => options.count = MAX_SCAN_COUNT.min(2 * options.count),
+            Some(stop) => break stop,
+            None => options.count = MAX_SCAN_COUNT.min(2 * options.count),
         }
     };
     let is_in_page = |key: &&[u8]| end == 0 || Key::new(key, context).hashed().hash() < end;
-    begin_page(reply, (end >> u32::BITS) as u32);
+    begin_page(reply, bits);
     let array = reply.begin(Aggregate::Array);
     let page = steps.iter().flat_map(Rows::members).filter(is_in_page);
     let len = page.inspect(|key| reply.bulk(key)).count();
@@ -281,7 +273,6 @@ mod tests {
                 .unwrap();
             String::from_utf8(out).unwrap().matches("key").count()
         };
-        keys_in_reply("SWAPDB 0 1", ScanRestart::Never);
         (0..200).for_each(|n| _ = keys_in_reply(&format!("SET key{n} v"), ScanRestart::Never));
         let second_half = format!("SCAN {} COUNT 1000", (1_u32 << 31) + 77);
         assert_eq!(keys_in_reply(&second_half, ScanRestart::LargePage), 200);

@@ -173,15 +173,6 @@ fn a_cursor_of_the_keyspace_has_32_bits_and_one_of_version_0_2_still_resumes() {
 }
 
 #[test]
-fn a_cursor_of_version_0_3_resumes_in_a_database_that_has_never_moved() {
-    let mut local = Local::default();
-    (0..200).for_each(|key| _ = local.line(&format!("set {key} v")));
-    let [marked, unmarked] = [0, 1].map(|low| local.line(&format!("scan {}", (1_u32 << 31) + low)));
-    assert_eq!(unmarked, marked);
-    assert_ne!(unmarked, local.line("scan 0"));
-}
-
-#[test]
 fn a_scan_sees_once_each_member_that_stays() {
     let mut local = collections(1000);
     // These two share a hash, so a page must not end between them.
