@@ -52,11 +52,10 @@ pub(super) fn transact<J: Job>(
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     let (start, lock_set) = (reply.mark(), job.lock_set(store));
-    let (mut undeclared, mut runs) = (Undeclared::default(), 0);
+    let (mut undeclared, mut runs, mut waits_for_time) = (Undeclared::default(), 0, false);
     let (mut reservation, mut needs_everything, mut outdated) = (None::<Reservation>, false, 0);
     // How long the last run took, and the last that came so far took to lock and encode.
     let (mut running, mut committing) = (Duration::ZERO, Duration::ZERO);
-    let mut waits_for_time = false;
     while runs < MOST_RUNS {
         reply.rewind(start);
         match &reservation {

@@ -393,9 +393,7 @@ impl Runner<'_> {
                 return hold_back(overload, *spent, errors::OVERLOADED, &mut reply);
             }
             (Outcome::ClockHeld, _) => {
-                let is_stopped = self.service.is_some_and(|it| it.clock.is_log_stopped());
-                let error = if is_stopped { errors::TIME_STOPPED } else { errors::CLOCKS_DISAGREE };
-                return hold_back(clock, *spent, error, &mut reply);
+                return hold_back(clock, *spent, why_time_is_held(self.service), &mut reply);
             }
             (Outcome::ClockUnchecked, _) => {
                 return await_check(check, self.service, how.arrival, &mut reply);
@@ -464,6 +462,11 @@ fn await_own_writes<E>(outcome: &Outcome<E>, own_writes: Option<Position>) -> Re
         }
         _ => Ok(()),
     }
+}
+
+fn why_time_is_held(service: Option<&Service>) -> &'static str {
+    let is_stopped = service.is_some_and(|it| it.clock.is_log_stopped());
+    if is_stopped { errors::TIME_STOPPED } else { errors::CLOCKS_DISAGREE }
 }
 
 /// Whether the node leads, and no peer has checked its clock since `arrival`.
