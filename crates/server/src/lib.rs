@@ -122,6 +122,8 @@ struct Server {
     has_member_without_marks: AtomicBool,
     /// A permit for each thread that slow writes may have.
     write_threads: Arc<tokio::sync::Semaphore>,
+    /// How many of those may go to small writes that only wait for others' keys.
+    waiting_seats: Arc<tokio::sync::Semaphore>,
 }
 
 impl Server {
@@ -208,6 +210,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         once_idle_before: 0.into(),
         has_member_without_marks: false.into(),
         write_threads: tokio::sync::Semaphore::new(0).into(),
+        waiting_seats: tokio::sync::Semaphore::new(0).into(),
     });
     let workers = net::worker::start(&server, options.threads.max(1))?;
     let ports = [

@@ -6,10 +6,14 @@
 //! its connection sleeps and tries again, at intervals that grow with the wait.
 //!
 //! Polling could lose for ever to slow requests that follow each other without a gap. So a request
-//! that several of them have overtaken does get a thread, and queues for the lock there.
+//! that several of them have overtaken does get a thread, and queues for the lock there. Such requests
+//! may have half of the threads for writes, so that large writes of other keys go on.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The timer keeps to no shorter pause.
 pub(crate) const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
@@ -30,18 +34,29 @@ pub(crate) fn note_patient_attempt(writes: bool) {
 pub(crate) struct Backoff {
     started: Instant,
     patient_attempts_before: u64,
+    /// Its right to wait on a thread.
+    seat: Option<OwnedSemaphorePermit>,
 }
 
 impl Backoff {
     pub(crate) fn start() -> Self {
-        Self { started: Instant::now(), patient_attempts_before: PATIENT_ATTEMPTS.load(Relaxed) }
+        Self {
+            started: Instant::now(),
+            patient_attempts_before: PATIENT_ATTEMPTS.load(Relaxed),
+            seat: None,
+        }
     }
 
-    /// When to try again, unless the request is starving.
-    pub(crate) fn next_attempt(&self) -> Option<Instant> {
+    /// When to try again, unless the request is starving, and has one of the `seats`.
+    pub(crate) fn next_attempt(&mut self, seats: &Arc<Semaphore>) -> Option<Instant> {
         let now = Instant::now();
         let overtaken_by = PATIENT_ATTEMPTS.load(Relaxed) - self.patient_attempts_before;
-        pause(now - self.started, overtaken_by).map(|pause| now + pause)
+        let waited = now - self.started;
+        let pause = pause(waited, overtaken_by).or_else(|| {
+            self.seat = self.seat.take().or_else(|| Arc::clone(seats).try_acquire_owned().ok());
+            self.seat.is_none().then(|| poll_interval(waited))
+        });
+        pause.map(|pause| now + pause)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Turns an attempt at a job into a reply, or into the reason why the job has to wait.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_budget::{Account, OverBudget};
@@ -7,6 +8,7 @@ use abreast_cluster::{Moment, Service, Unavailable};
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply};
 use abreast_store::{IoMode, Misses};
+use tokio::sync::Semaphore;
 
 use crate::client::memory::{QUICK_LIMIT, must_drain_first};
 use crate::client::output::Output;
@@ -162,7 +164,7 @@ impl HeldBack {
     /// The request has been answered.
     #[inline]
     pub(crate) fn end_request(&mut self) {
-        self.spent = Duration::ZERO;
+        (self.spent, self.lock) = (Duration::ZERO, None);
     }
 }
 
@@ -287,6 +289,7 @@ pub(crate) struct Runner<'a> {
     /// The CPU time that a job may use on a thread of its own.
     pub(crate) max_cpu: Option<Duration>,
     pub(crate) prefixes: &'a Prefixes,
+    pub(crate) waiting_seats: &'a Arc<Semaphore>,
 }
 
 impl Runner<'_> {
@@ -341,7 +344,12 @@ impl Runner<'_> {
             if load.large || how.slow { Outcome::TooSlow } else { attempt(IoMode::NonBlocking) };
         match outcome {
             Outcome::Locked => {
-                match self.held_back.lock.get_or_insert_with(Backoff::start).next_attempt() {
+                match self
+                    .held_back
+                    .lock
+                    .get_or_insert_with(Backoff::start)
+                    .next_attempt(self.waiting_seats)
+                {
                     Some(time) => return Err(Pause::Lock(time)),
                     None => outcome = Outcome::TooSlow,
                 }

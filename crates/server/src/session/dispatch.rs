@@ -310,7 +310,17 @@ impl Session {
         let (account, held_back) = (&mut self.account, &mut self.held_back);
         let (output, admission) = (&mut self.output, &mut self.admission);
         (
-            Runner { service, output, protocol, account, held_back, admission, max_cpu, prefixes },
+            Runner {
+                service,
+                output,
+                protocol,
+                account,
+                held_back,
+                admission,
+                max_cpu,
+                prefixes,
+                waiting_seats: &self.client.server.waiting_seats,
+            },
             &self.client,
         )
     }

@@ -163,8 +163,17 @@ impl Session {
         let job = Block { plan, queue, watched, client, context, node_state };
         let (account, held_back) = (&mut self.account, &mut self.held_back);
         let (output, admission) = (&mut self.output, &mut self.admission);
-        let runner =
-            Runner { service, output, protocol, account, held_back, admission, max_cpu, prefixes };
+        let runner = Runner {
+            service,
+            output,
+            protocol,
+            account,
+            held_back,
+            admission,
+            max_cpu,
+            prefixes,
+            waiting_seats: &self.client.server.waiting_seats,
+        };
         let (done, effect) = runner.run_unless_repeat(&job, load, flags)?.unzip();
         let effect = effect.unwrap_or_default();
         effect.scripts.apply(&self.client.server.scripting);
