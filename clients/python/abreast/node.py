@@ -12,6 +12,7 @@ from redis.retry import Retry
 
 from . import commands
 from .errors import Declined, UncertainWrite, is_refusal
+from .identity import Identity
 
 BROKEN = (redis.ConnectionError, redis.TimeoutError)
 # In seconds: how often a node that holds a blocking command must show that it is alive.
@@ -19,8 +20,10 @@ PROBE = 1.0
 
 
 class Node:
-    def __init__(self, host: str, port: int, options: dict):
+    def __init__(self, host: str, port: int, options: dict, identity: Identity | None = None):
         self.address = f"{host}:{port}"
+        greet = partial(_greet, options.get("redis_connect_func"), identity)
+        options = {**options, "redis_connect_func": greet}
         self.redis = redis.Redis(host, port, retry=Retry(NoBackoff(), 0), **options)
         # The threads that wait may have all the connections that are allowed.
         options = {**options, "max_connections": 2**31}
@@ -82,6 +85,31 @@ class Node:
         return callback(reply, **options) if callback else reply
 
 
+def _greet(
+    log_in: Callable[[redis.Connection], None] | None,
+    identity: Identity | None,
+    connection: redis.Connection,
+) -> None:
+    (log_in or type(connection).on_connect)(connection)
+    if identity:
+        identity.check(connection)
+    # redis-py has no option for this. Its reader takes the function when it connects.
+    parser = connection._parser
+    parser.parse_error = partial(_as_reply, type(parser).parse_error)
+    parser.on_connect(connection)
+
+
+def _as_reply(parse: Callable[[str], Exception], text: str) -> redis.ResponseError:
+    """redis-py raises errors such as `LOADING` even from within an array, where they are a
+    script's own. So each is a plain error, whose cause is raised only if it is the whole reply."""
+    error = parse(text)
+    if isinstance(error, redis.ResponseError):
+        return error
+    reply = redis.ResponseError(text)
+    reply.__cause__ = error
+    return reply
+
+
 def _decoded(reply, encoder):
     if isinstance(reply, dict):
         return {_decoded(key, encoder): _decoded(value, encoder) for key, value in reply.items()}
@@ -101,6 +129,8 @@ def _exchange(connection, requests: list[tuple], wait: Callable[[], None], undo:
             try:
                 reply = connection.read_response(disable_decoding=True)
             except redis.ResponseError as error:
+                if error.__cause__:
+                    raise error.__cause__ from None
                 errors.append(error)
         for _ in undo:
             try:

@@ -116,6 +116,7 @@ fn about(server: &Server, port: Port, status: &Status) -> String {
         os = os.join(" "),
         arch_bits = usize::BITS,
         multiplexing_api = "epoll",
+        cluster_id = status.cluster_id,
         name = status.name,
         availability_zone = zone.unwrap_or_default(),
         process_id = std::process::id(),
