@@ -24,6 +24,8 @@ pub(crate) const TIME_STOPPED: &str =
     "TRYAGAIN no key can expire until a script that waits for TIME has ended";
 pub(crate) const EVICTED: &str =
     "TRYAGAIN this connection is closed, since it kept memory that other clients were waiting for";
+pub(crate) const ORPHANED: &str =
+    "ERR the connection that redirected its invalidations here has been closed";
 pub(crate) const MALFORMED_EXEC: &str =
     "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";
 pub(crate) const WATCH_REFUSED: &str =
@@ -71,5 +73,3 @@ pub(crate) fn unavailable(why: Unavailable, writes: bool) -> &'static str {
         }
     }
 }
-pub(crate) const ORPHANED: &str =
-    "ERR the connection that redirected its invalidations here has been closed";

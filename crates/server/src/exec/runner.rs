@@ -344,12 +344,8 @@ impl Runner<'_> {
             if load.large || how.slow { Outcome::TooSlow } else { attempt(IoMode::NonBlocking) };
         match outcome {
             Outcome::Locked => {
-                match self
-                    .held_back
-                    .lock
-                    .get_or_insert_with(Backoff::start)
-                    .next_attempt(self.waiting_seats)
-                {
+                let backoff = self.held_back.lock.get_or_insert_with(Backoff::start);
+                match backoff.next_attempt(self.waiting_seats) {
                     Some(time) => return Err(Pause::Lock(time)),
                     None => outcome = Outcome::TooSlow,
                 }

@@ -153,12 +153,28 @@ impl Session {
                 self.note_data_command(None);
                 Ok(Some((position, wait)))
             }
-            ran => {
-                self.parked = None;
-                self.note_data_command(ran.map(|(done, _)| done));
-                Ok(None)
-            }
+            ran => self.end_attempt(offset, ran.map(|(done, _)| done)).map(|()| None),
         }
+    }
+
+    /// Ends the command with the reply at `offset`. But one that has waited is not refused for want of a lease:
+    /// it goes on waiting through a lapse, and is then sent elsewhere.
+    fn end_attempt(&mut self, offset: usize, done: Option<Done>) -> Handled {
+        if let Some(service) = self.parked.as_ref().map(|parked| &parked.request.service)
+            && service.sequencer.is_some()
+            && self
+                .output
+                .take_back_refusal(offset, &[errors::NO_REPLICAS, errors::STALE, errors::READ_ONLY])
+        {
+            if service.may_write().is_ok() || has_lapsed(service) {
+                return Err(Pause::Overload);
+            }
+            self.parked = None;
+            return self.send_elsewhere();
+        }
+        self.parked = None;
+        self.note_data_command(done);
+        Ok(())
     }
 
     /// Makes the first attempt on the session's service, and joins the queues if that finds nothing.
@@ -262,9 +278,9 @@ impl Session {
             // A copy of the request may have been served, and none may be served later.
             Next::End(Ending::TimedOut) if request.ticket.is_some() => {
                 parked.has_timed_out = true;
+                let offset = self.output.end();
                 let ran = self.runner().run_unless_repeat(&TimedOut, load, flags)?;
-                self.parked = None;
-                self.note_data_command(ran.map(|(done, ())| done));
+                self.end_attempt(offset, ran.map(|(done, ())| done))?;
             }
             Next::End(Ending::TimedOut) if is_stale(&request.service) => {
                 self.answer_parked(Ending::CutOff)?;
