@@ -28,6 +28,9 @@ pub use script::{Flags, MAX_SOURCE_BYTES, Script, Sha};
 /// The version of Redis that scripts are told they run on.
 pub const REDIS_VERSION: [u8; 3] = [7, 0, 15];
 
+/// How often a script's own work has its host [polled](Host::poll).
+pub const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(1);
+
 /// What a script runs on.
 pub trait Host {
     /// Runs a command for the script, or refuses it, and writes one reply. `args` is not empty.

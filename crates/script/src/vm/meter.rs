@@ -9,11 +9,13 @@ use std::alloc::{Layout, dealloc, handle_alloc_error, realloc};
 use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
+use std::time::Instant;
 
 use abreast_budget::Charge;
 use abreast_view::Interrupted;
 use mlua_sys as ffi;
 
+use crate::POLL_INTERVAL;
 use crate::run::Run;
 
 /// Below this no table can reach Lua's own limit on its size, which would raise an error under Rust code.
@@ -29,7 +31,6 @@ const WORK_A_LOOK: usize = 4096;
 const WORK_AN_ALLOCATION: usize = 16;
 /// Moving a table's entry may walk a chain of all the others.
 const WORK_A_MOVE: usize = 64;
-const LOOKS_A_POLL: u32 = 64;
 const ALIGNMENT: usize = 8;
 
 /// What the allocator, the hook and Rust functions share.
@@ -47,7 +48,7 @@ pub(super) struct Meter {
     charge: RefCell<Charge>,
     interval: Cell<usize>,
     work: Cell<usize>,
-    looks: Cell<u32>,
+    next_poll: Cell<Option<Instant>>,
     /// A stop has made some table lose entries.
     pub(super) is_damaged: Cell<bool>,
 }
@@ -64,7 +65,7 @@ impl Meter {
             charge: RefCell::default(),
             interval: Cell::new(LONGEST_INTERVAL),
             work: Cell::new(0),
-            looks: Cell::new(0),
+            next_poll: Cell::new(None),
             is_damaged: Cell::new(false),
         }
     }
@@ -84,7 +85,7 @@ impl Meter {
         self.run.set(run);
         self.covered.set(self.heap.get());
         self.work.set(0);
-        self.looks.set(0);
+        self.next_poll.set(None);
         self.switch_to(state);
     }
 
@@ -165,8 +166,9 @@ impl Meter {
     /// There must be a run, and nothing may be using it.
     pub(super) unsafe fn look(&self) {
         self.check_time();
-        self.looks.set(self.looks.get().wrapping_add(1));
-        if self.looks.get().is_multiple_of(LOOKS_A_POLL)
+        let now = Instant::now();
+        if self.next_poll.get().is_none_or(|due| now >= due)
+            && self.next_poll.replace(Some(now + POLL_INTERVAL)).is_some()
             // SAFETY: as the caller has promised.
             && let Err(why) = unsafe { &mut *self.run.get().cast::<Run<'_>>() }.poll()
         {

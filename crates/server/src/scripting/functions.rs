@@ -40,8 +40,9 @@ impl ScriptRequest<'_> {
             }
         };
         let calls = Calls::new(self, view, &library, ScriptKind::Function);
-        let mut calls = calls.with_flags(Some(flags), read_only)?;
-        Ok(abreast_script::call_function(&library, name, arguments, &mut calls, reply)?)
+        let calls = calls.with_flags(Some(flags), read_only)?;
+        Ok(calls
+            .host(|calls| abreast_script::call_function(&library, name, arguments, calls, reply))?)
     }
 
     pub(super) fn load_library(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Outcome {
@@ -102,8 +103,9 @@ impl ScriptRequest<'_> {
         let (mut new, mut charge) = (Vec::new(), Charge::default());
         for source in sources {
             let (name, code) = (library_name(source)?, Script::library(Sha::of(source), source)?);
-            let mut calls = Calls::new(self, view, &code, ScriptKind::Function);
-            let library = Library::new(&name, &code, list_functions(&code, &mut calls)?);
+            let calls = Calls::new(self, view, &code, ScriptKind::Function);
+            let library =
+                Library::new(&name, &code, calls.host(|calls| list_functions(&code, calls))?);
             charge.add(library.bytes()).map_err(Interrupted::from)?;
             new.push(library);
         }

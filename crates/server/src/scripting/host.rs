@@ -1,12 +1,13 @@
 //! Runs the commands that a script calls.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use abreast_commands::{
     Access, Args, Command, Context, Flags, ScanRestart, ScriptKind, ServerCommand,
 };
 use abreast_resp::Reply;
-use abreast_script::{Host, Script};
+use abreast_script::{Host, POLL_INTERVAL, Script};
 use abreast_store::Versioned;
 use abreast_view::{Abort, Interrupted};
 
@@ -26,6 +27,7 @@ pub(super) struct Calls<'a> {
     context: Context,
     /// Those of the current command's keys.
     hashes: Vec<u64>,
+    began: Instant,
     /// Its place among the running scripts, once it has run for a while.
     entry: Option<Arc<Entry>>,
 }
@@ -39,7 +41,17 @@ impl<'a> Calls<'a> {
     ) -> Self {
         let (mut context, hashes) = (*request.args.context(), Vec::new());
         context.scan_restart = context.scan_restart.min(ScanRestart::SmallPage);
-        Self { request, view, script, kind, is_read_only: true, context, hashes, entry: None }
+        Self {
+            request,
+            view,
+            script,
+            kind,
+            is_read_only: true,
+            context,
+            hashes,
+            began: Instant::now(),
+            entry: None,
+        }
     }
 
     /// Lets the script write, unless its `flags` say otherwise or it was sent as `read_only`.
@@ -61,6 +73,17 @@ impl<'a> Calls<'a> {
             self.request.require_write()?;
         }
         Ok(self)
+    }
+
+    /// Hosts `run`. If it is killed it ends so, whatever else has ended it, lest it commit or run again.
+    pub(super) fn host<T, E: From<Interrupted>>(
+        mut self,
+        run: impl FnOnce(&mut Self) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let result = run(&mut self);
+        let Some(entry) = &self.entry else { return result };
+        self.request.node().running.remove(entry);
+        self.poll().map_err(E::from).and(result)
     }
 
     /// Runs a call that is not refused.
@@ -130,7 +153,7 @@ impl Host for Calls<'_> {
         let (caller, start) = ((Caller::Script, self.context.database), reply.mark());
         self.run(command, args, reply)?;
         note_call(caller, command, || args.iter().copied(), reply.since(start));
-        Ok(())
+        if self.began.elapsed() < POLL_INTERVAL { Ok(()) } else { self.poll() }
     }
 
     fn may_call(&self, args: &[&[u8]]) -> Option<bool> {
@@ -139,17 +162,10 @@ impl Host for Calls<'_> {
 
     fn poll(&mut self) -> Result<(), Interrupted> {
         let (running, args) = (&self.request.node().running, &self.request.args);
-        match self.entry.get_or_insert_with(|| running.add(self.kind, args)).is_killed() {
+        match self.entry.get_or_insert_with(|| running.add(self.kind, args, self.began)).is_killed()
+        {
             true => Err(Interrupted::Aborted(Abort::Killed)),
             false => Ok(()),
-        }
-    }
-}
-
-impl Drop for Calls<'_> {
-    fn drop(&mut self) {
-        if let Some(entry) = &self.entry {
-            self.request.node().running.remove(entry);
         }
     }
 }

@@ -13,7 +13,6 @@ const BUSY_AFTER: Duration = Duration::from_millis(50);
 const SHOWN_WORDS: usize = 32;
 const SHOWN_BYTES: usize = 256;
 
-/// Oldest first.
 #[derive(Default)]
 pub(crate) struct Running(Mutex<Vec<Arc<Entry>>>);
 
@@ -32,11 +31,11 @@ impl Entry {
 }
 
 impl Running {
-    pub(super) fn add(&self, kind: ScriptKind, args: &[&[u8]]) -> Arc<Entry> {
+    pub(super) fn add(&self, kind: ScriptKind, args: &[&[u8]], since: Instant) -> Arc<Entry> {
         let words =
             args.iter().take(SHOWN_WORDS).map(|it| it[..it.len().min(SHOWN_BYTES)].to_vec());
-        let (words, since) = (words.collect(), Instant::now());
-        let entry = Arc::new(Entry { kind, words, since, is_killed: false.into() });
+        let entry =
+            Arc::new(Entry { kind, words: words.collect(), since, is_killed: false.into() });
         self.0.lock().push(entry.clone());
         entry
     }
@@ -47,13 +46,14 @@ impl Running {
 
     /// The one of this kind that has run longest, if that is long.
     pub(super) fn busiest(&self, kind: ScriptKind) -> Option<Arc<Entry>> {
-        let oldest = self.0.lock().iter().find(|it| it.kind == kind && !it.is_killed()).cloned();
-        oldest.filter(|entry| entry.since.elapsed() >= BUSY_AFTER)
+        busiest(&self.0.lock(), kind).cloned()
     }
 
     /// `SCRIPT KILL` or `FUNCTION KILL`. Unlike Redis's, they also stop one that has written.
     pub(crate) fn kill(&self, kind: ScriptKind, reply: &mut Reply<'_>) {
-        match self.busiest(kind) {
+        // Under the lock, so that a run which is ending either sees this or is not found.
+        let entries = self.0.lock();
+        match busiest(&entries, kind) {
             Some(entry) => {
                 entry.is_killed.store(true, Relaxed);
                 reply.ok();
@@ -61,4 +61,10 @@ impl Running {
             None => reply.error("NOTBUSY No scripts in execution right now."),
         }
     }
+}
+
+fn busiest(entries: &[Arc<Entry>], kind: ScriptKind) -> Option<&Arc<Entry>> {
+    let oldest =
+        entries.iter().filter(|it| it.kind == kind && !it.is_killed()).min_by_key(|it| it.since);
+    oldest.filter(|entry| entry.since.elapsed() >= BUSY_AFTER)
 }

@@ -75,10 +75,8 @@ impl ScriptRequest<'_> {
         let sha = Sha::of(source);
         let script = self.cached_or(sha, view, changes, |view| {
             let script = Script::new(sha, source)?;
-            abreast_script::compile(
-                &script,
-                &mut Calls::new(self, view, &script, ScriptKind::Script),
-            )?;
+            Calls::new(self, view, &script, ScriptKind::Script)
+                .host(|calls| abreast_script::compile(&script, calls))?;
             Ok(Some(script))
         })?;
         Ok(script.expect("it has been made"))
@@ -117,8 +115,8 @@ impl ScriptRequest<'_> {
             _ => self.find(self.args[1], view, changes)?.ok_or(NO_SCRIPT)?,
         };
         let calls = Calls::new(self, view, &script, ScriptKind::Script);
-        let mut calls = calls.with_flags(script.flags(), read_only)?;
-        Ok(abreast_script::eval(&script, arguments, &mut calls, reply)?)
+        let calls = calls.with_flags(script.flags(), read_only)?;
+        Ok(calls.host(|calls| abreast_script::eval(&script, arguments, calls, reply))?)
     }
 
     /// On a backup, or from a user who may not write, it reaches only this node's cache.
