@@ -91,15 +91,18 @@ impl Command {
         &'static self,
         arguments: &mut dyn Iterator<Item = &[u8]>,
     ) -> &'static Self {
-        let mut argc = 1;
-        for word in arguments {
-            if matches!(&keyword(word)[..], b"store" | b"storedist") {
-                return self;
-            }
-            argc += 1;
+        // Beyond these, which no budget counts, any word is taken for an option.
+        const MOST_WORDS: usize = 1024;
+        let words =
+            Vec::from_iter([self.name.as_bytes()].into_iter().chain(arguments.take(MOST_WORDS)));
+        let mut keys = 0;
+        if self.accepts(words.len()) {
+            self.keys.places(&words, words.len(), |_| keys += 1);
         }
+        let is_store = |word: &[u8]| matches!(&keyword(word)[..], b"store" | b"storedist");
+        let mut rest = words.get(MOST_WORDS).copied().into_iter().chain(arguments);
         let read_only = Self::find([self.name, "_ro"].concat().as_bytes());
-        read_only.filter(|_| self.accepts(argc)).unwrap_or(self)
+        read_only.filter(|_| keys == 1 && !rest.any(is_store)).unwrap_or(self)
     }
 
     pub(crate) fn subcommand(&self, word: &[u8]) -> Option<&'static Self> {

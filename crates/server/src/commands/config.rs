@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use abreast_commands::limits::MAX_STRING_BYTES;
 use abreast_commands::{Classes, Glob};
 use abreast_resp::{Reply, parse_integer};
-use abreast_view::Database;
+use abreast_store::IoMode;
+use abreast_view::{Database, View};
 
 use crate::commands::sentinel::Port;
 use crate::stats::{slow_log, spikes};
@@ -25,10 +26,16 @@ static THRESHOLDS: [(&str, &AtomicI64, RangeInclusive<i64>); 3] = [
     ("slowlog-max-len", &slow_log::MAX_LEN, 0..=10_000),
 ];
 
+/// The classes of keyspace events that are on, as far as that is committed.
+pub(crate) fn committed_notifications(server: &Server) -> Classes {
+    let bits = server.node.service().and_then(|service| {
+        Some(service.store.snapshot(IoMode::NonBlocking).catalog().ok()?.notifications)
+    });
+    Classes::from_bits_retain(bits.unwrap_or(0))
+}
+
 /// Every setting, by Redis's name, with the value that says what this node does.
-fn settings(server: &Server, port: Port) -> Vec<(&'static str, String)> {
-    let notifications =
-        server.node.service().map_or(0, |it| it.store.newest_catalog().notifications);
+fn settings(server: &Server, port: Port, notifications: Classes) -> Vec<(&'static str, String)> {
     let constants = [
         ("appendfsync", "always"),
         ("appendonly", "yes"),
@@ -49,7 +56,7 @@ fn settings(server: &Server, port: Port) -> Vec<(&'static str, String)> {
         ("maxclients", server.max_clients.to_string()),
         ("maxmemory", server.memory.to_string()),
         ("maxmemory-clients", server.budget.limit().to_string()),
-        (NOTIFY, Classes::from_bits_retain(notifications).to_string()),
+        (NOTIFY, notifications.to_string()),
         ("port", server.port.to_string()),
         ("proto-max-bulk-len", MAX_STRING_BYTES.to_string()),
     ];
@@ -60,8 +67,14 @@ fn settings(server: &Server, port: Port) -> Vec<(&'static str, String)> {
 }
 
 /// `CONFIG GET`, given the words after those two.
-pub(crate) fn get(server: &Server, port: Port, patterns: &[&[u8]], reply: &mut Reply<'_>) {
-    let settings = settings(server, port);
+pub(crate) fn get(
+    server: &Server,
+    port: Port,
+    notifications: Classes,
+    patterns: &[&[u8]],
+    reply: &mut Reply<'_>,
+) {
+    let settings = settings(server, port, notifications);
     let mut is_wanted = vec![false; settings.len()];
     for pattern in patterns {
         if abreast_budget::admit(pattern.len()).and(abreast_budget::check()).is_err() {
@@ -92,7 +105,8 @@ pub(crate) fn set(server: &Server, port: Port, words: &[&[u8]]) -> Result<(), St
     if !odd.is_empty() || words.len() > MAX_SET_WORDS {
         return Err(errors::SYNTAX.to_owned());
     }
-    let (settings, mut changes) = (settings(server, port), Vec::new());
+    let (settings, mut changes) =
+        (settings(server, port, committed_notifications(server)), Vec::new());
     for [given, value] in pairs {
         let known = settings.iter().find(|(name, _)| given.eq_ignore_ascii_case(name.as_bytes()));
         let (name, current) = known.ok_or_else(|| {

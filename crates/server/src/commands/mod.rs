@@ -74,6 +74,11 @@ impl Client {
                 let keyspace = info::keyspace(view.catalog()?, &totals);
                 reply.verbatim(&info::text(&self.server, self.port, &args[1..], Some(keyspace)));
             }
+            Some(ServerCommand::ConfigGet) => {
+                let events =
+                    abreast_commands::Classes::from_bits_retain(view.catalog()?.notifications);
+                config::get(&self.server, self.port, events, &args[2..], reply);
+            }
             _ => self.answer_on(draft, command, args, reply),
         }
         Ok(())
@@ -136,7 +141,8 @@ impl Client {
             (ServerCommand::Help, _) => help(args, reply),
             (ServerCommand::KillScript(kind), _) => self.server.scripting.running.kill(kind, reply),
             (ServerCommand::ConfigGet, _) => {
-                config::get(&self.server, self.port, &args[2..], reply)
+                let events = config::committed_notifications(&self.server);
+                config::get(&self.server, self.port, events, &args[2..], reply)
             }
             (ServerCommand::Report(id), _) => self.report(id, args, reply),
             (ServerCommand::Info, sections) => {

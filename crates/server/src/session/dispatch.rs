@@ -110,10 +110,12 @@ impl Session {
                 Ok(())
             }
             ServerCommand::Info if info::has_keyspace(&args[1..]) => {
-                match self.output.last_held() {
-                    Some(own_writes) => Err(Pause::Position(own_writes, None)),
-                    None => self.answer_locally(command, request, args, flags),
-                }
+                self.await_own_writes()?;
+                self.answer_locally(command, request, args, flags)
+            }
+            ServerCommand::ConfigGet => {
+                self.await_own_writes()?;
+                self.answer_locally(command, request, args, flags)
             }
             ServerCommand::Wait => self.wait(&args[1..]),
             ServerCommand::Reset => {

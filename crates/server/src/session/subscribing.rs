@@ -148,7 +148,7 @@ impl Session {
         Ok(self.client.entry.mailbox.has_message_from(passed).then_some(Obstacle::Client))
     }
 
-    fn await_own_writes(&self) -> Handled {
+    pub(super) fn await_own_writes(&self) -> Handled {
         self.output.last_held().map_or(Ok(()), |last| Err(Pause::Position(last, None)))
     }
 
