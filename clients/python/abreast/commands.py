@@ -11,6 +11,8 @@ RUN_AT_ONCE = (b"AT", b"DISCARD", b"EXEC", b"MULTI", b"ONCE", b"QUIT", b"RESET",
 # These change a connection, which the next session takes over. Only some subcommands are known not to.
 OF_A_CONNECTION = (b"CLIENT", b"READONLY", b"READWRITE")
 HARMLESS = [b"CLIENT " + it for it in b"GETNAME GETREDIR HELP ID INFO KILL LIST TRACKINGINFO UNBLOCK".split()]
+# These count a connection's writes, which are not the session's, and would not wait in a block.
+OF_A_CONNECTIONS_WRITES = (b"WAIT", b"WAITAOF")
 # These are flagged as writes, but a backup serves them if they have nothing to store.
 MAY_ONLY_READ = (b"GEORADIUS", b"GEORADIUSBYMEMBER", b"SORT")
 
@@ -34,5 +36,7 @@ def check(args: Sequence[Any]) -> None:
     """Refuses a command that a session cannot run."""
     if name(args) in (b"", *RUN_AT_ONCE):
         raise DataError(f"{args[0]!r} cannot be part of a block")
+    if name(args) in OF_A_CONNECTIONS_WRITES:
+        raise DataError(f"sessions share their connections, so {args[0]!r} cannot tell which writes to wait for")
     if name(args) in OF_A_CONNECTION and (full_name := b" ".join(map(keyword, words(args)[:2]))) not in HARMLESS:
         raise DataError(f"{full_name!r} changes a connection, and sessions share their connections")

@@ -161,6 +161,26 @@ impl HeldBack {
         }
     }
 
+    /// Has a request that met a lock try again later, or else take a thread.
+    #[inline]
+    fn back_off<E>(
+        &mut self,
+        outcome: &mut Outcome<E>,
+        seats: &Arc<Semaphore>,
+    ) -> Result<(), Pause> {
+        match outcome {
+            Outcome::Locked => {
+                match self.lock.get_or_insert_with(Backoff::start).next_attempt(seats) {
+                    Some(time) => return Err(Pause::Lock(time)),
+                    None => *outcome = Outcome::TooSlow,
+                }
+            }
+            Outcome::TooSlow => {}
+            _ => self.lock = None,
+        }
+        Ok(())
+    }
+
     /// The request has been answered.
     #[inline]
     pub(crate) fn end_request(&mut self) {
@@ -342,17 +362,7 @@ impl Runner<'_> {
         };
         let mut outcome =
             if load.large || how.slow { Outcome::TooSlow } else { attempt(IoMode::NonBlocking) };
-        match outcome {
-            Outcome::Locked => {
-                let backoff = self.held_back.lock.get_or_insert_with(Backoff::start);
-                match backoff.next_attempt(self.waiting_seats) {
-                    Some(time) => return Err(Pause::Lock(time)),
-                    None => outcome = Outcome::TooSlow,
-                }
-            }
-            Outcome::TooSlow => {}
-            _ => self.held_back.lock = None,
-        }
+        self.held_back.back_off(&mut outcome, self.waiting_seats)?;
         if must_drain && matches!(outcome, Outcome::TooSlow) {
             return Err(Pause::Output);
         }

@@ -20,6 +20,8 @@ const FRESHNESS_POLL: Duration = Duration::from_millis(500);
 /// longer it has waited. Otherwise every commit would wake every consumer with a narrow pattern.
 const MIN_REST: Duration = Duration::from_millis(10);
 const MAX_REST: Duration = Duration::from_millis(100);
+/// A page that outlasted its client's timeout would be asked for again and again.
+const PAGE_TIME: Duration = Duration::from_millis(100);
 
 /// A `CHANGES` that has paused.
 #[derive(Clone, Copy)]
@@ -107,7 +109,7 @@ impl Session {
         let (start, limit) = (reply.mark(), self.account.budget().request_limit());
         let page = self.account.track(limit, || {
             limit_work(server.max_cpu, patience, false);
-            let enough_time = server.max_cpu.map_or(Duration::MAX, |limit| limit / 3);
+            let enough_time = server.max_cpu.map_or(PAGE_TIME, |limit| PAGE_TIME.min(limit / 3));
             query.answer(server.node.log_cursor(service, after), enough_time, &context, &mut reply)
         });
         let Err(failure) = page else { return Ok(page.ok()) };
