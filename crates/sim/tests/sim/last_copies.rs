@@ -186,6 +186,7 @@ fn damage_one_log_and_tear_the_other(world: &mut World) -> Outcome {
     world.inject(Kill(2));
     world.run_for(ms(200))?;
     // Nothing else shows that the last records were saved.
+    world.inject(RefuseWatermarks);
     world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
     world.inject(LoseDisk(0, Loss::Holes { parity: 0, spared: 25 }));
     world.inject(LoseDisk(1, Loss::Last(10)));
@@ -225,6 +226,7 @@ fn no_shorter_log_is_elected_while_the_searcher_does_not_hear_its_node() {
     story(Some((Mutation::ElectAfterFailedSearch, &[Promise::Saved])), |world| {
         world.inject(Kill(2));
         world.run_for(ms(200))?;
+        world.inject(RefuseWatermarks);
         world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
         // Only machine 1 has the record that is missing.
         world.inject(LoseDisk(0, Loss::Hole(Position(committed(world, 0).0 - 15))));
@@ -245,6 +247,7 @@ fn status_names_the_node_that_only_the_searcher_does_not_hear() {
     story(None, |world| {
         world.inject(Kill(2));
         world.run_for(ms(200))?;
+        world.inject(RefuseWatermarks);
         world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
         world.inject(LoseDisk(0, Loss::Hole(Position(committed(world, 0).0 - 15))));
         world.inject(LoseDisk(1, Loss::Last(10)));
@@ -276,6 +279,7 @@ fn a_last_write_that_passes_for_torn_in_both_logs_is_put_together() {
     story(Some((Mutation::ElectBeforeSearch, &[Promise::Saved])), |world| {
         world.inject(Kill(2));
         world.run_for(ms(200))?;
+        world.inject(RefuseWatermarks);
         world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
         (0..2).for_each(|machine| world.inject(LoseDisk(machine, Loss::Torn(20, machine as u64))));
         for machine in 0..3 {
@@ -291,6 +295,7 @@ fn a_hole_further_back_does_not_keep_a_bad_last_write_from_being_looked_for() {
     story(Some((Mutation::ElectBeforeSearch, &[Promise::Saved])), |world| {
         world.inject(Kill(2));
         world.run_for(ms(200))?;
+        world.inject(RefuseWatermarks);
         world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
         // Machine 1 sees no trace of its last write, and is known to have all else that 0 had.
         let hole = Position(committed(world, 0).0 - 25);

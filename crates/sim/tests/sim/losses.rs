@@ -343,6 +343,9 @@ fn a_third_disk_shows_two_old_ones_after_a_power_cut_though_it_reaches_the_water
             each(world, 0..2, CopyDisk);
             world.run_for(ms(3000))?;
             world.inject(CoordinatorDown(true));
+            // Until the primary has stopped waiting for a witness.
+            world.inject(HoldStreams(2, ms(600)));
+            world.run_for(ms(500))?;
             black_out_with_laggards(world, 2..3)?;
             world.inject(CoordinatorDown(false));
             if is_remade {
