@@ -27,6 +27,12 @@ const PERMISSION_DENIED: i32 = 7;
 /// The codes with which etcd keeps its status to itself: an invalid argument (no user), a denied
 /// permission, an unimplemented call and a failed authentication.
 const STATUS_WITHHELD: [i32; 4] = [3, PERMISSION_DENIED, 12, 16];
+/// Half of etcd's default quota. An etcd that does not compact keeps every watermark, so one that
+/// holds this much is given only one in [`SPARING_INTERVAL`].
+const CROWDED_BYTES: i64 = 1 << 30;
+const SPARING_INTERVAL: Duration = Duration::from_secs(1);
+/// How many watermarks an etcd with room is given between two looks at its size.
+const WATERMARKS_PER_LOOK: u64 = 1000;
 
 pub(crate) struct Etcd {
     endpoints: Vec<String>,
@@ -45,6 +51,8 @@ pub(crate) struct Etcd {
     missing_entries: AtomicU64,
     /// The id of the etcd in which the value was last found, or zero.
     home: AtomicU64,
+    /// How many more watermarks may be written before the next look at etcd's size.
+    watermark_credit: AtomicU64,
 }
 
 impl std::fmt::Debug for Etcd {
@@ -66,6 +74,7 @@ impl Etcd {
             read_at,
             missing_entries,
             home: AtomicU64::default(),
+            watermark_credit: WATERMARKS_PER_LOOK.into(),
         }
     }
 
@@ -255,9 +264,21 @@ impl Etcd {
             .when([Compare::value(key, CompareOp::Greater, value)])
             .or_else([TxnOp::put(key, value, None)]);
         let mut client = self.take_client().await?;
+        self.spare_if_crowded(&mut client).await;
         client.txn(txn).await?;
         *self.working.lock().await = Some(client);
         Ok(())
+    }
+
+    /// Keeps watermarks from filling etcd, which would leave the cluster with no failover.
+    async fn spare_if_crowded(&self, client: &mut Client) {
+        if self.watermark_credit.load(Ordering::Relaxed) > 0 {
+            self.watermark_credit.fetch_sub(1, Ordering::Relaxed);
+        } else if client.status().await.is_ok_and(|it| it.raft_used_db_size() >= CROWDED_BYTES) {
+            tokio::time::sleep(SPARING_INTERVAL).await;
+        } else {
+            self.watermark_credit.store(WATERMARKS_PER_LOOK, Ordering::Relaxed);
+        }
     }
 
     /// Finds an endpoint that answers, unless the last one did.

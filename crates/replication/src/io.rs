@@ -261,7 +261,7 @@ pub enum Output {
     /// [`Start::config_copy`], soon. Nothing waits for that.
     Configured(Config),
     /// Raise the coordinator's watermark to this, unless it is higher. It holds up no read or swap,
-    /// and a failure needs no answer.
+    /// and a failure needs no answer. Writes may be waiting for it. A later one makes it needless.
     RaiseWatermark(LogId),
     /// Keep this on disk for [`Start::seen`], soon. Nothing waits for it.
     Remember(Seen),

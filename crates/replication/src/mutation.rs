@@ -173,6 +173,12 @@ pub enum Mutation {
     ExcuseAnyBystander,
     /// Let restarted nodes go on with a lost disk, though a member that is away may know of a later value.
     ElectWithoutWitnesses,
+    /// Commit what is on two disks, with no third record of it.
+    CommitUnwitnessed,
+    /// Never have the coordinator stand in for a second backup.
+    WitnessOnlyOnBackups,
+    /// Drop a backup from the sync set though it has the only third record of a write.
+    DropLastWitness,
     /// Believe a value from which a build that knows no zones has dropped them.
     ForgetZones,
 }
@@ -262,6 +268,9 @@ impl Mutation {
         Self::BlameBystanders,
         Self::ExcuseAnyBystander,
         Self::ElectWithoutWitnesses,
+        Self::CommitUnwitnessed,
+        Self::WitnessOnlyOnBackups,
+        Self::DropLastWitness,
         Self::ForgetZones,
     ];
 }

@@ -181,6 +181,9 @@ pub struct Report {
     /// Its log may lack records that were committed over a second ago.
     #[serde(default)]
     pub trails: bool,
+    /// It is the primary, and commits writes of which there is no third record.
+    #[serde(default)]
+    pub unwitnessed: bool,
     /// The end of the log that survives a power cut.
     pub durable: LogId,
     /// What it knows to be committed, and holds.
@@ -404,6 +407,12 @@ pub enum Trouble {
     /// A swap of unknown outcome may have dropped this backup from the sync set.
     #[error("{0} can save no write until the coordinator takes changes again")]
     Uncounted(Name),
+    /// See [`Report::unwitnessed`].
+    #[error(
+        "neither a second backup nor the coordinator keeps up with the primary, so two old disks \
+         could lose the newest writes without a word: bring either back"
+    )]
+    NoWitness,
 }
 
 impl Trouble {

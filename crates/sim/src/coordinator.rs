@@ -3,18 +3,21 @@
 use std::time::Duration;
 
 use abreast_log::Epoch;
-use abreast_replication::{Config, Incarnation, Input, LogId, Member};
+use abreast_replication::{Config, Incarnation, Input, LogId, Member, Trouble};
 use rand::Rng;
 
-use crate::World;
+use crate::disk::Record;
 use crate::driver::Step;
 use crate::settings::ms;
 use crate::world::Event;
+use crate::{Promise, World};
 
 #[derive(Debug)]
 pub(crate) struct Coordinator {
     pub(crate) config: Config,
     pub(crate) watermark: LogId,
+    /// That it has ever had.
+    highest_watermark: LogId,
     pub(crate) down: bool,
     pub(crate) full: bool,
     pub(crate) refuses_watermarks: bool,
@@ -44,6 +47,7 @@ impl Coordinator {
             snapshot: (config.clone(), watermark),
             config,
             watermark,
+            highest_watermark: watermark,
             down,
             full,
             refuses_watermarks: false,
@@ -107,14 +111,33 @@ impl World {
         self.coordinator.has_gone_back = true;
     }
 
-    pub(crate) fn raise_watermark(&mut self, machine: usize, to: LogId) {
+    pub(crate) fn send_watermark(&mut self, machine: usize, to: LogId) {
         let is_refused = self.coordinator.full || self.coordinator.refuses_watermarks;
         if !self.is_cut_off(machine) && !is_refused {
+            let arrival = Event::Watermark(machine, self.machines[machine].run, to);
+            self.after(self.settings.coordinator / 2, arrival);
+        }
+    }
+
+    /// One that is on its way is lost with the process that sent it.
+    pub(crate) fn raise_watermark(&mut self, machine: usize, run: u32, to: LogId) {
+        if self.machines[machine].run == run {
             self.coordinator.watermark = self.coordinator.watermark.max(to);
+            self.coordinator.highest_watermark = self.coordinator.highest_watermark.max(to);
             self.counts.watermarks += 1;
             let answer = self.for_process(machine, Step::Input(Input::Watermark(to)));
-            self.after(self.settings.coordinator, answer);
+            self.after(self.settings.coordinator / 2, answer);
         }
+    }
+
+    /// The `primary` acknowledges `record`. A weakened rule is left to show what it costs.
+    pub(crate) fn require_witness(&mut self, primary: usize, record: Record) {
+        let is_excused = self.checker.copies[record.write].count_ones() >= 3
+            || self.coordinator.highest_watermark >= record.id
+            || self.settings.weakening.is_some()
+            || self.status(primary).is_some_and(|it| it.troubles.contains(&Trouble::NoWitness));
+        let how = || format!("{:?} has no third record, and nobody says so", record.id);
+        self.checker.require(is_excused, Promise::Witnessed, how);
     }
 
     pub(crate) fn ask_coordinator(&mut self, machine: usize, swap: Option<Swap>) {

@@ -271,7 +271,7 @@ impl World {
                 );
             }
             Output::Configured(config) => self.machines[machine].disk.config = Some(config),
-            Output::RaiseWatermark(to) => self.raise_watermark(machine, to),
+            Output::RaiseWatermark(to) => self.send_watermark(machine, to),
             Output::Remember(seen) => {
                 self.after(self.settings.sync, self.for_process(machine, Step::Remember(seen)));
             }
@@ -468,6 +468,7 @@ impl World {
         for record in answered {
             self.checker.acknowledge(self.now, machine, record.write, record.id.position);
             self.require_two_zones(machine, record);
+            self.require_witness(machine, record);
             self.machines[machine].shown = record.id.position;
             self.counts.writes += 1;
         }

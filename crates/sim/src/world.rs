@@ -5,7 +5,9 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use abreast_log::Position;
-use abreast_replication::{CommandError, Config, Member, Name, Status, SupportedLevels, Time};
+use abreast_replication::{
+    CommandError, Config, LogId, Member, Name, Status, SupportedLevels, Time,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -72,6 +74,8 @@ pub(crate) enum Event {
         waiting: Option<(usize, u32)>,
         swap: Option<Swap>,
     },
+    /// A watermark reaches it, from this run of a machine.
+    Watermark(usize, u32, LogId),
     Clients,
     Fault(Fault),
     DrawFault,
@@ -257,6 +261,7 @@ impl World {
                 Event::Step(machine, run, step) => self.step(machine, run, step),
                 Event::Stream(stream) => self.deliver_stream(stream),
                 Event::Coordinator { waiting, swap } => self.reach_coordinator(waiting, swap),
+                Event::Watermark(machine, run, to) => self.raise_watermark(machine, run, to),
                 Event::Clients => self.send_requests(),
                 Event::Fault(fault) => self.inject(fault),
                 Event::DrawFault => self.draw_fault(),

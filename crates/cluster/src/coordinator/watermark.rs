@@ -1,5 +1,5 @@
 //! Writes what shows that disks or the coordinator have gone back: the coordinator's watermark, and
-//! what this node has seen, with its copy of the value. Each has a task of its own, so that no write or election waits for it.
+//! what this node has seen, with its copy of the value. Each has a task of its own, so that neither waits for the other or for a swap.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +12,8 @@ use crate::runtime::worker::block_on;
 
 /// How long a node that stops waits for the coordinator.
 const LAST_WATERMARK_LIMIT: Duration = Duration::from_millis(500);
+/// The pause after a watermark that has failed. A primary may be asking for one with every write.
+const WATERMARK_PAUSE: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) async fn keep_raising_watermark(shared: &Arc<Shared>) {
@@ -26,6 +28,9 @@ pub(crate) async fn keep_raising_watermark(shared: &Arc<Shared>) {
             Err(_) => {}
         }
         failing = raised.is_err();
+        if failing {
+            tokio::time::sleep(WATERMARK_PAUSE).await;
+        }
     }
 }
 

@@ -57,7 +57,7 @@ impl Node {
     /// What it should leave on its disk. None before it has joined the cluster.
     pub fn seen(&self) -> Option<Seen> {
         self.config.member(self.name)?;
-        let ((edition, epoch_id), holdings) = (self.witnessed(), self.holdings.clone());
+        let ((edition, epoch_id), holdings) = (self.edition_to_keep(), self.holdings.clone());
         let mut starts = self.evidence.seen.starts.clone();
         if starts.last() != Some(&self.epoch_id) {
             starts.push(self.epoch_id);
@@ -88,7 +88,7 @@ impl Node {
     ///
     /// Nothing has happened under a recovered value that has had no election. It may have been made
     /// by mistake, beside a coordinator that is sound.
-    fn witnessed(&self) -> (Edition, Option<EpochId>) {
+    fn edition_to_keep(&self) -> (Edition, Option<EpochId>) {
         let is_unused = self.config.recovery.is_some() && self.config.epoch_ids.is_empty();
         if is_unused && !self.is_weakened(Mutation::WitnessUnusedRecovery) {
             (self.evidence.seen.edition, self.evidence.seen.epoch_id)
@@ -277,7 +277,7 @@ impl Node {
             self.outbox.push_back(Output::RaiseWatermark(watermark));
         }
 
-        let is_due = self.witnessed().0 != self.evidence.seen.edition
+        let is_due = self.edition_to_keep().0 != self.evidence.seen.edition
             || self.now >= self.evidence.remember_at;
         if is_due && let Some(seen) = self.seen().filter(|seen| *seen != self.evidence.seen) {
             self.evidence.seen = seen.clone();

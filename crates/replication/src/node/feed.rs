@@ -179,7 +179,8 @@ impl Node {
             self.stop_feed(index);
             self.stop_copy_feed(index);
             let peer = &mut self.peers[index];
-            (peer.counts, peer.will_count, peer.pace, peer.trail) = Default::default();
+            (peer.counts, peer.will_count, peer.witnesses) = Default::default();
+            (peer.pace, peer.trail) = Default::default();
         }
     }
 

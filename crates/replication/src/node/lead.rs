@@ -12,6 +12,7 @@ use abreast_log::{EpochId, Position};
 use super::handover::Handover;
 use super::log::Work;
 use super::peers::Peer;
+use super::witness::Witnesses;
 use super::{Node, State};
 use crate::message::Message;
 use crate::mutation::Mutation;
@@ -30,6 +31,7 @@ pub(super) struct Leader {
     /// The record with which its sequencer last opened: `first`, unless a handover has failed.
     pub(super) opened: Position,
     pub(super) handover: Option<Handover>,
+    pub(super) witnesses: Witnesses,
 }
 
 impl Node {
@@ -84,6 +86,7 @@ impl Node {
             ready: None,
             opened: after.position.next(),
             handover: None,
+            witnesses: Witnesses::default(),
         }));
         self.open();
     }
@@ -175,15 +178,20 @@ impl Node {
         later.into_iter().chain([now]).min()
     }
 
-    /// Commits what is durable here and on a backup that counts; on a backup, what the primary has.
+    /// Commits what is durable here and on a backup that counts, and has a witness. A backup commits
+    /// what the primary has.
     pub(super) fn advance_commit(&mut self) {
         let elsewhere = match &self.state {
             // A primary that wakes from a pause may find confirmations from before it was fenced.
             // Those writes are safe, but a client should not hear so from a node that was replaced.
-            State::Leader(leader) if leader.lease != Time::ZERO && !self.has_lease() => None,
-            State::Leader(leader) => self
-                .backed(Mutation::CommitInOwnZone, Peer::confirmed)
-                .filter(|confirmed| *confirmed.min(&self.log.durable) >= leader.first.position),
+            State::Leader(leader) => {
+                let has_lapsed = leader.lease != Time::ZERO && !self.has_lease();
+                let paired = self
+                    .backed(Mutation::CommitInOwnZone, Peer::confirmed)
+                    .map(|confirmed| confirmed.min(self.log.durable))
+                    .filter(|paired| *paired >= leader.first.position && !has_lapsed);
+                Some(self.witness(paired.unwrap_or_default()))
+            }
             _ => self.committed_by_source(),
         };
         let through = elsewhere.unwrap_or(Position::ZERO).min(self.log.durable);

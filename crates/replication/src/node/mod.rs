@@ -15,6 +15,7 @@
 //! | `loss` | what an operator is told may be lost, and going on without it |
 //! | `search` | when to look for what damage has cost the log |
 //! | `lead` | taking office, commit, the lease, stepping down |
+//! | `witness` | the third record that a commit waits for |
 //! | `progress`, `reception` | what keeps this node from making progress |
 //! | `lapse` | replacing a leader that does not serve, whatever the cause |
 //! | `handover` | giving the role to a node that would do better |
@@ -45,6 +46,7 @@ mod reception;
 mod search;
 mod sync_set;
 mod trail;
+mod witness;
 
 use std::collections::VecDeque;
 
@@ -266,7 +268,10 @@ impl Node {
             Input::ConfigSwapped => self.on_config_swapped(),
             Input::CoordinatorFailed => self.on_coordinator_failed(),
             Input::SwapVoid => self.on_swap_void(),
-            Input::Watermark(watermark) => self.note_watermark(watermark),
+            Input::Watermark(watermark) => {
+                self.note_watermark(watermark);
+                self.advance_commit();
+            }
             Input::Appended(end) => self.log.append(self.now, end),
             Input::Closed => self.log.closed(),
             Input::Synced(through) => self.on_synced(through),

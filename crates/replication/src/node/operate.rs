@@ -367,6 +367,7 @@ impl Node {
         } else if self.coordinator.failing {
             troubles.push(Trouble::NoCoordinator);
         }
+        troubles.extend(live.iter().any(|(_, it)| it.unwitnessed).then_some(Trouble::NoWitness));
         troubles.extend(self.is_watermark_refused().then_some(Trouble::NoWatermark));
         if !matches!(troubles.first(), Some(Trouble::Waiting { .. })) {
             let away = self.peers.iter().filter(|peer| self.live_report(peer).is_none());

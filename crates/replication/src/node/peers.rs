@@ -41,6 +41,8 @@ pub(super) struct Peer {
     pub(super) counts: bool,
     /// On a primary: it counts once the zones have changed, so neither commit nor lease may leave it behind.
     pub(super) will_count: bool,
+    /// On a primary: it stays in the sync set, so its log is a [third record](super::witness).
+    pub(super) witnesses: bool,
     pub(super) pace: Pace,
     pub(super) trail: Trail,
     pub(super) searched: Searched,
@@ -64,6 +66,7 @@ impl Peer {
             needs: Position::MAX,
             counts: false,
             will_count: false,
+            witnesses: false,
             pace: Pace::default(),
             trail: Trail::default(),
             searched: Searched::NotYet,
@@ -258,6 +261,7 @@ impl Node {
             lapsed: self.has_leader_lapsed(),
             shaky: self.is_shaky(),
             trails: !self.trail.is_close(self.now),
+            unwitnessed: self.lacks_witness() && self.has_lease(),
             durable: self.log.durable_id(),
             committed: self.log.committed,
             watermark: self.evidence.watermark,
@@ -281,6 +285,7 @@ impl Node {
                 reach,
                 reception,
                 trails,
+                unwitnessed,
                 ..
             } = report;
             report
@@ -293,6 +298,7 @@ impl Node {
                     reach,
                     reception,
                     trails,
+                    unwitnessed,
                     ..last
                 }
         };

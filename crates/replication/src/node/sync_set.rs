@@ -151,16 +151,18 @@ impl Node {
                 || (in_set && is_moving && self.is_weakened(Mutation::CountWhileMoving))
                 || (!in_set && self.is_weakened(Mutation::CountOutsiders))
         };
-        let verdicts: Vec<_> = self.peers.iter().map(|it| (counts(it), will_count(it))).collect();
+        let witnesses = |peer: &Peer| self.is_surely_in(peer) && self.is_healthy(peer);
+        let verdicts: Vec<_> =
+            self.peers.iter().map(|it| (counts(it), will_count(it), witnesses(it))).collect();
         for (peer, verdict) in self.peers.iter_mut().zip(verdicts) {
-            (peer.counts, peer.will_count) = verdict;
+            (peer.counts, peer.will_count, peer.witnesses) = verdict;
         }
     }
 
     pub(super) fn advance_sync_set(&mut self) {
         let Some(leader) = self.leader() else { return };
         let wanted = self.wanted_placement();
-        let needed = self.log.committed.max(leader.first.position);
+        let needed = leader.witnesses.paired.max(leader.first.position);
         let backs_everything = |peer: &Peer| {
             self.is_surely_in(peer)
                 && self.is_healthy(peer)
@@ -177,7 +179,7 @@ impl Node {
         let is_in = |peer: &Peer| self.config.sync_set.contains(&peer.name);
         let belongs = |peer: &Peer| {
             if is_in(peer) {
-                self.is_healthy(peer) || !is_backed
+                self.is_healthy(peer) || !is_backed || !self.can_spare_witnesses()
             } else {
                 self.is_welcome(peer)
                     && peer.has_caught_up()

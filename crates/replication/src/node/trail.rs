@@ -23,7 +23,7 @@ pub(super) struct Trail {
 }
 
 impl Trail {
-    fn note(&mut self, now: Time, held: Position, committed: Position) {
+    pub(super) fn note(&mut self, now: Time, held: Position, committed: Position) {
         if held >= committed {
             (self.goal, self.level) = (None, Some(now));
         } else {
@@ -34,7 +34,12 @@ impl Trail {
     }
 
     pub(super) fn is_close(&self, now: Time) -> bool {
-        self.level.is_some_and(|level| self.goal.is_none() || now < level + CLOSE)
+        self.level.is_some() && !self.is_longer_than(CLOSE, now)
+    }
+
+    /// Whether the log is behind, and is not known to have been level within `span`.
+    pub(super) fn is_longer_than(&self, span: Duration, now: Time) -> bool {
+        self.goal.is_some() && self.level.is_none_or(|level| now >= level + span)
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod copies;
 mod recovery;
+mod witnesses;
 
 use std::ops::Range;
 use std::time::Duration;

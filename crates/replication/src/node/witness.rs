@@ -1,0 +1,108 @@
+//! The third record of each write, which shows if both of its disks go back.
+//!
+//! A record is *paired* once it is durable on the primary and on a backup that counts. No failover
+//! can undo it then, but two old disks could, and would look like a power cut just before it. So it
+//! commits only once a *witness* has it too. That is another backup of the sync set, or else the
+//! coordinator, whose [watermark](super::evidence) is then raised to it at once. Restarted nodes elect
+//! nobody without hearing both.
+//!
+//! Two nodes must be able to go on without the coordinator. So a primary that has had no witness for
+//! the length of a lease commits without one until one has caught up, and says so.
+
+use abreast_log::Position;
+
+use super::Node;
+use super::peers::Peer;
+use super::trail::Trail;
+use crate::mutation::Mutation;
+use crate::{LogId, Output, Time, Timing};
+
+/// A second backup whose trail is longer than this holds writes up, so the coordinator is asked too.
+const SLOW: Time = Timing::TICK.saturating_mul(2);
+
+/// How a leader's witnesses are doing.
+#[derive(Debug, Default)]
+pub(super) struct Witnesses {
+    /// The last paired record. The watermark may name it, so the sync set must keep two copies of it.
+    pub(super) paired: Position,
+    /// How closely a second backup follows that.
+    backups: Trail,
+    /// How closely any witness does.
+    any: Trail,
+    /// The coordinator is asked to witness every record until this time.
+    needs_coordinator_until: Time,
+    /// What it was last asked for, and when.
+    asked: (Position, Time),
+}
+
+impl Node {
+    /// The last record that two backups hold, which both stay in the sync set.
+    fn on_two_backups(&self) -> Position {
+        let confirmed = self.peers.iter().filter(|peer| peer.witnesses).map(Peer::confirmed);
+        let top_two =
+            |(first, second): (Position, Position), it| (first.max(it), second.max(first.min(it)));
+        confirmed.fold(Default::default(), top_two).1
+    }
+
+    /// The last record of this leader's that a witness has.
+    fn witnessed(&self) -> Position {
+        let noted = Some(self.evidence.watermark.max(self.config.floor));
+        let noted = noted.filter(|it| it.epoch == self.config.epoch).unwrap_or_default();
+        self.on_two_backups().max(noted.position)
+    }
+
+    /// Whether this node leads, and has stopped waiting for witnesses.
+    pub(super) fn lacks_witness(&self) -> bool {
+        self.leader().is_some_and(|it| it.witnesses.any.is_longer_than(self.timing.lease, self.now))
+    }
+
+    /// Whether the backups that are leaving the sync set have stopped being the only witnesses of a write.
+    pub(super) fn can_spare_witnesses(&self) -> bool {
+        self.witnessed() >= self.log.committed
+            || self.lacks_witness()
+            || self.is_weakened(Mutation::DropLastWitness)
+            || self.ignores_witnesses()
+    }
+
+    /// The wait for a witness would hide what the last two cost, but for a cluster that has none.
+    fn ignores_witnesses(&self) -> bool {
+        [Mutation::CommitUnwitnessed, Mutation::CommitInOwnZone, Mutation::CountUntilTick]
+            .into_iter()
+            .any(|mutation| self.is_weakened(mutation))
+    }
+
+    /// Seeks a witness for the records that are `paired`, and gives how far they may commit.
+    pub(super) fn witness(&mut self, paired: Position) -> Position {
+        let (now, timing) = (self.now, self.timing);
+        let (on_backups, witnessed) = (self.on_two_backups(), self.witnessed());
+        let has_two_backups = self.peers.iter().filter(|peer| peer.witnesses).count() >= 2;
+        let witnesses = &mut self.leader_mut().witnesses;
+        // A trail begins when its record is paired, however long ago the last call was.
+        for goal in [witnesses.paired, witnesses.paired.max(paired)] {
+            witnesses.backups.note(now, on_backups, goal);
+            witnesses.any.note(now, witnessed, goal);
+            witnesses.paired = goal;
+        }
+        if !has_two_backups || witnesses.backups.is_longer_than(SLOW, now) {
+            witnesses.needs_coordinator_until = now + timing.lease / 2;
+        }
+        if self.ignores_witnesses() {
+            return paired;
+        }
+        self.ask_coordinator_to_witness(witnessed);
+        if self.lacks_witness() { paired } else { paired.min(witnessed) }
+    }
+
+    fn ask_coordinator_to_witness(&mut self, witnessed: Position) {
+        let Witnesses { paired, needs_coordinator_until, asked, .. } = self.leader_mut().witnesses;
+        if paired > witnessed
+            && self.now < needs_coordinator_until
+            && (paired > asked.0 || !self.is_within(self.timing.heartbeat * 2, asked.1))
+            && !self.is_weakened(Mutation::WitnessOnlyOnBackups)
+        {
+            self.leader_mut().witnesses.asked = (paired, self.now);
+            let watermark = LogId { epoch: self.config.epoch, position: paired };
+            self.outbox.push_back(Output::RaiseWatermark(watermark));
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Two disks that go back give their last writes back, or stop the cluster.
+
+use abreast_sim::Defect;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::defects::{inject, needs, says};
+use crate::handovers::longest_gap;
+
+/// The power fails, and both machines come back as they were at their last [`CopyDisk`].
+fn roll_back(world: &mut World, machines: [usize; 2]) -> Outcome {
+    let all = 0..world.config().members.len();
+    each(world, all.clone(), PowerCut);
+    inject(world, machines.map(|machine| LoseDisk(machine, Loss::Old)));
+    world.inject(Heal);
+    each(world, all, Start);
+    world.run_for(ms(5000))
+}
+
+#[test]
+fn a_third_member_gives_back_what_two_disks_have_lost() {
+    for members in 3..=5 {
+        story(members, Some(Mutation::CommitUnwitnessed), |world| {
+            world.inject(RefuseWatermarks);
+            each(world, 2..members, |machine| SlowLink(machine, ms(60), ms(0)));
+            each(world, 0..2, CopyDisk);
+            let writes = world.counts.writes;
+            world.run_for(ms(200))?;
+            assert!(world.counts.writes > writes + 5);
+            // Or their notes might show that those disks are old, and stop the cluster.
+            each(world, 2..members, |machine| LoseDisk(machine, Loss::Seen));
+            roll_back(world, [0, 1])?;
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+#[test]
+fn the_coordinator_stands_in_for_a_third_member_from_the_moment_that_it_fails() {
+    let faults: [fn(usize) -> Fault; 4] =
+        [Kill, Pause, |it| StickDisk(it, ms(4000)), |it| HoldStreams(it, ms(4000))];
+    for (members, fault) in (2..=4).flat_map(|members| faults.map(|fault| (members, fault))) {
+        for span in [ms(0), ms(3000)] {
+            needs((Mutation::CommitUnwitnessed, Promise::Saved), members, |world| {
+                each(world, 2..members, fault);
+                assert!(longest_gap(world, span)? < ms(100));
+                let watermark = world.watermark();
+                world.run_until(|world| world.watermark() > watermark)?;
+                each(world, 0..2, CopyDisk);
+                assert!(longest_gap(world, ms(200))? < ms(100));
+                each(world, 2..members, |machine| LoseDisk(machine, Loss::Seen));
+                roll_back(world, [0, 1])?;
+                // A stuck disk may have got the writes after all.
+                if world.primary().is_none() {
+                    assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
+                    accept_loss(world, 0)?;
+                }
+                world.run_until_whole().map(drop)
+            });
+        }
+    }
+}
+
+#[test]
+fn two_last_writes_that_vanish_without_a_trace_stop_the_cluster() {
+    story(2, Some(Mutation::WitnessOnlyOnBackups), |world| {
+        let watermark = world.watermark();
+        world.run_until(|world| world.watermark() > watermark)?;
+        world.run_for(ms(300))?;
+        each(world, 0..2, |machine| LoseDisk(machine, Loss::Last(8)));
+        each(world, 0..2, |machine| LoseDisk(machine, Loss::Seen));
+        each(world, 0..2, Start);
+        world.run_for(ms(5000))?;
+        require(world.primary().is_none(), "the cluster has gone on")
+    });
+}
+
+#[test]
+fn a_backup_leaves_only_once_its_writes_have_another_witness() {
+    let tell = |world: &mut World| {
+        world.inject(RefuseWatermarks);
+        each(world, 0..2, CopyDisk);
+        world.inject(HoldStreams(3, ms(150)));
+        world.run_for(ms(100))?;
+        world.inject(Kill(2));
+        world.run_until(|world| world.config().sync_set.len() == 3)?;
+        world.inject(LoseDisk(3, Loss::Seen));
+        each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
+        inject(world, [0, 1, 3].map(Start));
+        world.run_for(ms(5000))
+    };
+    story(4, Some(Mutation::DropLastWitness), tell);
+}
+
+#[test]
+fn a_slow_third_member_holds_no_write_up() {
+    let backlog = |weakening| {
+        let mut world = crate::defects::cluster(0, 3, weakening);
+        world.inject(Impair(2, Some(Defect::SlowDisk)));
+        let uncommitted = |_| {
+            world.run_for(ms(10)).unwrap();
+            let report = world.status(0).unwrap().members[0].report.unwrap();
+            report.durable.position.0 - report.committed.0
+        };
+        (0..500).map(uncommitted).sum::<u64>() / 500
+    };
+    // A write comes about every 5 ms.
+    assert!(backlog(None) <= 1);
+    assert!(backlog(Some(Mutation::WitnessOnlyOnBackups)) > 10);
+}
+
+#[test]
+fn with_no_witness_writes_wait_once_and_the_status_says_so_until_one_is_back() {
+    for cure in [CoordinatorDown(false), Resume(2)] {
+        story(3, None, |world| {
+            inject(world, [CoordinatorDown(true), Pause(2)]);
+            assert!((ms(450)..ms(600)).contains(&longest_gap(world, ms(1000))?));
+            assert!(longest_gap(world, ms(500))? < ms(100));
+            assert!((0..2).all(|machine| says(world, machine, &Trouble::NoWitness)));
+            world.inject(cure.clone());
+            world.run_for(ms(1000))?;
+            // A backup whose place in the sync set is in doubt is no witness.
+            let is_in_doubt = says(world, 0, &Trouble::Uncounted(name_of(2)));
+            assert_eq!(says(world, 0, &Trouble::NoWitness), is_in_doubt);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn no_two_disks_that_go_back_among_random_faults_lose_a_write_without_a_word() {
+    let tell = |seed: u64, weakening| {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let zones = ["--", "---", "----", "-----", "112", "1123"][seed as usize % 6];
+        let members = zones.len();
+        let mut world =
+            World::new(seed, Settings { members, zones, weakening, ..Settings::default() });
+        world.run_until_whole()?;
+        let first = rng.random_range(0..members);
+        let victims = [first, (first + rng.random_range(1..members)) % members];
+        let copied_at = rng.random_range(7..10);
+        for step in 0..10 {
+            if step == copied_at {
+                inject(&mut world, victims.map(CopyDisk));
+            }
+            let (machine, span) = (rng.random_range(0..members), ms(rng.random_range(0..3000)));
+            world.inject(match rng.random_range(0..12) {
+                0 => Kill(machine),
+                1 => Pause(machine),
+                2 => Isolate(1 << machine),
+                3 => StickDisk(machine, span),
+                4 => HoldStreams(machine, span),
+                5 => Command(machine, Command::Switchover { to: None }),
+                6 | 7 => Heal,
+                8 | 9 => Resume(machine),
+                _ => Start(machine),
+            });
+            world.run_for(ms(1 << rng.random_range(3..11)))?;
+        }
+        roll_back(&mut world, victims).map(|()| world.primary().is_some())
+    };
+    let outcome = |seed| tell(seed, None).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    let served = (0..1200).filter(|seed| outcome(*seed)).count();
+    println!("{served} of 1200 clusters went on, and the rest stopped");
+    assert!((100..1100).contains(&served));
+    let is_lost = |seed| {
+        tell(seed, Some(Mutation::CommitUnwitnessed)).is_err_and(|it| it.promise == Promise::Saved)
+    };
+    assert!((0..100).any(is_lost));
+}
