@@ -174,8 +174,12 @@ impl World {
     }
 
     pub(crate) fn reach_coordinator(&mut self, waiting: Option<(usize, u32)>, swap: Option<Swap>) {
+        // Among random faults a refusal may get lost, and etcd applies the write that it first refuses.
+        let is_refused = swap.is_some() && self.coordinator.full;
+        let is_unknown = is_refused && self.schedule.is_some() && self.rng.random();
+        let lands = !is_refused || is_unknown && self.rng.random_bool(0.25);
         let answer = match swap {
-            Some(_) if self.coordinator.full => Input::SwapVoid,
+            Some(_) if !lands => Input::SwapVoid,
             Some(Swap { expected, config, is_replacement })
                 if expected == self.config().version
                     && (is_replacement || !self.coordinator.is_restored) =>
@@ -183,7 +187,7 @@ impl World {
                 self.coordinator.is_restored = false;
                 trace!(self, "coordinator: {config:?}");
                 let before = std::mem::replace(&mut self.coordinator.config, config);
-                self.counts.unknown_swaps += u64::from(waiting.is_none());
+                self.counts.unknown_swaps += u64::from(waiting.is_none() || is_unknown);
                 if before.sync_set != self.config().sync_set {
                     self.ambush_leader();
                 }
@@ -192,6 +196,7 @@ impl World {
             _ if self.coordinator.is_restored => Input::ConfigRestored(self.config().clone()),
             _ => Input::ConfigRead(self.config().clone()),
         };
+        let answer = if is_unknown { Input::CoordinatorFailed } else { answer };
         if let Some((machine, run)) = waiting {
             if self.status(machine).is_some_and(|status| status.config.is_none()) {
                 let watermark = Step::Input(Input::Watermark(self.coordinator.watermark));

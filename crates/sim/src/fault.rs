@@ -52,7 +52,9 @@ pub enum Fault {
     FailSync(usize),
     /// Log and checkpoints do not reach the machine for this long, though control messages do.
     HoldStreams(usize, Duration),
-    /// The same for checkpoints alone, as when it has no room for one.
+    /// The same, since it has no room and leaves the log to the others. It tells the primary so.
+    LeaveLog(usize, Duration),
+    /// As `HoldStreams`, for checkpoints alone, as when it has no room for one.
     HoldCopies(usize, Duration),
     /// It has no room for more log, and would have with a copy of the primary's store.
     OfferCopy(usize),
@@ -230,6 +232,7 @@ impl World {
             Fault::HoldStreams(machine, span) => {
                 self.machines[machine].streams_held_until = self.now + span;
             }
+            Fault::LeaveLog(machine, span) => self.leave_log(machine, span),
             Fault::HoldCopies(machine, span) => {
                 self.machines[machine].copies_held_until = self.now + span;
             }
@@ -284,6 +287,11 @@ impl World {
             disk.seen = Seen { stopped: true, ..seen };
         }
         self.inject(Fault::Kill(machine));
+    }
+
+    fn leave_log(&mut self, index: usize, span: Duration) {
+        let (machine, until) = (&mut self.machines[index], self.now + span);
+        (machine.streams_held_until, machine.leaves_log_until) = (until, until);
     }
 
     fn rot(&mut self, machine: usize) {

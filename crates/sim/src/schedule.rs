@@ -294,6 +294,9 @@ impl World {
             Kind::Pause => self.for_a_while(Fault::Pause(machine), span, Fault::Resume(machine)),
             Kind::StickDisk => self.inject(Fault::StickDisk(machine, span * 2)),
             Kind::FailSync => self.inject(Fault::FailSync(machine)),
+            Kind::HoldStreams if span.as_micros().is_multiple_of(2) => {
+                self.inject(Fault::LeaveLog(machine, span));
+            }
             Kind::HoldStreams => self.inject(Fault::HoldStreams(machine, span)),
             Kind::BreakConnections => self.inject(Fault::BreakConnections(machine)),
             Kind::Partition => self.partition(machine, span),

@@ -36,12 +36,13 @@ impl World {
             return;
         }
         let of_backup = |other: usize| {
-            let has_room = !self.has(other, Defect::NearlyFull);
+            let leaves_log = self.now < self.machines[other].leaves_log_until;
+            let has_room = !self.has(other, Defect::NearlyFull) && !leaves_log;
             let has_more_room = has_room && self.has(machine, Defect::NearlyFull);
             let (times, is_congested) = (self.disk_times(other), false);
             (
                 self.machines[other].name,
-                BackupReadings { times, is_congested, has_room, leaves_log: false, has_more_room },
+                BackupReadings { times, is_congested, has_room, leaves_log, has_more_room },
             )
         };
         let readings = Readings {

@@ -51,6 +51,7 @@ pub(crate) struct Machine {
     pub(crate) seals_held_until: Duration,
     pub(crate) searches_fail_until: Duration,
     pub(crate) streams_held_until: Duration,
+    pub(crate) leaves_log_until: Duration,
     pub(crate) copies_held_until: Duration,
     pub(crate) defect: Option<Defect>,
     /// What its link adds on the way in, and on the way out.
@@ -207,6 +208,7 @@ impl World {
             seals_held_until: Duration::ZERO,
             searches_fail_until: Duration::ZERO,
             streams_held_until: Duration::ZERO,
+            leaves_log_until: Duration::ZERO,
             copies_held_until: Duration::ZERO,
             defect: None,
             delays: Default::default(),

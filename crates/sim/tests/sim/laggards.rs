@@ -53,6 +53,19 @@ fn a_backup_is_not_removed_while_the_one_that_would_be_left_is_far_behind() {
 }
 
 #[test]
+fn nor_is_it_while_that_one_is_level_but_has_no_room_for_more() {
+    crate::zones::story("---", |world| {
+        world.idle = true;
+        world.run_for(ms(100))?;
+        world.inject(LeaveLog(1, ms(1000)));
+        world.run_for(ms(100))?;
+        expect(command(world, 0, remove(2)) == Err(CommandError::NoBackup), "it was not refused")?;
+        world.run_for(ms(1000))?;
+        expect(command(world, 0, remove(2)).is_ok(), "it was refused")
+    });
+}
+
+#[test]
 fn a_zone_whose_member_is_far_behind_does_not_end_the_warning() {
     crate::zones::story("12", |world| {
         add_laggard(world, 3)?;
