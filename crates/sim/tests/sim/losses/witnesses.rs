@@ -39,7 +39,7 @@ fn a_third_member_gives_back_what_two_disks_have_lost() {
 #[test]
 fn the_coordinator_stands_in_for_a_third_member_from_the_moment_that_it_fails() {
     let faults: [fn(usize) -> Fault; 4] =
-        [Kill, Pause, |it| StickDisk(it, ms(4000)), |it| HoldStreams(it, ms(4000))];
+        [Kill, Pause, |it| Isolate(1 << it), |it| HoldStreams(it, ms(4000))];
     for (members, fault) in (2..=4).flat_map(|members| faults.map(|fault| (members, fault))) {
         for span in [ms(0), ms(3000)] {
             needs((Mutation::CommitUnwitnessed, Promise::Saved), members, |world| {
@@ -51,11 +51,8 @@ fn the_coordinator_stands_in_for_a_third_member_from_the_moment_that_it_fails() 
                 assert!(longest_gap(world, ms(200))? < ms(100));
                 each(world, 2..members, |machine| LoseDisk(machine, Loss::Seen));
                 roll_back(world, [0, 1])?;
-                // A stuck disk may have got the writes after all.
-                if world.primary().is_none() {
-                    assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
-                    accept_loss(world, 0)?;
-                }
+                assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
+                accept_loss(world, 0)?;
                 world.run_until_whole().map(drop)
             });
         }
