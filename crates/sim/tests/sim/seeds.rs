@@ -50,17 +50,17 @@ fn breaks(weakening: Mutation, promise: Promise, from: u64) {
 
 #[test]
 fn trusting_a_restarted_node_loses_a_write() {
-    breaks(Mutation::TrustRestarted, Promise::Saved, 131);
+    breaks(Mutation::TrustRestarted, Promise::Saved, 168);
 }
 
 #[test]
 fn electing_the_longest_log_loses_a_write() {
-    breaks(Mutation::ElectLongest, Promise::Saved, 51412);
+    breaks(Mutation::ElectLongest, Promise::Saved, 52079);
 }
 
 #[test]
 fn electing_with_two_missing_loses_a_write() {
-    breaks(Mutation::ElectWithTwoMissing, Promise::Saved, 159);
+    breaks(Mutation::ElectWithTwoMissing, Promise::Saved, 453);
 }
 
 #[test]
@@ -70,55 +70,55 @@ fn taking_the_promise_from_disk_loses_a_write() {
 
 #[test]
 fn trusting_at_the_committed_position_loses_a_write() {
-    breaks(Mutation::TrustAtCommitted, Promise::Saved, 14231);
+    breaks(Mutation::TrustAtCommitted, Promise::Saved, 17212);
 }
 
 #[test]
 fn counting_an_outsider_loses_a_write() {
-    breaks(Mutation::CountOutsiders, Promise::Saved, 5275);
+    breaks(Mutation::CountOutsiders, Promise::Saved, 5486);
 }
 
 #[test]
 fn shrinking_the_sync_set_early_loses_a_write() {
-    breaks(Mutation::ShrinkEarly, Promise::Saved, 4104);
+    breaks(Mutation::ShrinkEarly, Promise::Saved, 5991);
 }
 
 #[test]
 fn counting_a_leaving_backup_loses_a_write() {
-    breaks(Mutation::CountLeaving, Promise::Saved, 7532);
+    breaks(Mutation::CountLeaving, Promise::Saved, 18007);
 }
 
 #[test]
 fn leading_without_the_best_log_loses_a_write() {
-    breaks(Mutation::LeadWithoutBestLog, Promise::Saved, 58);
+    breaks(Mutation::LeadWithoutBestLog, Promise::Saved, 64);
 }
 
 #[test]
 fn counting_a_stuck_node_with_the_best_log_loses_a_write() {
-    breaks(Mutation::CountAnyStuckLog, Promise::Saved, 2486);
+    breaks(Mutation::CountAnyStuckLog, Promise::Saved, 7055);
 }
 
 #[test]
 fn not_waiting_out_the_lease_makes_two_writers() {
-    breaks(Mutation::IgnoreLease, Promise::OneWriter, 1104);
+    breaks(Mutation::IgnoreLease, Promise::OneWriter, 1444);
 }
 
 #[test]
 fn ignoring_a_pause_that_the_clock_missed_serves_a_stale_read() {
-    breaks(Mutation::IgnorePause, Promise::Fresh, 759);
+    breaks(Mutation::IgnorePause, Promise::Fresh, 836);
 }
 
 #[test]
 fn vouching_without_a_lease_serves_a_stale_read() {
-    breaks(Mutation::VouchWithoutLease, Promise::Fresh, 87);
+    breaks(Mutation::VouchWithoutLease, Promise::Fresh, 98);
 }
 
 #[test]
 fn a_lease_from_the_primarys_own_zone_makes_two_writers() {
-    breaks(Mutation::LeaseFromOwnZone, Promise::OneWriter, ZONED_SEEDS + 392);
+    breaks(Mutation::LeaseFromOwnZone, Promise::OneWriter, ZONED_SEEDS + 814);
 }
 
 #[test]
 fn shrinking_the_sync_set_to_one_zone_loses_a_write() {
-    breaks(Mutation::ShrinkToOwnZone, Promise::Saved, ZONED_SEEDS + 4607);
+    breaks(Mutation::ShrinkToOwnZone, Promise::Saved, ZONED_SEEDS + 4846);
 }
