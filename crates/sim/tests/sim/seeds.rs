@@ -65,7 +65,7 @@ fn electing_with_two_missing_loses_a_write() {
 
 #[test]
 fn taking_the_promise_from_disk_loses_a_write() {
-    breaks(Mutation::PromiseFromDisk, Promise::Saved, 60118);
+    breaks(Mutation::PromiseFromDisk, Promise::Saved, 92330);
 }
 
 #[test]

@@ -39,7 +39,7 @@ fn a_third_member_gives_back_what_two_disks_have_lost() {
 #[test]
 fn the_coordinator_stands_in_for_a_third_member_from_the_moment_that_it_fails() {
     let faults: [fn(usize) -> Fault; 4] =
-        [Kill, Pause, |it| Isolate(1 << it), |it| HoldStreams(it, ms(4000))];
+        [Kill, Pause, |it| Isolate(1 << it), |it| HoldStreams(it, ms(6000))];
     for (members, fault) in (2..=4).flat_map(|members| faults.map(|fault| (members, fault))) {
         for span in [ms(0), ms(3000)] {
             needs((Mutation::CommitUnwitnessed, Promise::Saved), members, |world| {
