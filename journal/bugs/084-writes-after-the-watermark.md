@@ -17,3 +17,9 @@ None is possible. Having every node save what it has heard of the others' disks 
 ## Narrowed
 Folders that are put back from file copies are now noticed: [the decision](../decisions/copied-folders.md), which also proves that the rest cannot be.
 The script's `files` case passes, and failed on `c0f0f06`. Without `files` it stages a block-level rollback, and still shows the bug.
+
+## A third record
+Each write now waits for [a witness](../decisions/witness.md): a second backup, or else the coordinator. Two old disks then give the write back, or stop the cluster.
+`old_disks_have_a_witness.py` lost the write in all four scenes without that. The decision has the costs, and what was rejected.
+
+What stays open is the first script's own scene: only two nodes answer, and the coordinator does not. Such a cluster is promised to take writes, and has nowhere to put a third record. `status` says so meanwhile.

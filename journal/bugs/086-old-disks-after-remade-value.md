@@ -16,3 +16,8 @@ None is possible. The third node now notices if it had heard of later states of 
 
 ## Narrowed
 As [B84](084-writes-after-the-watermark.md#narrowed): file copies are noticed, and the script's `files` case passes. A block-level rollback still shows the bug.
+
+## A third record
+A third member that keeps up now has each write before it is acknowledged ([the decision](../decisions/witness.md)), and the first election after `recover` hears it.
+What stays open is the script's own scene, in which that member was down. The coordinator was then the witness, so all three records are gone.
+To stop for that would stop every recovery of a cluster that was down to two nodes.

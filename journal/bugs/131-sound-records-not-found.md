@@ -147,3 +147,6 @@ A node whose last group is damaged may now report a loss, where it used to be si
 
 The search that the sections above describe is gone. Each batch now has [checks that locate the damage](../decisions/log-checks.md), and `noise` and `turns` pass.
 What stays open is damage that alternates between the copies every few bytes. That entry shows why no checks of an affordable size can join it. `join_is_missed.py shredded` is expected to fail.
+
+The last second is no longer silent. Each write has [a witness](../decisions/witness.md): a third log, from which it comes back, or the watermark, which stops the cluster.
+`two_last_writes_that_vanish_without_a_trace_stop_the_cluster` loses a write on every seed without that. A write that had no witness, since only two nodes and no coordinator answered, can still go silently.
