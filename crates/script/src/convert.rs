@@ -6,11 +6,9 @@ use crate::vm::{Index, Lua, Result, Value};
 
 /// Tables that nest deeper than this, as one does that holds itself, end in an error.
 const MAX_DEPTH: usize = 1000;
-const MAX_ERROR_BYTES: usize = 64 << 10;
 
 /// The part of a script's text that goes into an error or a status, which C would end at a zero byte.
 pub(crate) fn error_text(text: &[u8]) -> &[u8] {
-    let text = &text[..text.len().min(MAX_ERROR_BYTES)];
     &text[..memchr::memchr(0, text).unwrap_or(text.len())]
 }
 
@@ -132,7 +130,12 @@ fn write_tagged(
             ("err", Value::String(text)) => reply.error(trim_line_breaks(error_text(text))),
             ("ok", Value::String(text)) => reply.simple(error_text(text)),
             ("double", Value::Number(number)) => reply.double(number),
-            ("big_number", Value::String(digits)) => write_big_number(error_text(digits), reply),
+            ("big_number", Value::String(digits)) => {
+                // Each byte may become three, and there are three copies.
+                if abreast_budget::admit(9 * digits.len()).is_ok() {
+                    write_big_number(error_text(digits), reply);
+                }
+            }
             ("verbatim_string", Value::Table) => {
                 if !write_verbatim(lua, top + 1, reply)? {
                     lua.truncate(top);

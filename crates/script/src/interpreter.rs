@@ -174,7 +174,9 @@ fn message(lua: &Lua<'_>, error: Error) -> Vec<u8> {
     match error {
         Error::Message(text) | Error::Argument(_, text) => format!("ERR {text}").into(),
         Error::Raised => match lua.value(-1) {
-            Value::String(text) => convert::error_text(text).to_vec(),
+            Value::String(text) if abreast_budget::admit(text.len()).is_ok() => {
+                convert::error_text(text).to_vec()
+            }
             _ => b"ERR unknown error".into(),
         },
         Error::Stopped => Vec::new(),

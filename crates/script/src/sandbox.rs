@@ -34,8 +34,6 @@ pub(crate) enum Slot {
     /// Has every proxy as a key.
     Proxies,
     ErrorHandler,
-    /// Lua's own `coroutine.resume`.
-    Resume,
     /// Makes a comparison for `table.sort`.
     Comparison,
     /// Indexes a table as Lua code does.
@@ -207,6 +205,6 @@ fn handle_error(lua: &mut Lua<'_>) -> Result<usize> {
         Value::Boolean(value) => if value { "true" } else { "false" }.as_bytes(),
         other => other.type_name().as_bytes(),
     };
-    lua.push_string([b"ERR ", text].concat())?;
+    lua.push_joined([b"ERR ", text])?;
     Ok(1)
 }

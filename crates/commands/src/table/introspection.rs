@@ -18,7 +18,7 @@ pub(super) const CHANGES_NODE: Flags = ALONE.union(Flags::ADMIN).union(Flags::LO
 #[rustfmt::skip]
 const COMMANDS: &[Command] = &[
     server("acl", -2, Container, "Describes [users](security.md), who are set in a file. Has CAT, DRYRUN, GENPASS, GETUSER, LIST, USERS and WHOAMI.").with_subcommands(ACL),
-    report("lastsave", 1, LastSave, "Gives the present time, since every write is saved before it is acknowledged."),
+    server("lastsave", 1, Report(LastSave), "Gives the present time, since every write is saved before it is acknowledged."),
     server("latency", -2, Container, "Has DOCTOR, HISTOGRAM, HISTORY, LATEST and RESET, for [this node](monitoring.md#latency).").with_subcommands(LATENCY),
     server("memory", -2, Container, "Has DOCTOR and STATS for this node, and USAGE for [a key](monitoring.md#large-and-hot-keys).").with_subcommands(MEMORY),
     server("module", -2, Container, "Has LIST, which is empty.").with_subcommands(MODULE),
@@ -51,9 +51,9 @@ const LATENCY: &[Command] = &[
 
 #[rustfmt::skip]
 const MEMORY: &[Command] = &[
-    report("memory|doctor", 2, MemoryDoctor, "Describes the node's memory in words."),
+    server("memory|doctor", 2, Report(MemoryDoctor), "Describes the node's memory in words."),
     server("memory|help", 2, Help, "Lists the subcommands."),
-    report("memory|stats", 2, MemoryStats, "Says what the node's memory is used for."),
+    server("memory|stats", 2, Report(MemoryStats), "Says what the node's memory is used for."),
     read("memory|usage", -3, THIRD_WORD, object::usage, "Estimates a key's bytes. Takes SAMPLES count, where 0 is all."),
 ];
 
@@ -75,9 +75,9 @@ const OBJECT: &[Command] = &[
 /// Only an administrator is shown the requests' arguments and clients.
 #[rustfmt::skip]
 const SLOWLOG: &[Command] = &[
-    report("slowlog|get", -2, SlowLogGet, "Lists the newest slow requests: 10, or some number, or all for -1."),
+    server("slowlog|get", -2, Report(SlowLogGet), "Lists the newest slow requests: 10, or some number, or all for -1."),
     server("slowlog|help", 2, Help, "Lists the subcommands."),
-    report("slowlog|len", 2, SlowLogLen, "Counts the slow requests that are kept."),
+    server("slowlog|len", 2, Report(SlowLogLen), "Counts the slow requests that are kept."),
     report("slowlog|reset", 2, SlowLogReset, "Forgets them.").with(CHANGES_NODE),
 ];
 

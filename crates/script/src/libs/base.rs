@@ -2,10 +2,9 @@
 //!
 //! A guard either keeps a shared table read-only, or bounds a loop in C that the hook cannot see.
 
-use crate::convert::error_text;
 use crate::libs::add;
 use crate::sandbox::{Slot, check_writable, push_slot};
-use crate::vm::{Error, GLOBALS, Index, Lua, REGISTRY, Result, Value, bad_argument, fail};
+use crate::vm::{Error, GLOBALS, Index, Lua, Result, Value, bad_argument, fail};
 
 /// What an element takes in a table's array.
 const ELEMENT_BYTES: usize = 16;
@@ -22,9 +21,7 @@ pub(super) fn open(lua: &mut Lua<'_>) -> Result {
 
     lua.get_field(GLOBALS, "coroutine")?;
     let coroutine = lua.top();
-    lua.get_field(coroutine, "resume")?;
-    lua.set_element(REGISTRY, Slot::Resume as usize)?;
-    add(lua, coroutine, &[("resume", resume)])?;
+    add(lua, coroutine, &[("resume", |lua| lua.resume())])?;
 
     lua.get_field(GLOBALS, "table")?;
     lua.guard(-1, "insert", |lua| guard_shift(lua, 3))?;
@@ -32,21 +29,11 @@ pub(super) fn open(lua: &mut Lua<'_>) -> Result {
     lua.guard(-1, "sort", guard_sort)
 }
 
-fn resume(lua: &mut Lua<'_>) -> Result<usize> {
-    if lua.argument(1) != Value::Thread {
-        return bad_argument(1, "coroutine expected");
-    }
-    push_slot(lua, Slot::Resume)?;
-    (1..=lua.argument_count()).try_for_each(|nth| lua.push_copy(nth))?;
-    lua.call_resume(lua.argument_count(), 1)?;
-    Ok((lua.top() - lua.argument_count()) as usize)
-}
-
 fn loadstring(lua: &mut Lua<'_>) -> Result<usize> {
     let source = lua.string_argument(1)?;
     let name = if lua.argument(2).is_nil() { source } else { lua.string_argument(2)? };
     lua.push(Value::Nil)?;
-    match lua.compile(source, error_text(name)) {
+    match lua.compile(source, name) {
         Ok(()) => Ok(1),
         Err(Error::Raised) => Ok(2),
         Err(error) => Err(error),

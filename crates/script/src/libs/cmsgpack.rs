@@ -101,7 +101,7 @@ fn unpack(lua: &mut Lua<'_>, limit: i64, offset: i64) -> Result<usize> {
         return Ok(count as usize);
     }
     lua.push_number(if rest.is_empty() { -1.0 } else { (data.len() - rest.len()) as f64 })?;
-    (1..=count).try_for_each(|nth| lua.push_copy(bottom + nth))?;
+    lua.insert(bottom + 1);
     Ok(1 + count as usize)
 }
 
@@ -128,12 +128,13 @@ fn read(lua: &mut Lua<'_>, rest: &mut &[u8], depth: usize) -> Result {
     lua.push(match marker {
         Null => Value::Nil,
         True | False => Value::Boolean(marker == True),
-        FixPos(_) | U8 | U16 | U32 | U64 => Value::Number(number as f64),
+        FixPos(_) | U8 | U16 | U32 => Value::Number(number as f64),
         FixNeg(number) => Value::Number(number.into()),
         I8 => Value::Number((number as i8).into()),
         I16 => Value::Number((number as i16).into()),
         I32 => Value::Number((number as i32).into()),
-        I64 => Value::Number(number as i64 as f64),
+        // As in Redis, one from 2^63 is negative.
+        U64 | I64 => Value::Number(number as i64 as f64),
         F32 => Value::Number(f32::from_bits(number as u32).into()),
         F64 => Value::Number(f64::from_bits(number)),
         FixStr(_) | Str8 | Str16 | Str32 => Value::String(take(rest, number as usize)?),

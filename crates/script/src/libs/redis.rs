@@ -148,8 +148,9 @@ fn status_reply(lua: &mut Lua<'_>) -> Result<usize> {
 fn error_reply(lua: &mut Lua<'_>) -> Result<usize> {
     reply_with(lua, |lua, text| {
         let text = error_text(text.strip_prefix(b"-").unwrap_or(text));
+        lua.spend(text.len() / 4)?;
         let code: &[u8] = if text.contains(&b' ') { b"" } else { b"ERR " };
-        push_tagged(lua, "err", |lua| lua.push_string([code, trim_line_breaks(text)].concat()))
+        push_tagged(lua, "err", |lua| lua.push_joined([code, trim_line_breaks(text)]))
     })
 }
 

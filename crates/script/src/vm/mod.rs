@@ -11,6 +11,7 @@
 
 #![allow(unsafe_code)]
 
+mod coroutine;
 mod meter;
 mod native;
 mod stack;

@@ -5,7 +5,7 @@ use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use mlua_sys as ffi;
 
 use super::meter::{Meter, raise_stop};
-use super::{Error, Index, Lua, Result, Value, bad_argument, fail};
+use super::{Error, Index, Lua, Result, Value, bad_argument};
 
 /// A function for scripts. It leaves its results on top of the stack, and returns their number.
 pub(crate) type Native = fn(&mut Lua<'_>) -> Result<usize>;
@@ -199,7 +199,7 @@ impl Lua<'_> {
 
     /// Runs Lua's own code, whose allocations may fail. `work` returns Lua's status.
     #[inline]
-    fn run_in_lua(&mut self, work: impl FnOnce() -> c_int) -> Result {
+    pub(super) fn run_in_lua(&mut self, work: impl FnOnce() -> c_int) -> Result {
         self.check()?;
         self.meter.in_rust.set(false);
         let status = work();
@@ -223,33 +223,14 @@ impl Lua<'_> {
         self.run_in_lua(|| unsafe { ffi::lua_pcall(state, arguments, results, handler) })
     }
 
-    /// As [`call`](Self::call), for Lua's `coroutine.resume`, which is to resume the one at `thread`.
-    pub(crate) fn call_resume(&mut self, arguments: Index, thread: Index) -> Result {
-        assert!((1..=self.arguments).contains(&thread) && self.value(thread) == Value::Thread);
-        // SAFETY: an argument stays alive. Its stack is grown here, since Lua would exit if that failed.
-        let thread = unsafe {
-            let thread = ffi::lua_tothread(self.state, thread);
-            if ffi::lua_checkstack(thread, arguments + ffi::LUA_MINSTACK) == 0 {
-                return fail("too many arguments to resume");
-            }
-            thread
-        };
-        // Each switch starts the hook's count again.
-        self.spend(usize::MAX)?;
-        self.meter.switch_to(thread);
-        let resumed = self.call(arguments, None, None);
-        self.meter.switch_to(self.state);
-        self.spend(usize::MAX).and(resumed)
-    }
-
     /// Pushes the function that `source` is the text of, or raises the compiler's message.
     pub(crate) fn compile(&mut self, mut source: &[u8], name: &[u8]) -> Result {
         // Bytecode can break out of any sandbox. After a space, it is only a syntax error.
         if source.first() == Some(&ffi::LUA_SIGNATURE[0]) {
             source = b" \x1b";
         }
-        let name = name.split(|&byte| byte == 0).next().unwrap_or_default();
-        let name = CString::new(&name[..name.len().min(1024)]).expect("it has no zero byte");
+        let name = name[..name.len().min(1024)].split(|&byte| byte == 0).next().unwrap_or_default();
+        let name = CString::new(name).expect("it has no zero byte");
         self.make_room()?;
         let (state, rest) = (self.state, (&raw mut source).cast());
         // SAFETY: there is room, and compiling is protected. The reader runs no Lua code.

@@ -295,6 +295,13 @@ impl<'a> Lua<'a> {
         self.push(Value::String(bytes.as_ref()))
     }
 
+    /// Pushes the string that is `parts` laid end to end.
+    pub(crate) fn push_joined(&mut self, parts: [&[u8]; 2]) -> Result {
+        abreast_budget::admit(2 * (parts[0].len() + parts[1].len()))
+            .map_err(|why| self.stop(why))?;
+        self.push_string(parts.concat())
+    }
+
     /// Pushes an empty table with room for `len` elements, and returns its place.
     #[inline]
     pub(crate) fn push_table(&mut self, len: usize) -> Result<Index> {
@@ -310,6 +317,13 @@ impl<'a> Lua<'a> {
         // SAFETY: there is room. An index above the top gives nil.
         unsafe { ffi::lua_pushvalue(self.state, self.absolute(index)) };
         Ok(())
+    }
+
+    /// Moves the top value down to `index`, which is above the arguments.
+    pub(crate) fn insert(&mut self, index: Index) {
+        assert!((self.arguments + 1..=self.top()).contains(&index));
+        // SAFETY: the place exists, and no argument moves.
+        unsafe { ffi::lua_insert(self.state, index) };
     }
 
     /// Pops all that lies above `top`.
