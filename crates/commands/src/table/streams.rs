@@ -22,7 +22,7 @@ const TRIMS: &str = "Deletes one object for each chunk of 100 entries or 16 KiB.
 #[rustfmt::skip]
 const COMMANDS: &[Command] = &[
     delete("xack", -4, ONE, pending::xack, "Acknowledges entries that a group has delivered."),
-    write("xadd", -5, ONE, entries::xadd, "Adds an entry, and may trim the stream.").at(Back).costs(ADDS),
+    write("xadd", -5, ONE, entries::xadd, "Adds an entry, and may trim the stream.").at(Back).costs(ADDS).with(Flags::STREAMED),
     write("xautoclaim", -6, ONE, claims::xautoclaim, "Gives a consumer the pending entries that have been idle for long enough."),
     write("xclaim", -6, ONE, claims::xclaim, "Gives a consumer pending entries, by ID."),
     delete("xdel", -3, ONE, entries::xdel, "Deletes entries.").costs(DELETES),

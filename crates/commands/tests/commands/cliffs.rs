@@ -368,6 +368,19 @@ fn a_stream_costs_the_same_with_many_entries_groups_consumers_and_deliveries() {
 }
 
 #[test]
+fn a_claim_reads_no_large_entry_that_it_does_not_show() {
+    let mut local = Local::default();
+    local.line("xgroup create s g 0 mkstream");
+    repeat(&mut local, &format!("xadd s # photo {}", "x".repeat(100_000)), 1..=3);
+    local.line("xreadgroup group g c streams s >");
+    local.line("xdel s 2");
+    for step in [("xclaim s g d 0 1 justid", "1-0"), ("xautoclaim s g d 9999999 0", "0-0 2-0")] {
+        check(&mut local, (30, 2500), &[step]);
+        assert!(local.wear.bytes_read <= 10_000, "{step:?} read {}", local.wear.bytes_read);
+    }
+}
+
+#[test]
 fn a_stream_forgets_what_was_deleted_behind_an_entry_that_is_stuck() {
     let mut local = Local::default();
     local.line("xgroup create s g 0 mkstream");

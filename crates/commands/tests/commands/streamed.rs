@@ -52,3 +52,21 @@ fn streamed_commands_reply_and_write_as_listed_ones_do() {
         assert!(a.eq(b) && views[0].totals == views[1].totals, "{name}");
     }
 }
+
+#[test]
+fn xadd_finds_its_options_among_unlisted_words() {
+    let (rng, mut views) = (&mut StdRng::seed_from_u64(8), [(); 2].map(|()| MapView::default()));
+    let parts = ["MAXLEN ~ 5", "MINID 0", "LIMIT 9", "NOMKSTREAM", "*", "*", "a b", "limit", "7"];
+    for _ in 0..3000 {
+        let parts = (0..rng.random_range(3..8)).flat_map(|_| parts.choose(rng).unwrap().split(' '));
+        let words = Vec::from_iter(["XADD", "x"].into_iter().chain(parts).map(str::to_owned));
+        assert_eq!(
+            run(&mut views[0], &words, false),
+            run(&mut views[1], &words, true),
+            "{words:?}"
+        );
+    }
+    let all = ["XRANGE", "x", "-", "+"].map(str::to_owned);
+    let [listed, streamed] = views.map(|mut view| run(&mut view, &all, false));
+    assert!(listed == streamed && listed.len() > 100);
+}

@@ -95,7 +95,7 @@ impl<'a> Claim<'a> {
     }
 
     fn try_entry(&mut self, view: &mut dyn View, id: Id) -> Outcome<Verdict> {
-        if !find_entry(view, &mut self.stream, id, None)? {
+        if !self.stream.contains(view, id)? {
             self.group.acknowledge(view, id)?;
             return Ok(Verdict::Deleted);
         }

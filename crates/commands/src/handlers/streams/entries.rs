@@ -1,5 +1,6 @@
 //! The commands for a stream's entries, which know nothing of groups.
 
+use abreast_budget::Charge;
 use abreast_resp::Reply;
 use abreast_view::Direction::{self, Backward, Forward};
 use abreast_view::{ClockUse, View};
@@ -121,8 +122,28 @@ impl NewId {
     }
 }
 
+/// Lists enough of the words after the key of `XADD` to have its options and its ID.
+#[cold]
+fn list_options<'a>(args: &Args<'a>, charge: &mut Charge) -> Outcome<Vec<&'a [u8]>> {
+    let (mut words, mut since_option) = (Vec::new(), 0);
+    for word in args.words_from(2) {
+        let is_option =
+            matches!(&keyword(word)[..], b"maxlen" | b"minid" | b"limit" | b"nomkstream");
+        since_option = if is_option { 0 } else { since_option + 1 };
+        // An option has two more words at most.
+        if since_option > 3 {
+            break;
+        }
+        charge.reserve(&mut words, 1)?;
+        words.push(word);
+    }
+    Ok(words)
+}
+
 pub(crate) fn xadd(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-    let (mut options, mut may_create, mut rest) = (TrimOptions::default(), true, &args[2..]);
+    let (mut charge, is_listed) = (Charge::default(), args[..].len() == args.len());
+    let first_words = if is_listed { &args[2..] } else { &list_options(args, &mut charge)?[..] };
+    let (mut options, mut may_create, mut rest) = (TrimOptions::default(), true, first_words);
     let new_id = loop {
         if !options.take(&mut rest)? {
             match rest.split_off_first() {
@@ -133,7 +154,8 @@ pub(crate) fn xadd(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outco
         }
     };
     let trim = options.finish(false)?;
-    if rest.is_empty() || !rest.len().is_multiple_of(2) {
+    let fields = args.words_from(2).skip(first_words.len() - rest.len());
+    if fields.len() == 0 || !fields.len().is_multiple_of(2) {
         return Err(arity("xadd"));
     }
     if new_id == NewId::Exact(Id::MIN) {
@@ -145,7 +167,7 @@ pub(crate) fn xadd(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outco
         return Ok(());
     }
     let id = new_id.after(stream.last_id, view)?;
-    stream.append(view, id, rest.iter().copied())?;
+    stream.append(view, id, fields)?;
     if let Some(trim) = trim
         && stream.trim(view, trim)? > 0
     {

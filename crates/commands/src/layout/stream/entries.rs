@@ -132,6 +132,24 @@ impl<'k> Stream<'k> {
         Ok(())
     }
 
+    /// Whether it has this entry. A large one is the first of its chunk, and so is not read.
+    pub(crate) fn contains(&mut self, view: &mut dyn View, id: Id) -> Outcome<bool> {
+        if self.len == 0 {
+            return Ok(false);
+        }
+        match self.chunk_near(view, id, Backward)? {
+            Some(chunk) if chunk.first == id => return Ok(chunk.has(0)),
+            Some(chunk) if id <= chunk.last => {}
+            _ => return Ok(false),
+        }
+        let mut is_found = false;
+        self.scan(view, id..=id, Forward, |_, _| {
+            is_found = true;
+            Break(())
+        })?;
+        Ok(is_found)
+    }
+
     /// Deletes an entry, and says whether it was there.
     pub(crate) fn delete(&mut self, view: &mut dyn View, id: Id) -> Outcome<bool> {
         let Some(chunk) = self.chunk_near(view, id, Backward)? else { return Ok(false) };
