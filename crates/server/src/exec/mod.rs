@@ -57,9 +57,7 @@ pub(crate) trait Job {
     /// Whether it has a command that may write. A script may find that out only as it runs.
     fn writes(&self) -> bool;
     /// It has been [interrupted](Interrupted::MustWrite) at its first write, and [writes](Self::writes) from now on.
-    fn start_writing(&self) {
-        unreachable!("only a script finds that out");
-    }
+    fn start_writing(&self) {}
     /// Whether all of those only delete.
     fn only_deletes(&self) -> bool {
         false

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use abreast_budget::{Account, OverBudget};
+use abreast_budget::{Account, OverBudget, thread_cpu_time};
 use abreast_cluster::{Moment, Service, Unavailable};
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply};
@@ -144,6 +144,10 @@ pub(crate) struct HeldBack {
     /// For how long the next request has been held for any of these but a lock, up to `paused_at`.
     spent: Duration,
     paused_at: Option<Instant>,
+    /// The CPU time of the next request's slow attempts so far.
+    cpu: Duration,
+    /// One has found that it writes. Its job is made anew after each pause, and would have to find that again.
+    must_write: bool,
 }
 
 impl HeldBack {
@@ -184,7 +188,34 @@ impl HeldBack {
     /// The request has been answered.
     #[inline]
     pub(crate) fn end_request(&mut self) {
-        (self.spent, self.lock) = (Duration::ZERO, None);
+        (self.spent, self.lock, self.cpu, self.must_write) = Default::default();
+    }
+
+    /// Whether `job` writes, which it is told if an earlier attempt has found that.
+    #[inline]
+    fn writes(&self, job: &impl Job) -> bool {
+        if self.must_write {
+            job.start_writing();
+        }
+        job.writes()
+    }
+
+    /// Makes a slow `attempt`, and counts its CPU time against any further one that repeats its work.
+    fn count_cpu<E>(
+        &mut self,
+        max_cpu: Option<Duration>,
+        attempt: impl FnOnce(IoMode, Option<Duration>) -> Outcome<E>,
+    ) -> Outcome<E> {
+        let (before, left) = (thread_cpu_time(), max_cpu.map(|it| it.saturating_sub(self.cpu)));
+        let outcome = attempt(IoMode::Blocking, left);
+        self.cpu = match outcome {
+            // It is run again only on other data: after a blocking wait, or after its connection's writes.
+            Outcome::Read(..)
+            | Outcome::Tentative(..)
+            | Outcome::OverBudget(OverBudget::Request | OverBudget::Cpu) => Duration::ZERO,
+            _ => self.cpu + (thread_cpu_time() - before),
+        };
+        outcome
     }
 }
 
@@ -335,24 +366,21 @@ impl Runner<'_> {
         how: RequestFlags,
     ) -> Result<Option<(Done, J::Effect)>, Pause> {
         let (offset, drawn) = (self.output.end(), self.account.drawn());
-        let (writes, own_writes) = (job.writes(), self.output.last_held());
+        let (writes, own_writes) = (self.held_back.writes(job), self.output.last_held());
         let must_drain = must_drain_first(self.account, self.output);
         if let Some(error) = self.refusal(writes, how)? {
             self.output.reply(self.protocol).error(error);
             return Ok(None);
         }
         let mut reply = self.output.reply(self.protocol);
-        if self.account.must_wait() {
-            return Err(Pause::Memory);
-        }
         let awaits_check =
             self.held_back.check == Some(how.arrival) && may_await_check(how.arrival);
         if awaits_check && lacks_check(self.service, how.arrival) {
             return Err(Pause::Check(how.arrival));
         }
-        let mut attempt = |io_mode| {
+        let mut attempt = |io_mode, cpu_left| {
             let Some(service) = self.service else { return Outcome::Refused(errors::LOADING) };
-            let (limit, max_cpu) = limits(io_mode, self.account, load, self.max_cpu);
+            let (limit, max_cpu) = limits(io_mode, self.account, load, cpu_left);
             let run = || {
                 limit_work(max_cpu, io_mode, writes);
                 let admission = (&mut *self.admission, how.arrival);
@@ -360,8 +388,9 @@ impl Runner<'_> {
             };
             or_too_slow(self.account.track(limit, run), io_mode, how)
         };
+        let is_slow = load.large || how.slow;
         let mut outcome =
-            if load.large || how.slow { Outcome::TooSlow } else { attempt(IoMode::NonBlocking) };
+            if is_slow { Outcome::TooSlow } else { attempt(IoMode::NonBlocking, None) };
         self.held_back.back_off(&mut outcome, self.waiting_seats)?;
         if must_drain && matches!(outcome, Outcome::TooSlow) {
             return Err(Pause::Output);
@@ -372,7 +401,7 @@ impl Runner<'_> {
             && first_wait_for.is_none()
             && how.has_thread_for(writes)
         {
-            outcome = attempt(IoMode::Blocking);
+            outcome = self.held_back.count_cpu(self.max_cpu, attempt);
             self.held_back.lock = None;
             backoff::note_patient_attempt(writes);
             await_own_writes(&outcome, own_writes)?;
@@ -413,7 +442,7 @@ impl Runner<'_> {
                 return await_check(check, self.service, how.arrival, &mut reply);
             }
             (Outcome::MustWrite, _) => {
-                job.start_writing();
+                self.held_back.must_write = true;
                 return self.run(job, load, how);
             }
             (Outcome::Waking, _) => return Err(Pause::Overload),
@@ -431,7 +460,7 @@ impl Runner<'_> {
         Ok(Some((done, effect)))
     }
 
-    /// Why the job is not to be tried at all, once it has waited for its minimum.
+    /// Why the job is not to be tried at all, unless it first has to wait for its minimum or for memory.
     #[inline]
     fn refusal(&self, writes: bool, how: RequestFlags) -> Result<Option<&'static str>, Pause> {
         if let Some(minimum) = self.prefixes.minimum
@@ -443,7 +472,10 @@ impl Runner<'_> {
             };
         }
         let ended = || errors::unavailable(Unavailable::Ended, writes);
-        Ok(how.misplaced.then(ended).or(how.late.then_some(errors::LATE)))
+        match how.misplaced.then(ended).or(how.late.then_some(errors::LATE)) {
+            None if self.account.must_wait() => Err(Pause::Memory),
+            refusal => Ok(refusal),
+        }
     }
 
     /// Deals with the reply at `offset`, of a job that began with `drawn` bytes in the account.
