@@ -128,10 +128,11 @@ pub(super) fn transact<J: Job>(
             outdated += u32::from(is_outdated);
             continue;
         }
-        if transaction.check_reservations().is_err() {
+        let has_changed = transaction.note_shared_change(&mut undeclared)?;
+        if has_changed || transaction.check_reservations().is_err() {
             // It takes its turn after the other. A wipe has to wait for all of them.
             needs_everything |= transaction.has_wiped();
-            if transaction.note_reserved(&mut undeclared)? {
+            if has_changed || transaction.note_reserved(&mut undeclared)? {
                 drop(transaction);
                 reservation = None;
             }
@@ -146,12 +147,11 @@ pub(super) fn transact<J: Job>(
         let commit = || commit(job, &mut transaction, effect, limits, is_due);
         match sequencer.hold_time(held_at_ms, commit) {
             Err(Interrupted::Retry) => outdated += 1,
-            outcome => {
-                if let Ok(Outcome::Tentative(..)) = outcome {
-                    reply.fill_blanks(&counts);
-                }
-                return outcome;
+            committed @ Ok(Outcome::Tentative(..)) => {
+                reply.fill_blanks(&counts);
+                return committed;
             }
+            outcome => return outcome,
         }
     }
     Ok(Outcome::Refused(errors::INTERRUPTED))

@@ -153,9 +153,9 @@ impl<'a> History<'a> {
             || self.head.is_trimmed && self.number() < self.head.lowest
     }
 
-    fn load(&mut self, view: &mut (impl View + ?Sized)) -> Result<(), Interrupted> {
+    fn load(&mut self, view: &mut (impl Versioned + ?Sized)) -> Result<(), Interrupted> {
         let (table, client) = (self.ticket.table(), self.ticket.client);
-        view.read(table, &client.head_field(), &mut |mut value| {
+        view.read_shared(table, &client.head_field(), &mut |mut value| {
             self.head = OnceHead::take(&mut value);
             self.newest.set(value);
         })?;
@@ -168,11 +168,11 @@ impl<'a> History<'a> {
 
     fn read_earlier(
         &self,
-        view: &mut (impl View + ?Sized),
+        view: &mut (impl Versioned + ?Sized),
         index: u64,
     ) -> Result<Entries, Interrupted> {
         let mut entries = Entries::default();
-        view.read(
+        view.read_shared(
             self.ticket.table(),
             &self.ticket.client.group_field(index),
             &mut |mut value| {
@@ -186,7 +186,7 @@ impl<'a> History<'a> {
     }
 
     /// Deletes the long replies that the ticket's number moves the window past.
-    fn drop_long_replies(&self, view: &mut (impl View + ?Sized)) -> Result<(), Interrupted> {
+    fn drop_long_replies(&self, view: &mut (impl Versioned + ?Sized)) -> Result<(), Interrupted> {
         let first = self.head.lowest.max((self.head.highest + 1).saturating_sub(WINDOW));
         match self.number().checked_sub(WINDOW) {
             // The usual step needs no read.
@@ -203,7 +203,7 @@ impl<'a> History<'a> {
 
     fn drop_among(
         &self,
-        view: &mut (impl View + ?Sized),
+        view: &mut (impl Versioned + ?Sized),
         numbers: RangeInclusive<u64>,
     ) -> Result<(), Interrupted> {
         for index in numbers.start() / GROUP..=numbers.end() / GROUP {
@@ -224,14 +224,14 @@ impl<'a> History<'a> {
         (self.number() <= self.head.highest).then(|| entries.find(self.number()))?
     }
 
-    pub(super) fn is_used(&mut self, view: &mut impl View) -> Result<bool, Interrupted> {
+    pub(super) fn is_used(&mut self, view: &mut impl Versioned) -> Result<bool, Interrupted> {
         self.load(view).map(|()| self.is_too_old() || self.entry().is_some())
     }
 
     /// Reads the client's objects. If the number has been seen before, it writes the saved reply.
     pub(super) fn look_up(
         &mut self,
-        view: &mut (impl View + ?Sized),
+        view: &mut (impl Versioned + ?Sized),
         reply: &mut Reply<'_>,
     ) -> Result<Seen, Interrupted> {
         self.load(view)?;
@@ -241,9 +241,9 @@ impl<'a> History<'a> {
             Some((protocol, [])) => {
                 let field = self.ticket.client.reply_field(self.number());
                 let mut copy = |long: &[u8]| reply.translated(long, protocol);
-                if !view.read(self.ticket.table(), &field, &mut copy)? {
-                    assert!(self.head.is_trimmed, "{WHOLE}");
-                    return Ok(Seen::TooOld);
+                if !view.read_shared(self.ticket.table(), &field, &mut copy)? {
+                    // Otherwise this is a slow run, and it has been deleted since the head was read.
+                    return self.head.is_trimmed.then_some(Seen::TooOld).ok_or(Interrupted::Retry);
                 }
             }
             Some((protocol, short)) => reply.translated(short, protocol),
@@ -297,14 +297,14 @@ impl<'a> History<'a> {
     }
 
     /// Counts a request that saves nothing as a use of the client, if that is known.
-    pub(super) fn renew(&mut self, view: &mut (impl View + ?Sized)) {
+    pub(super) fn renew(&mut self, view: &mut (impl Versioned + ?Sized)) {
         let is_due = view.count_from_ms() / 1000 >= self.head.used_at_seconds + RENEW_SECONDS;
         if self.head.highest > 0 && is_due {
             self.write_head(view);
         }
     }
 
-    fn write_head(&mut self, view: &mut (impl View + ?Sized)) {
+    fn write_head(&mut self, view: &mut (impl Versioned + ?Sized)) {
         self.head.used_at_seconds = view.count_from_ms() / 1000;
         let field = self.ticket.client.head_field();
         self.newest.write(view, (self.ticket.table(), &field), &self.head.numbers());

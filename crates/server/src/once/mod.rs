@@ -3,7 +3,7 @@
 //! The write's number and reply are [stored](history) as objects in its own record. So they commit
 //! or vanish together with it, and the store replicates, checkpoints and evicts them like any data.
 //!
-//! The client's table is one of the transaction's keys. Of two requests with the same ticket, the
+//! The transaction locks the client's table or, if it is slow, validates what it has read there. Of two requests with the same ticket, the
 //! second therefore sees the first one's record, committed or not. It writes nothing, and its reply is
 //! held until what it has read is committed, as that of any write which changes nothing.
 //!
@@ -115,7 +115,6 @@ impl<E: Default> Job for Once<'_, E> {
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
-        visit(self.ticket.table().bytes());
         self.job.keys(visit);
     }
 

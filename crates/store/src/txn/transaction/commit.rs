@@ -81,6 +81,7 @@ impl Transaction<'_> {
         // A write that was over the memory budget has been dropped, so the others must be too.
         abreast_budget::check().map_err(|_| Refusal::TooLarge)?;
         assert!(self.uncounted.is_empty(), "the counts are saved before the commit");
+        assert!(self.shared_reads.is_empty(), "shared reads are validated before the commit");
         let clock_offset = ClockOffset::Assumed(self.clock_offset_ms);
         let valid_before_ms = self.unswept_before_ms.min(*valid_before_ms);
         let draft = Draft { valid_before_ms, clock_offset, ..Draft::tick(self.now_ms) };

@@ -3,18 +3,64 @@
 use std::ops::Bound::Unbounded;
 
 use abreast_log::Position;
-use abreast_view::{Direction, Interrupted};
+use abreast_view::{Borrower, Direction, Interrupted};
 
 use super::Transaction;
-use crate::Reservation;
 use crate::cache::reader::{IoMode, Reader};
 use crate::expiry::Place;
 use crate::key::{IndexShard, Key};
 use crate::mvcc::pages::Window;
 use crate::mvcc::shard::Shard;
 use crate::txn::lock_set::LockSet;
+use crate::{Reservation, Undeclared};
+
+/// An object, and the keyed hash of the value that it had.
+pub(super) struct SharedRead {
+    key: Box<[u8]>,
+    field: Box<[u8]>,
+    hash: Option<u128>,
+}
 
 impl<'a> Transaction<'a> {
+    /// Reads the newest version, which may be replaced at any moment, and notes what that was.
+    pub(super) fn rehearse_shared_read(
+        &mut self,
+        key: Key<'_>,
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<bool, Interrupted> {
+        let hash = self.hash_of_newest(key, field, take)?;
+        self.shared_reads.push(SharedRead { key: key.bytes.into(), field: field.into(), hash });
+        Ok(hash.is_some())
+    }
+
+    fn hash_of_newest(
+        &mut self,
+        key: Key<'_>,
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<Option<u128>, Interrupted> {
+        let (secret, mut hash) = (&self.reader.store.memory.secret, None);
+        self.reader.get_newest(key, field, &mut |value| {
+            hash = Some(secret.hash_for_digest([value, &[], &[], &[]]));
+            take(value);
+        })?;
+        Ok(hash)
+    }
+
+    /// For a rehearsal that has its locks: whether an object that it has [read of a shared
+    /// key](crate::Versioned::read_shared) has changed. That key is then added to `undeclared`, so that
+    /// its writers cannot spoil run after run, and the rehearsal must be dropped.
+    pub fn note_shared_change(&mut self, undeclared: &mut Undeclared) -> Result<bool, Interrupted> {
+        for SharedRead { key, field, hash } in std::mem::take(&mut self.shared_reads) {
+            if self.hash_of_newest(self.reader.key(&key), &field, &mut |_| {})? != hash {
+                undeclared.add(&key)?;
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Has a rehearsal read the newest versions, since `reservation` has all the keys that it names.
     /// It must be the first step.
     pub fn rely_on(&mut self, reservation: &'a Reservation<'a>) {

@@ -88,6 +88,22 @@ impl Versioned for Transaction<'_> {
         self.writes.wiped
     }
 
+    #[inline]
+    fn read_shared(
+        &mut self,
+        key: HashedKey<'_>,
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<bool, Interrupted> {
+        if self.reader.locks.is_some()
+            || self.writes.wiped
+            || self.writes.get(key.into(), field).is_some()
+        {
+            return self.read(key, field, take);
+        }
+        self.rehearse_shared_read(key.into(), field, take)
+    }
+
     fn be_frugal(&mut self) {
         self.is_frugal = true;
     }
