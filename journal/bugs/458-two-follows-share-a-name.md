@@ -12,8 +12,11 @@ The cluster lists the keys that clients write, but not those of other imports.
 
 ## Fix
 
-**It is open.** No fix was built. Listing imports' keys would fill the list at once, and shards could then not resume. Refusing a second follower that is no shard would break sound uses, and a dead run looks alive for ten minutes. An owner on each key would do it, and changes the stored format.
+[The primary knows whose each key is](../decisions/import-owners.md). Another import's key is not this one's, so the second follower stops before it, and names it. Listing imports' keys had been rejected because the list was bounded. It has no bound now, and lists only exceptions.
+
+**Cost.** See that decision.
 
 ## Test
 
 `tests/bugs/migration/two_follows_share_a_name.py`, which was seen to fail.
+It fails on the build before the fix.

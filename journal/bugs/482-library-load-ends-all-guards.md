@@ -12,8 +12,11 @@ A change of a library ends the watch, so neither keys nor flushes are noted. A r
 
 ## Fix
 
-**It is open.** No fix was built. The change could set a flag in the list, and keep the watch. Every reader of the watch would have to heed it.
+[The primary knows whose each key is](../decisions/import-owners.md). A library is an import's while its digest is the same, so a client's `FUNCTION` commands touch no claim. A follower whose claim has gone for any other reason is refused. A flag in the list was weighed, and not built.
+
+**Cost.** See that decision.
 
 ## Test
 
 `tests/bugs/migration/library_load_ends_all_guards.py`, which the tester saw fail.
+It fails on the build before the fix.

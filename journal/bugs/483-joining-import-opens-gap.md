@@ -12,8 +12,11 @@ A claim that joins makes its import the watch's only writer, until another's blo
 
 ## Fix
 
-**It is open.** No fix was built. A joining claim could leave the watch shared. That import would then always inherit what was listed before it began, and report false faults.
+[The primary knows whose each key is](../decisions/import-owners.md). Each import has a claim of its own, so another's does not change what is checked. Keeping the watch shared was rejected, since a new import would inherit faults.
+
+**Cost.** See that decision.
 
 ## Test
 
 `tests/bugs/migration/joining_import_opens_gap.py`, which the tester saw fail.
+It fails on the build before the fix.

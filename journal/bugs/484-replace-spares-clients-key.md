@@ -12,8 +12,11 @@ The cluster's check knows nothing of `--replace`, and fails one command, not its
 
 ## Fix
 
-**It is open.** No fix was built. `IMPORT RENEW` could pass the option on, and the cluster then delete and unlist the key.
+[The primary knows whose each key is](../decisions/import-owners.md). `IMPORT FOLLOW REPLACE` has the primary delete any key of others that the source names, whenever it was made. Without `--replace` the whole block is refused, so no transaction is torn.
+
+**Cost.** See that decision.
 
 ## Test
 
 `tests/bugs/migration/replace_spares_clients_key.py`, which the tester saw fail.
+It fails on the build before the fix.

@@ -12,8 +12,11 @@ One server was followed while another was imported into database 5 with `--repla
 
 ## Fix
 
-**It is open.** No fix was built. The claim could always join, and give up only the lists of its own databases.
+[The primary knows whose each key is](../decisions/import-owners.md). A claim changes no other import's. A key that `--replace` takes from another import is listed as that one's loss.
+
+**Cost.** See that decision.
 
 ## Test
 
 `tests/bugs/migration/other_import_blocks_resume.py`, which the tester saw fail.
+It fails on the build before the fix.

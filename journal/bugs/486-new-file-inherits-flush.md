@@ -12,8 +12,11 @@ A claim joins the watch of any import whose hold is in force, even a dead one's,
 
 ## Fix
 
-**It is open.** No fix was built. The cluster could count each database's flushes, and an import compare them with those at its claim. Later runs would need those counts too.
+[The primary knows whose each key is](../decisions/import-owners.md). A new claim starts with no losses, and a flush counts only against the imports that had written that database.
+
+**Cost.** See that decision.
 
 ## Test
 
 `tests/bugs/migration/new_file_inherits_flush.py`, which the tester saw fail.
+It fails on the build before the fix.

@@ -12,8 +12,11 @@ The importer asks whether the key has gone, and later deletes it with no conditi
 
 ## Fix
 
-**It is open.** No fix was built. `IMPORT UNLIST` could end its block if the key is live.
+[The primary knows whose each key is](../decisions/import-owners.md). The importer asks nothing and deletes nothing: the primary decides in the transaction of the source's command. The tester's script waited for the importer's question, which is gone. It has a proxy hold the block back instead.
+
+**Cost.** See that decision.
 
 ## Test
 
 `tests/bugs/migration/retaken_own_key_is_deleted.py`, which the tester saw fail.
+It fails on the build before the fix.

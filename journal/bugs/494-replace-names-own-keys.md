@@ -12,8 +12,11 @@ The fix of B457 ignores the list of the cluster's own keys.
 
 ## Fix
 
-**It is open.** No fix was built. It could skip those keys, and other databases.
+[The primary knows whose each key is](../decisions/import-owners.md). The second run scans only the databases that the first wrote, and asks the primary which keys are that run's. If the claim has ended, it still names all that the snapshot lacks in those databases.
+
+**Cost.** See that decision.
 
 ## Test
 
 `tests/bugs/migration/replace_names_own_keys.py`, which the tester saw fail.
+It fails on the build before the fix.

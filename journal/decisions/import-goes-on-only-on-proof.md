@@ -3,6 +3,8 @@
 **Problem.** The review of 0.3.0 found 23 bugs in import and export. Most were guesses: any error was taken for a missing feature, an offset for a place in one history,
 an address for a cluster, and a count of keys or a live hold for "nothing has changed". Each guess was right in the ordinary case, and ended in exit code 0 when it was wrong.
 
+The list of others' writes, and the lists of the cluster's own keys, have since been replaced: see [import-owners.md](import-owners.md).
+
 ## What a run relies on, and what shows it
 
 | it relies on | 0.3.0 took | it takes |

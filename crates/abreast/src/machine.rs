@@ -83,6 +83,20 @@ pub(crate) fn on_stop_signals(mut act: impl FnMut() + Send + 'static) -> std::io
         .map(drop)
 }
 
+/// Leaves those signals to the threads that have been started so far, other than this one. A signal that a
+/// thread takes makes its read from a socket with a timeout fail.
+#[expect(unsafe_code, reason = "the standard library cannot block a signal")]
+pub(crate) fn block_stop_signals() {
+    let mut signals = std::mem::MaybeUninit::uninit();
+    // SAFETY: the first call initializes the set, and none of them keeps the pointer.
+    unsafe {
+        libc::sigemptyset(signals.as_mut_ptr());
+        libc::sigaddset(signals.as_mut_ptr(), libc::SIGINT);
+        libc::sigaddset(signals.as_mut_ptr(), libc::SIGTERM);
+        libc::pthread_sigmask(libc::SIG_BLOCK, signals.as_ptr(), std::ptr::null_mut());
+    }
+}
+
 /// Hooks that rotate logs or renew certificates send these, and by default each ends a process.
 /// A node needs none of them, since it watches its files.
 #[expect(unsafe_code, reason = "the standard library cannot ignore a signal")]

@@ -7,7 +7,8 @@ use crate::blocking::Wait;
 use crate::context::Context;
 use crate::failure::{Failure, Outcome, arity_text};
 use crate::flags::{Flags, Permission};
-use crate::handlers::import::followed::minding_clients;
+use crate::handlers::import::guard::guarding_keys;
+use crate::handlers::import::owners;
 use crate::handlers::streams::read::place_of;
 use crate::key_spec::KeySpec;
 use crate::key_usage::Counting;
@@ -260,7 +261,7 @@ impl Command {
         let catalog = view.catalog()?;
         let space = catalog.space(args.context().database);
         let is_observed =
-            args.context().tracked.is_some() || (catalog.sole_writer.is_some() && may_write);
+            args.context().tracked.is_some() || (catalog.claims.is_some() && may_write);
         let outcome = match (space, args.context().space, catalog.notifications) {
             (Space::ZERO, Space::ZERO, 0) if !is_observed => handler(view, args, reply),
             _ => self.run_in_full(handler, space, view, args, reply),
@@ -308,16 +309,13 @@ impl Command {
         declared?;
         self.track(view, args);
         let expired = key_usage::expired();
-        let is_others = !view.holds_deadlines();
-        let catalog = view.catalog()?;
-        let is_observed =
-            catalog.notifications != 0 || (catalog.sole_writer.is_some() && is_others);
+        let is_noted = owners::is_noted(self, view, args)?;
+        let is_observed = view.catalog()?.notifications != 0 || is_noted;
         let run = |view: &mut dyn View| match is_observed && view.is_writable() {
-            true => run_and_notify((self, handler), view, args, reply),
+            true => run_and_notify((self, handler), is_noted, view, args, reply),
             false => handler(view, args, reply),
         };
-        let outcome =
-            minding_clients(self, view, args, |view| noting_misses(self, view, args, run));
+        let outcome = guarding_keys(self, view, args, |view| noting_misses(self, view, args, run));
         if context.tracked.is_some_and(|it| it.signs_writes) && key_usage::expired() != expired {
             // An expiry is not the client's own write. With a second author, it hears of the whole record.
             abreast_view::sign(view, abreast_view::Author::MAX);

@@ -42,10 +42,12 @@ pub use events::{
 };
 pub use flags::{Flags, Permission};
 pub use glob::{Glob, KeptGlob};
-pub use handlers::import::IMPORT_LANES;
-pub use handlers::import::followed::placed_keys;
+pub use handlers::import::guard::{is_blind, placed_keys};
 pub use handlers::import::holds::ImportHolds;
-pub use handlers::import::writers::note_unlisted_write;
+pub use handlers::import::libraries::{
+    forget_imported_libraries, is_imported_library, note_imported_library,
+};
+pub use handlers::import::{IMPORT_LANES, import_lane};
 pub use layout::{
     Key, deadline, delete_stored, export_key, key_name, likely_expiry, name_in_write,
     stored_expiry, stored_key,

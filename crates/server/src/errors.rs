@@ -50,9 +50,8 @@ pub(crate) fn aborted(why: Abort) -> &'static str {
         Abort::NotSoleWriter => "ERR the cluster has keys of its own, or others have written to it",
         Abort::HoldBroken => "EXPIRED the import was paused for too long, so keys have expired",
         Abort::TimeUnknown => CLOCKS_DISAGREE,
-        Abort::KeyExists => {
-            "ERR somebody else has just written one of the keys: --replace overwrites it"
-        }
+        Abort::KeyExists => "BUSYKEY one of the keys is not the import's",
+        Abort::NoClaim => "ERR others may have changed the copy while the cluster kept no track",
         Abort::LoadTimeout => "ERR Error registering functions: ERR FUNCTION LOAD timeout",
     }
 }

@@ -5,10 +5,11 @@
 //! write one small object however many keys there are.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use abreast_log::{Totals, varint};
 
-use crate::{HashSecret, RESERVED_PREFIX};
+use crate::{Claims, HashSecret, RESERVED_PREFIX};
 
 /// The first byte of a space's prefix. UTF-8 never uses it.
 pub const SPACE_MARKER: u8 = 0xfe;
@@ -37,6 +38,11 @@ impl Database {
     #[inline]
     pub fn number(self) -> u8 {
         self.0
+    }
+
+    /// What stands for it in a set of databases.
+    pub fn bit(self) -> u16 {
+        1 << self.0
     }
 
     /// The space that it has in a new cluster, and after `FLUSHALL`.
@@ -105,8 +111,8 @@ pub struct Catalog {
     // store, which then need not poll. See journal/decisions/keyspace-notifications.md.
     /// The bits of `notify-keyspace-events`.
     pub notifications: u32,
-    /// Set while imports watch for others' writes. It also says which import, if any, has made every write.
-    pub sole_writer: Option<u64>,
+    /// Whose the keys are, while imports need to know.
+    pub claims: Option<Arc<Claims>>,
 }
 
 impl Default for Catalog {
@@ -129,7 +135,7 @@ impl Catalog {
             number += 1;
         }
         let moves = [0; Database::COUNT];
-        Self { spaces, moves, has_prefixed_keys: false, notifications: 0, sole_writer: None }
+        Self { spaces, moves, has_prefixed_keys: false, notifications: 0, claims: None }
     };
 
     /// Where the keys of `database` are.
@@ -190,19 +196,19 @@ impl Catalog {
     /// What it becomes when every key is deleted.
     #[must_use]
     pub fn emptied(&self) -> Self {
-        let mut emptied = Self { has_prefixed_keys: false, ..*self };
+        let mut emptied = Self { has_prefixed_keys: false, ..self.clone() };
         Database::all().for_each(|database| emptied.move_to(database, database.home()));
         emptied
     }
 
-    /// Its stored form: varints for the flag, the notifications, the spaces, the moves and any sole writer.
+    /// Its stored form: varints for the flag, the notifications, the spaces, the moves and any claims.
     pub fn encode(&self) -> Vec<u8> {
         let (mut bytes, settings) =
             (Vec::new(), [self.has_prefixed_keys.into(), self.notifications]);
         let numbers =
             settings.into_iter().chain(self.spaces.map(|space| space.0)).chain(self.moves);
         numbers.for_each(|number| varint::put(&mut bytes, number.into()));
-        self.sole_writer.into_iter().for_each(|import| varint::put(&mut bytes, import));
+        self.claims.iter().for_each(|claims| claims.encode(&mut bytes));
         bytes
     }
 
@@ -214,7 +220,8 @@ impl Catalog {
         let mut next = || varint::take(&mut bytes).expect("a stored catalog is whole") as u32;
         let (has_prefixed_keys, notifications) = (next() != 0, next());
         let spaces = std::array::from_fn(|_| Space(next()));
-        let (moves, sole_writer) = (std::array::from_fn(|_| next()), varint::take(&mut bytes));
-        Self { spaces, moves, has_prefixed_keys, notifications, sole_writer }
+        let moves = std::array::from_fn(|_| next());
+        let claims = Claims::decode(bytes).map(Arc::new);
+        Self { spaces, moves, has_prefixed_keys, notifications, claims }
     }
 }

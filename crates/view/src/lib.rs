@@ -11,6 +11,7 @@ mod annotations;
 mod author;
 mod by_name;
 mod catalog;
+mod claims;
 mod clock;
 mod hash;
 mod map;
@@ -25,6 +26,7 @@ pub use annotations::{Annotation, DATABASE_MAP_EVENT, DatabaseMap, LONG_NAME_EVE
 pub use author::{Author, author_of, sign};
 pub use by_name::ByName;
 pub use catalog::{Catalog, Database, SPACE_MARKER, Space, SpaceTotals};
+pub use claims::{Claim, Claims, ImportBlock, Owner};
 pub use clock::{ClockUse, FORMER_OFFSET, former_offset_ms, note_former_offset};
 pub use hash::{HashSecret, HashedKey};
 pub use map::MapView;
@@ -49,9 +51,12 @@ pub const FUNCTIONS: &[u8] = &[RESERVED_PREFIX, 0x10, 0];
 pub const SCRIPTS: &[u8] = &[RESERVED_PREFIX, 0x10, 1];
 /// The system table of the imports that have asked for expired keys to be kept.
 pub const IMPORT_HOLDS: &[u8] = &[RESERVED_PREFIX, 0x10, 0x10];
+/// The system table of the libraries that imports have loaded.
+pub const IMPORT_LIBRARIES: &[u8] = &[RESERVED_PREFIX, 0x10, 0x11];
 /// Reserved keys, numbered from 4,096, whose members are replicated like any others. They have no
 /// header, so they are neither listed nor counted. `FLUSHALL` writes them again, so they must be small.
-pub const SYSTEM_TABLES: [&[u8]; 4] = [FUNCTIONS, SCRIPTS, IMPORT_HOLDS, ONCE_IN_USE];
+pub const SYSTEM_TABLES: [&[u8]; 5] =
+    [FUNCTIONS, SCRIPTS, IMPORT_HOLDS, IMPORT_LIBRARIES, ONCE_IN_USE];
 
 /// All that the store has to know in order to delete a key when it expires, without reading it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,23 +121,16 @@ pub enum Abort {
     NotSoleWriter,
     /// It is an import's block, and expired keys that it may need have been deleted.
     HoldBroken,
-    /// It is an import's block, and would replace a key.
+    /// It is an import's block, and would use somebody else's key.
     KeyExists,
+    /// It is an import's block, and it is not known which keys are that import's.
+    NoClaim,
 }
 
 impl From<OverBudget> for Interrupted {
     fn from(_: OverBudget) -> Self {
         Self::OverBudget
     }
-}
-
-/// The kinds of an import's commands that have to mind others' writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ImportStage {
-    /// A snapshot's keys, which must not replace any.
-    Adding,
-    /// A source's own commands.
-    Following,
 }
 
 /// Which end of a range a scan starts from.
@@ -202,11 +200,11 @@ pub trait View {
         false
     }
 
-    /// Notes what the rest of an import's block is.
-    fn set_import_stage(&mut self, _stage: ImportStage) {}
+    /// Notes whose block it is running, and what the rest of that may do.
+    fn set_import_block(&mut self, _block: ImportBlock) {}
 
-    /// What has been [noted](Self::set_import_stage), if anything.
-    fn import_stage(&self) -> Option<ImportStage> {
+    /// What has been [noted](Self::set_import_block), if anything.
+    fn import_block(&self) -> Option<ImportBlock> {
         None
     }
 

@@ -2,12 +2,14 @@
 
 import atexit
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
 import threading
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Any, NoReturn
 
 from cluster import Cluster, Conn
@@ -130,3 +132,24 @@ def follow(redis: Redis, *options: Any) -> Import:
     if not importer.follows():
         no_scene(f"the import does not follow: {importer.output}")
     return importer
+
+
+def tap(cluster: Cluster, look: Callable[[bytes], None]) -> int:
+    """Returns the port of a proxy to the primary, which shows `look` all bytes before it passes them on."""
+    listener, primary = socket.create_server(("127.0.0.1", 0)), ("127.0.0.1", CLUSTER_PORT + cluster.primary())
+
+    def pass_on(near: socket.socket, far: socket.socket) -> None:
+        with suppress(OSError):
+            far.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := near.recv(1 << 16):
+                look(data)
+                far.sendall(data)
+
+    def accept() -> None:
+        while True:
+            ends = listener.accept()[0], socket.create_connection(primary)
+            for pair in ends, ends[::-1]:
+                threading.Thread(target=pass_on, args=pair, daemon=True).start()
+
+    threading.Thread(target=accept, daemon=True).start()
+    return int(listener.getsockname()[1])

@@ -19,7 +19,7 @@ cluster("SET", "total", 500)
 if not IS_CONTROL:
     cluster("FUNCTION", "LOAD", "#!lua name=app\nredis.register_function('one', function() return 1 end)")
 redis.pipe([["INCR", "total"], ["SET", "last", 1]])
-wait_for(lambda: cluster("EXISTS", "last"))
+wait_for(lambda: cluster("EXISTS", "last") or importer.has_ended())
 total = cluster("GET", "total")
 cluster("FLUSHDB")
 code = importer.cut_over()

@@ -6,12 +6,11 @@
 use std::fs::File;
 use std::sync::mpsc::{self, SyncSender};
 
-use abreast_commands::{Database, IMPORT_LANES};
+use abreast_commands::{Database, IMPORT_LANES, import_lane};
 use abreast_rdb::{Item, Part, StreamId, StreamPart};
 use abreast_resp::Double;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::cluster::block::{BLOCK_BYTES, BLOCK_COMMANDS, Block, Words};
 use super::cluster::lane::{Destination, PARCEL_BYTES, Stored};
@@ -103,7 +102,7 @@ fn feed_all(file: &File, wanted: &Selection, mut feeds: Vec<Feed<'_>>) -> anyhow
             reader.read_value(|_| anyhow::Ok(()))?;
             continue;
         };
-        let feed = &mut feeds[xxh3_64(key.name) as usize % LANES.len()];
+        let feed = &mut feeds[usize::from(import_lane(key.name)) - LANES.start];
         feed.database = database;
         writer.begin(key.name, key.deadline_ms);
         // A group's consumers are left out with it.

@@ -16,7 +16,7 @@ use super::report::{self, Omissions, key_in};
 use super::source::link::EOF_MARK_BYTES;
 
 pub(super) const KEYS_A_QUESTION: usize = 4096;
-const NAMED_CLASHES: usize = 10;
+pub(super) const NAMED_CLASHES: usize = 10;
 
 /// `--database FROM[:TO]`.
 #[derive(Clone, Copy, Debug)]

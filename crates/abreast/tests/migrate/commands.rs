@@ -54,13 +54,18 @@ fn what_clients_write_meanwhile_is_named_only_where_the_source_meets_it() {
     let cluster = Cluster::start(2);
     let redis = source(&cluster, &[]);
     for (ours, theirs, named, values) in [
-        ("SET new 5", "INCR new;DEL new", "2  a client has created", "[1 5]"),
-        ("SET new 5", "SELECT 3;COPY t new DB 0 REPLACE", "a client has created", "[1 5]"),
+        ("SET new 5", "INCR new;DEL new", "own keys, \"new\" in database 0", "[1 5]"),
+        ("SET new 5", "SELECT 3;COPY t new DB 0 REPLACE", "own keys, \"new\"", "[1 5]"),
         ("SET new 5;DEL new", "INCR new;INCR new", "", "[1 2]"),
         ("DEL t", "INCR t", "a client has changed", "[1 nil]"),
         ("DEL t", "DEL t;INCRBY t 7", "", "[7 nil]"),
         ("FLUSHDB", "INCR new", "database 0", "[nil 1]"),
-        ("SWAPDB 4 5", "MOVE t 5", "database 5", "[nil nil]"),
+        ("SET new 5", "MULTI;INCR t;INCR new;EXEC", "own keys", "[1 5]"),
+        ("FUNCTION FLUSH;FLUSHDB", "INCR new", "database 0", "[nil 1]"),
+        ("SWAPDB 3 5", "INCR t", "database 3", "[2 nil]"),
+        ("SWAPDB 4 5", "MOVE t 5", "", "[nil nil]"),
+        ("SELECT 4;SET t 4;SWAPDB 4 5", "MOVE t 5", "\"t\" in database 5", "[1 nil]"),
+        ("SWAPDB 0 0;EVAL redis.pcall('flushdb','bad') 0", "INCR t", "", "[2 nil]"),
         ("SWAPDB 4 5", "INCR t", "", "[2 nil]"),
     ] {
         write(&mut redis.connect(), ["FLUSHALL", "SET t 1", "SELECT 3", "SET t 3"]);

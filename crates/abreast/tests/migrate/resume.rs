@@ -207,6 +207,8 @@ fn a_snapshot_that_is_taken_again_leaves_nothing_of_the_first_unless_it_says_so(
         ("SET ours 1", "INCR ours", &["--replace"]),
         ("SET ours 1", "SWAPDB 0 9;SWAPDB 0 9", &["--replace"]),
         ("PING", "SWAPDB 0 9;SWAPDB 0 9", &["--replace"]),
+        // This stands for ten minutes.
+        ("SET ours 1", &format!("IMPORT RENEW {} 0;INCR ours", redis.address), &["--replace"]),
     ] {
         write(&mut primary, ["FLUSHALL", before]);
         ["price", "retired"].iter().for_each(|name| load_library(&mut client, name, 1));
@@ -217,7 +219,7 @@ fn a_snapshot_that_is_taken_again_leaves_nothing_of_the_first_unless_it_says_so(
         write(&mut client, ["FUNCTION DELETE retired", &format!("DEL {key}")]);
         let finished = import(redis.url(), &cluster, options);
         assert_eq!(primary.pipeline(&["FCALL ours 0", "FCALL price 0"]), "[7 2]");
-        if between.starts_with("SWAPDB") {
+        if between.starts_with("IMPORT") {
             assert_has(&finished.failure(), &[&format!("\"{key}\""), "\"retired\""]);
         } else {
             finished.success();

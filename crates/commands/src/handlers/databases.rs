@@ -3,6 +3,7 @@
 use abreast_resp::{Reply, parse_integer};
 use abreast_view::{Annotation, Database, Space, View};
 
+use super::import::owners;
 use super::wipe::delete_all_keys;
 use crate::args::keyword;
 use crate::context::{Context, NO_SUCH_DATABASE};
@@ -24,6 +25,7 @@ pub(crate) fn swapdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
         let mut catalog = view.catalog()?.clone();
         catalog.swap(pair.into());
         view.set_catalog(catalog)?;
+        owners::note_swap(view, pair.into())?;
     }
     reply.ok();
     Ok(())
@@ -32,15 +34,22 @@ pub(crate) fn swapdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
 pub(crate) fn flushall(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     check_flush_mode(args)?;
     delete_all_keys(view, args.context())?;
+    owners::note_flush(view, u16::MAX)?;
+    reply.ok();
+    Ok(())
+}
+
+pub(crate) fn flushdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    check_flush_mode(args)?;
+    empty_database(view, args)?;
+    owners::note_flush(view, args.context().database.bit())?;
     reply.ok();
     Ok(())
 }
 
 /// If other databases have keys, this one moves to an empty space. The primary then deletes the keys
 /// of the old one in the background.
-pub(crate) fn flushdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
-    check_flush_mode(args)?;
-    reply.ok();
+fn empty_database(view: &mut dyn View, args: &Args) -> Outcome {
     let (mut catalog, database) = (view.catalog()?.clone(), args.context().database);
     let space = catalog.space(database);
     if let Some(spare) = view.spare_space(database)? {

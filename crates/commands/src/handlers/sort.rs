@@ -59,11 +59,12 @@ impl<'a> Pattern<'a> {
     }
 
     /// Lends `take` the value for `element`, and returns its result, if there is such a value.
+    /// It clears `is_exact` if an import's source may have had another.
     fn look_up<T>(
         self,
         view: &mut dyn View,
         args: &Args,
-        element: &[u8],
+        (element, is_exact): (&[u8], &mut bool),
         mut take: impl FnMut(&[u8]) -> Outcome<T>,
     ) -> Outcome<Option<T>> {
         abreast_budget::step()?;
@@ -78,6 +79,7 @@ impl<'a> Pattern<'a> {
         };
         let (key, mut taken) = (Key::new(&name, args.context()), None);
         view.declare(key.hashed())?;
+        *is_exact &= import::guard::is_as_at_source(view, &key)?;
         args.context().note_use(&key, false);
         match field {
             None => {
@@ -113,6 +115,8 @@ struct Sort<'a> {
     target: Option<usize>,
     /// Whether the result depends on the order of elements with equal texts, which Redis leaves open.
     has_ties: bool,
+    /// False if it is an import's, and has read what others wrote.
+    is_exact: bool,
     charge: Charge,
 }
 
@@ -130,6 +134,7 @@ impl<'a> Sort<'a> {
             gets: Vec::new(),
             target: None,
             has_ties: false,
+            is_exact: true,
             charge: Charge::default(),
         };
         let mut rest = &args[2..];
@@ -224,9 +229,14 @@ impl<'a> Sort<'a> {
         let mut texts = Rows::default();
         for ((_, weight), element) in items.iter_mut().zip(elements.members()) {
             if !self.is_alphabetic {
-                *weight = self.by.look_up(view, args, element, parse_weight)?.unwrap_or(0.0);
+                *weight = self
+                    .by
+                    .look_up(view, args, (element, &mut self.is_exact), parse_weight)?
+                    .unwrap_or(0.0);
             } else if has_texts {
-                match self.by.look_up(view, args, element, |text| texts.push(text, &[]))? {
+                match self.by.look_up(view, args, (element, &mut self.is_exact), |text| {
+                    texts.push(text, &[])
+                })? {
                     // An absent text comes before even an empty one.
                     Some(()) => *weight = 1.0,
                     None => texts.push(&[], &[])?,
@@ -270,13 +280,17 @@ impl<'a> Sort<'a> {
                     reply.bulk(value);
                     Ok(())
                 };
-                get.look_up(view, args, element, show)?.unwrap_or_else(|| reply.null());
+                get.look_up(view, args, (element, &mut self.is_exact), show)?
+                    .unwrap_or_else(|| reply.null());
             }
             return Ok(());
         };
         let mut rows = Rows::default();
         for (element, get) in cells {
-            if get.look_up(view, args, element, |value| rows.push(value, &[]))?.is_none() {
+            if get
+                .look_up(view, args, (element, &mut self.is_exact), |value| rows.push(value, &[]))?
+                .is_none()
+            {
                 rows.push(&[], &[])?;
             }
         }
@@ -285,6 +299,9 @@ impl<'a> Sort<'a> {
         list.splice(view, 0..0, rows.members())?;
         list.save(view)?;
         import::doubt_if(view, self.has_ties)?;
+        if !self.is_exact {
+            return Err(error("ERR it has read what the cluster's clients wrote"));
+        }
         answer(reply, rows.len())
     }
 }

@@ -91,7 +91,7 @@ impl<'a> Key<'a> {
 
     /// Whether its header ends with its name.
     #[inline]
-    pub(super) fn has_alias(&self) -> bool {
+    pub(crate) fn has_alias(&self) -> bool {
         self.renamed.as_ref().is_some_and(|renamed| renamed.has_alias)
     }
 }

@@ -20,11 +20,7 @@ use self::observer::Observer;
 use crate::command::{Command, Handler};
 use crate::events::{MAX_CHANNEL_BYTES, Message, NOTIFIED};
 use crate::failure::{Failure, Outcome};
-use crate::handlers::import::followed::placed_keys;
-use crate::handlers::import::writers::{
-    note_unlisted_write, note_written_databases, note_written_key,
-};
-use crate::key_spec::KeySpec;
+use crate::handlers::import::owners;
 use crate::layout::{Key, is_alias, key_name};
 use crate::request::Args;
 
@@ -96,63 +92,30 @@ impl<'a> Notifier<'a> {
     }
 }
 
-/// Runs the `handler` of `command` on a view that can write, and logs its notifications. It notes its
-/// writes for any import that watches.
+/// Runs the `handler` of `command` on a view that can write, and logs its notifications. If it `is_noted`,
+/// the keys that it changes become its writer's.
 pub(crate) fn run_and_notify(
     (command, handler): (&Command, Handler),
+    is_noted: bool,
     view: &mut dyn View,
     args: &Args,
     reply: &mut Reply,
 ) -> Outcome {
-    let mut observer = Observer::new(view);
+    let mut observer = Observer::new(view, is_noted);
     let outcome = handler(&mut observer, args, reply);
     if !matches!(outcome, Err(Failure::Interrupted(_))) {
-        let Observer { mut fates, events, .. } = observer;
-        note_writes(command, view, args, &mut fates)?;
+        let Observer { fates, changes, events, .. } = observer;
+        if let Some(changes) = changes.filter(|changes| changes.iter().next().is_some()) {
+            let mut names = owners::LongNames::default();
+            command.keys(args, |key| names.add(key));
+            owners::note_changes(view, &names, changes.iter())?;
+        }
         if outcome.is_ok() {
             rules::notify(Notifier::new(view, args.context().database)?, fates, command, args)?;
         }
         events.iter().for_each(|payload| view.log_event(NOTIFIED, &[payload]));
     }
     outcome
-}
-
-fn note_writes(
-    command: &Command,
-    view: &mut dyn View,
-    args: &Args,
-    fates: &mut observer::Fates,
-) -> Result<(), Interrupted> {
-    let is_watched = !view.holds_deadlines() && view.catalog()?.sole_writer.is_some();
-    if !is_watched || matches!(command.keys, KeySpec::None) {
-        return Ok(());
-    }
-    if command.needs_whole_keyspace() && command.may_write() {
-        let numbered = |word: &&[u8]| Database::new(abreast_resp::parse_integer(word)?);
-        return match &args[1..] {
-            swapped @ [_, _] => note_written_databases(view, swapped.iter().filter_map(numbered)),
-            _ => note_written_databases(view, std::iter::once(args.context().database)),
-        };
-    }
-    let (mut unnamed, mut noted) = (fates.changed(), Ok(()));
-    command.keys(args, |key| {
-        if unnamed.remove(&key.hashed().hash()) {
-            let is_new = fates.of(key.hashed()).is_some_and(|fate| fate.created && !fate.expired);
-            let database = args.context().database;
-            noted = noted.and_then(|()| note_written_key(view, database, key.name(), is_new));
-        }
-    });
-    noted?;
-    let here = args.context().database.number();
-    if unnamed.len() == 1
-        && let Some((place, name)) =
-            placed_keys(command, here, args).into_iter().find(|key| key.0 != here)
-        && let Some(database) = Database::new(place.into())
-    {
-        let may_replace = args[3..].iter().any(|word| word.eq_ignore_ascii_case(b"replace"));
-        return note_written_key(view, database, name, !may_replace);
-    }
-    if unnamed.is_empty() { Ok(()) } else { note_unlisted_write(view) }
 }
 
 /// Logs an event that only the handler knows of. Unless it is [`EXPIRED`], it follows those of the command's rule.

@@ -1,15 +1,17 @@
 //! A view that passes everything on to another, and notes what becomes of each key.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use abreast_budget::Charge;
 use abreast_view::{
     Annotation, Borrower, Catalog, ClockUse, Database, Direction, Expiry, FieldRange, HEADER,
-    HashSecret, HashedKey, ImportStage, Interrupted, Space, SpaceTotals, Totals, View, Visitor,
+    HashSecret, HashedKey, ImportBlock, Interrupted, Space, SpaceTotals, Totals, View, Visitor,
+    is_reserved,
 };
 
 use super::EXPIRED;
 use crate::events::NOTIFIED;
+use crate::handlers::import::owners::Change;
 
 /// What a key takes in the table, which may be half empty.
 const ENTRY_BYTES: usize = 48;
@@ -17,7 +19,6 @@ const ENTRY_BYTES: usize = 48;
 /// What one command has done to one key, since it found the key expired if it did.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Fate {
-    pub(super) expired: bool,
     pub(super) found: bool,
     pub(super) written: bool,
     pub(super) created: bool,
@@ -36,12 +37,6 @@ impl Fates {
         self.by_hash.get_mut(&key.hash())
     }
 
-    /// The hashes of the keys that were written, or deleted as expired.
-    pub(super) fn changed(&self) -> HashSet<u64> {
-        let changed = self.by_hash.iter().filter(|(_, fate)| fate.written || fate.expired);
-        changed.map(|(hash, _)| *hash).collect()
-    }
-
     fn note(&mut self, key: HashedKey<'_>) -> &mut Fate {
         self.by_hash.entry(key.hash()).or_insert_with(|| {
             // If this is refused, the command's next read is interrupted.
@@ -51,16 +46,49 @@ impl Fates {
     }
 }
 
+/// The stored keys that a command has written or deleted, by their hashes.
+#[derive(Default)]
+pub(super) struct Changes {
+    by_hash: HashMap<u64, (Vec<u8>, Change)>,
+    charge: Charge,
+}
+
+impl Changes {
+    pub(super) fn iter(&self) -> impl Iterator<Item = (HashedKey<'_>, Change)> {
+        self.by_hash
+            .iter()
+            .map(|(hash, (key, change))| (HashedKey::with_known_hash(key, *hash), *change))
+    }
+}
+
 pub(super) struct Observer<'a> {
     view: &'a mut dyn View,
     pub(super) fates: Fates,
+    /// None unless they are wanted.
+    pub(super) changes: Option<Changes>,
     /// The payloads of the handler's own notifications, which are held back.
     pub(super) events: Vec<Vec<u8>>,
 }
 
 impl<'a> Observer<'a> {
-    pub(super) fn new(view: &'a mut dyn View) -> Self {
-        Self { view, fates: Fates::default(), events: Vec::new() }
+    pub(super) fn new(view: &'a mut dyn View, wants_changes: bool) -> Self {
+        let changes = wants_changes.then(Changes::default);
+        Self { view, fates: Fates::default(), changes, events: Vec::new() }
+    }
+
+    fn change(&mut self, key: HashedKey<'_>) -> Option<&mut Change> {
+        let Changes { by_hash, charge } =
+            self.changes.as_mut().filter(|_| !is_reserved(key.bytes()))?;
+        let entry = by_hash.entry(key.hash()).or_insert_with(|| {
+            _ = charge.add(2 * ENTRY_BYTES + key.bytes().len());
+            (key.bytes().to_vec(), Change::default())
+        });
+        Some(&mut entry.1)
+    }
+
+    fn note_write(&mut self, key: HashedKey<'_>) {
+        self.fates.note(key).written = true;
+        self.change(key);
     }
 }
 
@@ -88,8 +116,8 @@ impl View for Observer<'_> {
         fn keys(self: &mut Self, cursor: u64, count: usize, keys: &mut Vec<Vec<u8>>) -> Result<u64, Interrupted>;
         fn hold_deadlines(self: &mut Self);
         fn holds_deadlines(self: &Self) -> bool;
-        fn set_import_stage(self: &mut Self, stage: ImportStage);
-        fn import_stage(self: &Self) -> Option<ImportStage>;
+        fn set_import_block(self: &mut Self, block: ImportBlock);
+        fn import_block(self: &Self) -> Option<ImportBlock>;
         fn spare_space(self: &mut Self, database: Database) -> Result<Option<Space>, Interrupted>;
         fn is_provisional(self: &Self) -> bool;
         fn totals(self: &Self) -> Totals;
@@ -121,17 +149,17 @@ impl View for Observer<'_> {
     }
 
     fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]) {
-        self.fates.note(key).written = true;
+        self.note_write(key);
         self.view.write(key, field, parts);
     }
 
     fn erase(&mut self, key: HashedKey<'_>, field: &[u8]) {
-        self.fates.note(key).written = true;
+        self.note_write(key);
         self.view.erase(key, field);
     }
 
     fn erase_members(&mut self, key: HashedKey<'_>) {
-        self.fates.note(key).written = true;
+        self.note_write(key);
         self.view.erase_members(key);
     }
 
@@ -148,6 +176,9 @@ impl View for Observer<'_> {
         if change.keys != 0 {
             let fate = self.fates.note(key);
             (fate.created, fate.deleted) = (change.keys > 0 && !fate.deleted, change.keys < 0);
+            if let Some(noted) = self.change(key) {
+                noted.keys += change.keys;
+            }
         }
         self.view.count_key(key, change);
     }
@@ -155,7 +186,10 @@ impl View for Observer<'_> {
     fn record_expiry(&mut self, key: HashedKey<'_>, old: Option<Expiry>, new: Option<Expiry>) {
         // This is the last step in deleting a key that has expired.
         if old.is_some_and(|old| old.deadline_ms <= self.view.expiry_time_ms()) {
-            *self.fates.note(key) = Fate { expired: true, ..Fate::default() };
+            *self.fates.note(key) = Fate::default();
+            if let Some(noted) = self.change(key) {
+                noted.has_expired = true;
+            }
         }
         self.view.record_expiry(key, old, new);
     }

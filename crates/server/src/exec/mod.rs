@@ -262,7 +262,7 @@ fn read_from<J: Job>(
         && !job.lock_set(store).is_everything()
     {
         // An import may yet renew the key, so this takes the slow way, which deletes nothing.
-        if began_ms.is_none() && snapshot.catalog()?.sole_writer.is_some() {
+        if began_ms.is_none() && snapshot.catalog()?.claims.is_some() {
             return Err(Interrupted::TooMuchWork);
         }
         drop((snapshot, effect));

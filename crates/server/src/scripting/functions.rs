@@ -1,7 +1,7 @@
 //! `FCALL` and `FUNCTION`.
 
 use abreast_budget::Charge;
-use abreast_commands::{Glob, Permission, ScriptCommand, ScriptKind, keyword, note_unlisted_write};
+use abreast_commands::{Glob, Permission, ScriptCommand, ScriptKind, keyword};
 use abreast_rdb::payload::{Builder, Payload};
 use abreast_rdb::{Error, Output};
 use abreast_resp::Reply;
@@ -11,7 +11,7 @@ use abreast_view::{Interrupted, View};
 
 use super::host::Calls;
 use super::libraries::{self, Library};
-use super::{Outcome, ScriptRequest};
+use super::{Outcome, ScriptRequest, imported};
 
 /// Which of the libraries in the table make way for new ones.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,6 +109,10 @@ impl ScriptRequest<'_> {
             charge.add(library.bytes()).map_err(Interrupted::from)?;
             new.push(library);
         }
+        if imported::is_followed(view) {
+            let libraries = new.into_iter().zip(sources.iter().copied());
+            return imported::add(view, libraries, policy == Policy::Flush);
+        }
         let mut old = Vec::new();
         match policy {
             Policy::Append => {}
@@ -121,7 +125,7 @@ impl ScriptRequest<'_> {
         }
         let quote = if self.id == ScriptCommand::FunctionLoad { "'" } else { "" };
         libraries::replace(view, &old, (&new, sources), quote)?;
-        Ok(note_unlisted_write(view)?)
+        imported::note_loaded(view, &new)
     }
 
     pub(super) fn delete_library(
@@ -130,9 +134,12 @@ impl ScriptRequest<'_> {
         reply: &mut Reply<'_>,
     ) -> Outcome {
         self.require_write()?;
-        let library = libraries::named(view, self.args[2])?.ok_or("ERR Library not found")?;
-        libraries::replace(view, &[library], (&[], &[]), "")?;
-        note_unlisted_write(view)?;
+        if imported::is_followed(view) {
+            imported::delete(view, self.args[2])?;
+        } else {
+            let library = libraries::named(view, self.args[2])?.ok_or("ERR Library not found")?;
+            libraries::replace(view, &[library], (&[], &[]), "")?;
+        }
         reply.ok();
         Ok(())
     }
@@ -149,8 +156,10 @@ impl ScriptRequest<'_> {
             return Err("ERR FUNCTION FLUSH only supports SYNC|ASYNC option".into());
         }
         self.require_write()?;
-        note_unlisted_write(view)?;
-        libraries::flush(view)?;
+        match imported::is_followed(view) {
+            true => imported::add(view, [], true)?,
+            false => libraries::flush(view)?,
+        }
         reply.ok();
         Ok(())
     }

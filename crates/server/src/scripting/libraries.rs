@@ -30,7 +30,7 @@ const WHOLE: &str = "a library's entry is whole";
 /// What the table says of a library, besides its source.
 pub(super) struct Library {
     pub(super) name: Vec<u8>,
-    sha: Sha,
+    pub(super) sha: Sha,
     /// What it counts as towards the table's limit.
     bytes: usize,
     pub(super) functions: Vec<Function>,

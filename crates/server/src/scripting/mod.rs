@@ -6,6 +6,7 @@
 
 mod functions;
 mod host;
+mod imported;
 mod libraries;
 mod loaded;
 mod running;

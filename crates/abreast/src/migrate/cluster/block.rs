@@ -1,7 +1,9 @@
 //! Commands, encoded and gathered into blocks.
 
+use abreast_commands::{Args, Command, Context, placed_keys};
 use abreast_resp::{Limits, Parser, Protocol, Reply};
 
+use super::records::KeyName;
 use crate::migrate::report::{command_in, key_in};
 
 /// A block of this size runs at once on a node's thread, and seldom waits for another's locks.
@@ -104,24 +106,47 @@ impl Block {
         parts
     }
 
-    /// Names each of its commands.
-    pub(super) fn describe(&mut self) -> Vec<String> {
+    /// Shows `visit` each of its commands, and the database that it runs in.
+    fn each_command(&mut self, mut visit: impl FnMut(u8, &[&[u8]])) {
         let (mut parser, mut rest) = (Parser::new(NO_LIMITS), &mut self.commands[..]);
-        let (mut database, mut names) = (self.database.into(), Vec::new());
+        let mut database = self.database;
         while let Ok(Some(len)) = parser.parse(rest) {
-            let words = Vec::from_iter(parser.args().iter().take(3).map(|it| &rest[it.clone()]));
+            let words = Vec::from_iter(parser.args().iter().map(|it| &rest[it.clone()]));
             if let [b"SELECT", number] = words[..] {
-                database = abreast_resp::parse_integer(number).unwrap_or(0) as u64;
+                database = abreast_resp::parse_integer(number).unwrap_or(0) as u8;
             }
-            names.push(match words[..] {
-                [b"IMPORT", b"EXPECT", key] => {
-                    format!("a write that uses {}", key_in(database, key))
-                }
-                _ => command_in(database, &words),
-            });
+            visit(database, &words);
             parser.forget_args();
             rest = &mut rest[len..];
         }
+    }
+
+    /// Names each of its commands.
+    pub(super) fn describe(&mut self) -> Vec<String> {
+        let mut names = Vec::new();
+        self.each_command(|database, words| {
+            names.push(match words {
+                [b"IMPORT", b"EXPECT", key] => {
+                    format!("a write that uses {}", key_in(database.into(), key))
+                }
+                _ => command_in(database.into(), words),
+            })
+        });
         names
     }
+
+    /// The keys that its commands name.
+    pub(super) fn keys(&mut self) -> Vec<KeyName> {
+        let mut keys = Vec::new();
+        self.each_command(|database, words| {
+            keys.extend(named_keys(database, words).iter().map(|key| (key.0, key.1.to_vec())))
+        });
+        keys
+    }
+}
+
+/// The database and the name of each key that a command names, if it runs in `database`.
+pub(crate) fn named_keys<'w>(database: u8, words: &'w [&'w [u8]]) -> Vec<(u8, &'w [u8])> {
+    let keys = |command| placed_keys(command, database, &Args::new(words, &Context::PUBLIC));
+    Command::of(words.iter().copied()).map(keys).unwrap_or_default()
 }

@@ -7,19 +7,22 @@
 use std::collections::VecDeque;
 
 use abreast_commands::IMPORT_LANES;
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use redis::{Connection, Value};
 
 use super::block::{Block, encode};
-use super::records::HOLD;
+use super::records::{HOLD, Owner};
 use super::{Cluster, Primary, Reshaped, explained, is_transient};
 use crate::access::explain;
-use crate::migrate::report::Omissions;
+use crate::migrate::report::{Omissions, key_in};
+use crate::migrate::survey::NAMED_CLASHES;
 
 /// How much to send at once. A lane has twice this under way.
 pub(crate) const PARCEL_BYTES: usize = 256 << 10;
 /// `SELECT`, `MULTI`, `IMPORT BEGIN` and `IMPORT END`.
 const FRAMING_COMMANDS: usize = 4;
+pub(super) const SHUT_OUT: &str =
+    "the cluster has been flushed, or another import of this source has taken over";
 
 /// What the cluster has stored for a lane.
 #[derive(Clone, Debug, Default)]
@@ -30,17 +33,21 @@ pub(crate) struct Stored {
     faulty_blocks: u64,
 }
 
-/// Starts a block that counts as an import's, and belongs to no lane.
-pub(super) fn unmarked_block(node: &mut Connection) -> anyhow::Result<redis::Pipeline> {
+/// Starts a block of an import whose lane 0 has this mark, and keeps it.
+pub(super) fn open_block(
+    node: &mut Connection,
+    import: &str,
+    mark: &str,
+) -> anyhow::Result<redis::Pipeline> {
     redis::cmd("SELECT").arg(0).exec(node)?;
     let mut block = redis::pipe();
-    block.atomic().cmd("IMPORT").arg(("BEGIN", "no import has this name", 0, "", 0)).ignore();
+    block.atomic().cmd("IMPORT").arg(("BEGIN", import, 0, mark, 0)).ignore();
     Ok(block)
 }
 
 /// Reads all the lanes of an import, in a block that only the primary takes, since it might write.
-fn read_lanes(node: &mut Connection, import: &str) -> anyhow::Result<Vec<Stored>> {
-    let mut block = unmarked_block(node)?;
+pub(super) fn read_lanes(node: &mut Connection, import: &str) -> anyhow::Result<Vec<Stored>> {
+    let mut block = open_block(node, "no import has this name", "")?;
     (0..IMPORT_LANES).for_each(|lane| _ = block.cmd("IMPORT").arg(("MARK", import, lane)));
     let lanes: Vec<Value> = block.query(node)?;
     let stored = |lane| {
@@ -80,6 +87,22 @@ impl<'a> Destination<'a> {
         Ok(())
     }
 
+    /// Says which keys of others have had a block refused.
+    fn explain_clash(self, block: &mut Block) -> anyhow::Error {
+        let mut keys = block.keys();
+        keys.sort();
+        keys.dedup();
+        let owners = self.records().owners(&keys).unwrap_or_default();
+        let others =
+            keys.iter().zip(owners).filter(|it| matches!(it.1, Owner::Others | Owner::Doubtful));
+        let names = others.map(|(key, _)| format!(", {}", key_in(key.0.into(), &key.1)));
+        anyhow!(
+            "the import has stopped before a write that names one of the cluster's own keys{}. \
+            Delete that and run it again or, to let the source overwrite such keys, give --replace",
+            String::from_iter(names.take(NAMED_CLASHES))
+        )
+    }
+
     /// Goes on with a lane whose mark is `saved_mark`.
     pub(crate) fn lane(self, number: usize, saved_mark: String) -> Lane<'a> {
         let (blocks, sent, faulty_blocks, is_in_doubt, opening) = Default::default();
@@ -115,11 +138,14 @@ impl Lane<'_> {
         self.send(vec![block]).and_then(|()| self.drain())
     }
 
-    /// From now on each block renews the import's hold, and is refused if that is broken.
-    pub(crate) fn rely_on_hold(&mut self) {
+    /// From now on its blocks have a source's own commands, which overwrite others' keys only if it `replaces`.
+    /// Each renews the import's hold, and is refused if that is broken.
+    pub(crate) fn follow(&mut self, replaces: bool) {
         assert!(self.window.blocks.is_empty());
         let (import, ms) = (self.window.to.import, HOLD.as_millis().to_string());
         self.window.opening.push(&["IMPORT", "RENEW", import, &ms].map(str::as_bytes));
+        let words = ["IMPORT", "FOLLOW", "REPLACE"].map(str::as_bytes);
+        self.window.opening.push(&words[..2 + usize::from(replaces)]);
     }
 
     /// From now on each block of a load is refused if it would replace a key.
@@ -176,9 +202,8 @@ impl Window<'_> {
 
     fn skip_to(&mut self, mark: String) -> anyhow::Result<()> {
         if mark != self.saved_mark {
-            let last_saved = self.blocks.iter().position(|block| block.mark == mark).context(
-                "the cluster has been flushed, or another import of this source has taken over",
-            )?;
+            let last_saved =
+                self.blocks.iter().position(|block| block.mark == mark).context(SHUT_OUT)?;
             self.blocks.drain(..=last_saved);
         }
         (self.saved_mark, self.sent) = (mark, 0);
@@ -231,7 +256,11 @@ impl Window<'_> {
                     block.divide().into_iter().for_each(|part| self.blocks.push_front(part));
                     return Err(Reshaped.into());
                 }
-                let (why, commands) = (explained(error), block.describe().join(", "));
+                let commands = block.describe().join(", ");
+                if error.downcast_ref().and_then(redis::RedisError::code) == Some("BUSYKEY") {
+                    return Err(self.to.explain_clash(block));
+                }
+                let why = explained(error);
                 bail!(
                     "the import cannot go on, since the cluster refuses these writes ({why}): {commands}"
                 );

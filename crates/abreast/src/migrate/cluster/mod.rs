@@ -16,7 +16,7 @@ use redis::{Connection, InfoDict, RedisError, cmd};
 
 use self::records::KeyName;
 use super::report::{self, Omissions, quoted};
-use super::survey::{KEYS_A_QUESTION, KeyVisitor, libraries_in};
+use super::survey::{KEYS_A_QUESTION, libraries_in};
 use crate::access::{Access, explain};
 use crate::target::Target;
 
@@ -190,23 +190,24 @@ impl Primary<'_> {
         Ok(keys.into_iter().zip(exist).filter_map(|(key, exists)| exists.then_some(key)).collect())
     }
 
-    /// Shows `visit` every key, and `with_held` those that have expired too. A cursor means the same on every node.
+    /// Shows `visit` every key of the databases with these bits, a page at a time. A cursor means the same
+    /// on every node.
     pub(super) fn each_key(
         &mut self,
-        with_held: bool,
-        visit: &mut KeyVisitor<'_>,
+        databases: u16,
+        mut visit: impl FnMut(Vec<KeyName>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        for database in Database::all().map(Database::number) {
+        for database in Database::all().filter(|it| databases & it.bit() != 0).map(Database::number)
+        {
             let mut next = Some(0_u64);
             while let Some(cursor) = next {
                 let (cursor, names): (u64, Vec<Vec<u8>>) = self.retry(|node| {
-                    let mut scan =
-                        if with_held { lane::unmarked_block(node)? } else { redis::pipe() };
+                    let mut scan = redis::pipe();
                     scan.cmd("SELECT").arg(database).ignore();
                     scan.cmd("SCAN").arg((cursor, "COUNT", KEYS_A_QUESTION));
                     Ok(scan.query::<(_,)>(node)?.0)
                 })?;
-                names.iter().try_for_each(|name| visit(database, name))?;
+                visit(names.into_iter().map(|name| (database, name)).collect())?;
                 next = (cursor != 0).then_some(cursor);
             }
         }
@@ -218,19 +219,22 @@ impl Primary<'_> {
         self.retry(libraries)
     }
 
-    /// Loads the libraries that the cluster lacks. With `replaces`, they replace others of their names.
+    /// Loads libraries as those of the `import` whose lane 0 has this `mark`. With `replaces`, they replace
+    /// others of their names.
     pub(super) fn add_libraries(
         &mut self,
+        (import, mark): (&str, &str),
         sources: &[Vec<u8>],
         replaces: bool,
         omissions: &Omissions,
     ) -> anyhow::Result<()> {
         let mut missing = Vec::from_iter(sources);
         self.retry(|node| {
+            ensure!(lane::read_lanes(node, import)?[0].mark == mark, lane::SHUT_OUT);
             let loaded = libraries(node)?;
-            missing.retain(|source| !loaded.contains(source));
+            missing.retain(|source| replaces || !loaded.contains(source));
             while let Some(source) = missing.last() {
-                let mut load = lane::unmarked_block(node)?;
+                let mut load = lane::open_block(node, import, mark)?;
                 load.cmd("FUNCTION").arg(("LOAD", replaces.then_some("REPLACE"), source));
                 match load.exec(node).map_err(anyhow::Error::from) {
                     Ok(()) => {}

@@ -1,8 +1,10 @@
-//! What the cluster records for an import, besides its marks: its hold, others' writes, and its notes.
+//! What the cluster records for an import, besides its marks: its hold, its claim, and its notes.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
+use abreast_commands::Database;
+use abreast_script::Sha;
 use anyhow::bail;
 use redis::{Cmd, FromRedisValue, ToRedisArgs};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -10,14 +12,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Primary;
 use super::block::Block;
 use super::lane::Destination;
-use crate::migrate::survey::KeyVisitor;
+use crate::migrate::report::{key_in, quoted};
+use crate::migrate::survey::KEYS_A_QUESTION;
 
 /// How long the cluster keeps expired keys for an importer that has fallen silent.
 pub(crate) const HOLD: Duration = Duration::from_secs(10 * 60);
-/// A list is kept in notes of about this size.
-const PAGE_BYTES: usize = 256 << 10;
-/// The note with the names of the libraries that the import has loaded, which have no spaces.
-const LIBRARIES: &str = "libraries";
 
 /// A set of keys, by the hashes of their databases and names.
 #[derive(Default)]
@@ -31,90 +30,58 @@ impl KeySet {
     pub(crate) fn contains(&self, database: u8, name: &[u8]) -> bool {
         self.0.contains(&xxh3_64_with_seed(name, database.into()))
     }
-
-    pub(crate) fn remove(&mut self, database: u8, name: &[u8]) {
-        self.0.remove(&xxh3_64_with_seed(name, database.into()));
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
 }
 
 /// A key's database and name.
 pub(crate) type KeyName = (u8, Vec<u8>);
 
-/// A key that a client has written.
-pub(crate) struct WrittenKey {
-    pub(crate) database: u8,
-    pub(crate) name: Vec<u8>,
-    /// Whether a client also created it.
-    pub(crate) is_new: bool,
+/// What the cluster knows of an import's copy.
+pub(crate) struct Standing {
+    /// False if the primary runs release 0.3, which keeps no claims and no notes.
+    pub(crate) is_recorded: bool,
+    /// The names of the libraries that it has loaded, and that are still the same.
+    pub(crate) libraries: Vec<Vec<u8>>,
+    /// None if it is not known which keys are the import's.
+    pub(crate) claim: Option<Claim>,
 }
 
-/// See `IMPORT WRITERS`.
-type WritersReply = (String, Vec<redis::Value>, u16, u16);
-
-/// Who has written since the import claimed the cluster.
-pub(crate) enum Writers {
-    /// Only the import, and the cluster had no keys.
-    Sole,
-    /// Only the import.
-    Alone,
-    /// Perhaps other imports, and clients to just these keys.
-    Listed(Vec<WrittenKey>),
-    /// That was given up. It has a bit for each database of the copy that was flushed or swapped.
-    Unknown { databases: u16 },
-    /// The primary runs release 0.3, which keeps no list and no notes.
-    Unrecorded,
+pub(crate) struct Claim {
+    /// Whether the cluster had no keys, and nobody else has written one.
+    pub(crate) is_sole: bool,
+    /// A bit for each database that the import has written.
+    pub(crate) databases: u16,
+    /// Names those that somebody else has flushed or swapped.
+    pub(crate) flushed: Vec<String>,
+    /// Names the first keys and libraries of the copy that somebody else has written or deleted.
+    pub(crate) changed: Vec<String>,
 }
 
-impl Writers {
-    /// All the keys that clients have written, if those are known.
-    pub(crate) fn keys(&self) -> Option<&[WrittenKey]> {
-        match self {
-            Self::Sole | Self::Alone => Some(&[]),
-            Self::Listed(keys) => Some(keys),
-            Self::Unknown { .. } | Self::Unrecorded => None,
-        }
-    }
-
-    /// The same as a set.
-    pub(crate) fn key_set(&self) -> Option<KeySet> {
-        let mut set = KeySet::default();
-        self.keys()?.iter().for_each(|key| set.insert(key.database, &key.name));
-        Some(set)
-    }
-}
-
-/// A list of keys in an import's notes.
-#[derive(Clone, Copy)]
-pub(crate) enum List {
-    /// Those that the cluster had before the import, and that its snapshot lacks.
-    Own,
-    /// Those of them that the source's commands have replaced, one on each page.
-    Replaced,
-    /// Those of the snapshot that is being loaded.
-    Loaded,
-}
-
-impl List {
-    fn label(self, page: usize) -> String {
-        match self {
-            Self::Own => format!("own {page}"),
-            Self::Replaced => format!("replaced {page}"),
-            Self::Loaded => format!("loaded {page}"),
+impl Standing {
+    /// Fails unless the copy is known to be as the import left it.
+    pub(crate) fn ensure_untouched(&self) -> anyhow::Result<()> {
+        match self.claim.as_ref().map(|it| (it.flushed.first(), it.changed.first())) {
+            None => bail!("others have written to the cluster, and may have changed the copy"),
+            Some((Some(database), _)) => bail!("a client has flushed or swapped {database}"),
+            Some((_, Some(thing))) => {
+                bail!("a client has written {thing}, which is a part of the copy")
+            }
+            Some((None, None)) => Ok(()),
         }
     }
 }
 
-fn joined(names: &BTreeSet<Vec<u8>>) -> Vec<u8> {
-    Vec::from_iter(names.iter().cloned()).join(&b' ')
-}
+/// See `IMPORT STATUS`.
+type StatusReply = (Vec<(Vec<u8>, Vec<u8>)>, Option<(bool, u16, u16, Vec<(u64, Vec<u8>)>)>);
 
-fn put_key(page: &mut Vec<u8>, database: u8, name: &[u8]) {
-    page.push(database);
-    page.extend((name.len() as u32).to_le_bytes().iter().chain(name));
+/// Whose a key is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Owner {
+    /// It is absent, or has expired.
+    Nobody,
+    Import,
+    Others,
+    /// It may have been the import's, and somebody else may have written it since.
+    Doubtful,
 }
 
 pub(crate) struct Records<'a> {
@@ -131,22 +98,6 @@ impl<'a> Destination<'a> {
     pub(crate) fn push_hold(self, block: &mut Block) {
         let ms = HOLD.as_millis().to_string();
         block.push(&["IMPORT", "HOLD", self.import, &ms].map(str::as_bytes));
-    }
-
-    /// Adds the command that notes which libraries are the source's.
-    pub(crate) fn push_libraries(self, block: &mut Block, names: &BTreeSet<Vec<u8>>) {
-        self.push_note(block, LIBRARIES, &joined(names));
-    }
-
-    /// Adds the command that gives [`List::Replaced`] the page with this `number`.
-    pub(crate) fn push_replaced(self, block: &mut Block, number: usize, key: (u8, &[u8])) {
-        let mut page = Vec::new();
-        put_key(&mut page, key.0, key.1);
-        self.push_note(block, &List::Replaced.label(number), &page);
-    }
-
-    fn push_note(self, block: &mut Block, label: &str, note: &[u8]) {
-        block.push(&[b"IMPORT", b"SETNOTE", self.import.as_bytes(), label.as_bytes(), note]);
     }
 }
 
@@ -179,29 +130,43 @@ impl Records<'_> {
         })
     }
 
-    /// Only the databases whose bits are in `used` count.
-    pub(crate) fn writers(&mut self, used: u16) -> anyhow::Result<Writers> {
-        let (word, keys, full, flushed): WritersReply = self.ask("WRITERS", None::<u8>)?;
-        let keys = keys.into_iter().map(|key| {
-            let (database, name, is_new) = redis::from_owned_redis_value(key)?;
-            anyhow::Ok(WrittenKey { database, name, is_new })
-        });
-        Ok(match word.as_str() {
-            "sole" => Writers::Sole,
-            "alone" => Writers::Alone,
-            "listed" | "shared" if (full | flushed) & used == 0 => {
-                Writers::Listed(keys.collect::<Result<_, _>>()?)
+    pub(crate) fn standing(&mut self) -> anyhow::Result<Standing> {
+        let reply: Option<StatusReply> = self.ask("STATUS", None::<u8>)?;
+        let is_recorded = reply.is_some();
+        let (loaded, claim) = reply.unwrap_or_default();
+        let sources = if loaded.is_empty() { Vec::new() } else { self.primary.libraries()? };
+        let present = HashSet::<_>::from_iter(sources.iter().map(|it| Sha::of(it).0.to_vec()));
+        let (same, gone): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            loaded.into_iter().partition(|(_, digest)| present.contains(digest));
+        let claim = claim.map(|(is_sole, databases, flushed, keys)| {
+            let flushed = Database::all().filter(|database| flushed & database.bit() != 0);
+            let keys = keys.iter().map(|(database, name)| key_in(*database, name));
+            let libraries = gone.keys().map(|name| format!("the library {}", quoted(name)));
+            Claim {
+                is_sole,
+                databases,
+                flushed: flushed.map(|it| format!("database {}", it.number())).collect(),
+                changed: keys.chain(libraries).collect(),
             }
-            "listed" | "shared" | "unknown" => Writers::Unknown { databases: flushed & used },
-            "" => Writers::Unrecorded,
-            _ => bail!("IMPORT WRITERS was answered with {word:?}"),
-        })
+        });
+        Ok(Standing { is_recorded, libraries: same.into_keys().collect(), claim })
     }
 
-    /// Whether another import may have written keys, which [`Writers::Listed`] lacks.
-    pub(crate) fn is_shared(&mut self) -> anyhow::Result<bool> {
-        let (word, ..): WritersReply = self.ask("WRITERS", None::<u8>)?;
-        Ok(word == "shared")
+    /// Whose each of `keys` is.
+    pub(crate) fn owners(&mut self, keys: &[KeyName]) -> anyhow::Result<Vec<Owner>> {
+        let mut words = Vec::<String>::new();
+        for keys in keys.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.chunks(KEYS_A_QUESTION)) {
+            let mut requests = redis::pipe();
+            requests.cmd("SELECT").arg(keys[0].0).ignore();
+            keys.iter().for_each(|(_, name)| _ = requests.add_command(self.request("OWNER", name)));
+            words.append(&mut self.primary.retry(|node| Ok(requests.query(node)?))?);
+        }
+        Ok(Vec::from_iter(words.iter().map(|word| match word.as_str() {
+            "none" => Owner::Nobody,
+            "import" => Owner::Import,
+            "others" => Owner::Others,
+            _ => Owner::Doubtful,
+        })))
     }
 
     /// An absent note is empty.
@@ -211,60 +176,5 @@ impl Records<'_> {
 
     pub(crate) fn set_note(&mut self, label: &str, note: &[u8]) -> anyhow::Result<()> {
         self.ask("SETNOTE", (label, note))
-    }
-
-    pub(crate) fn set_libraries(&mut self, names: &BTreeSet<Vec<u8>>) -> anyhow::Result<()> {
-        self.set_note(LIBRARIES, &joined(names))
-    }
-
-    pub(crate) fn libraries(&mut self) -> anyhow::Result<BTreeSet<Vec<u8>>> {
-        let note = self.note(LIBRARIES)?;
-        Ok(note.split(|byte| *byte == b' ').filter(|it| !it.is_empty()).map(Vec::from).collect())
-    }
-
-    /// Saves the keys that `fill` adds as a list, which must be empty so far.
-    pub(crate) fn save_list(
-        &mut self,
-        list: List,
-        fill: impl FnOnce(&mut KeyVisitor<'_>) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        let (mut page, mut number) = (Vec::new(), 0);
-        fill(&mut |database, name| {
-            put_key(&mut page, database, name);
-            if page.len() >= PAGE_BYTES {
-                self.set_note(&list.label(number), &std::mem::take(&mut page))?;
-                number += 1;
-            }
-            Ok(())
-        })?;
-        self.set_note(&list.label(number), &page)
-    }
-
-    /// Shows `visit` the keys of a list, a page at a time.
-    pub(crate) fn read_list(
-        &mut self,
-        list: List,
-        mut visit: impl FnMut(Vec<KeyName>) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        let take_key = |rest: &mut &[u8]| {
-            let database = *rest.split_off_first()?;
-            let len = u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?);
-            Some((database, rest.split_off(..len as usize)?.to_vec()))
-        };
-        let mut number = 0;
-        while let mut rest @ [_, ..] = &self.note(&list.label(number))?[..] {
-            visit(std::iter::from_fn(|| take_key(&mut rest)).collect())?;
-            number += 1;
-        }
-        Ok(())
-    }
-
-    /// The last page goes first, so that an interruption leaves no gap.
-    pub(crate) fn delete_list(&mut self, list: List) -> anyhow::Result<()> {
-        let mut pages = 0;
-        while !self.note(&list.label(pages))?.is_empty() {
-            pages += 1;
-        }
-        (0..pages).rev().try_for_each(|number| self.set_note(&list.label(number), &[]))
     }
 }

@@ -1,12 +1,11 @@
 //! Divides the source's commands into blocks.
 
-use abreast_commands::Database;
+use abreast_commands::{Database, is_blind};
 use abreast_resp::Parser;
 
 use super::Following;
-use super::own::{Own, named_keys};
-use super::translate::{Step, is_any, is_blind, translate};
-use crate::migrate::cluster::block::{Block, NO_LIMITS};
+use super::translate::{Step, is_any, translate};
+use crate::migrate::cluster::block::{Block, NO_LIMITS, named_keys};
 use crate::migrate::cluster::lane::Destination;
 use crate::migrate::report::command_in;
 use crate::migrate::survey::NO_SUCH_DATABASE;
@@ -31,11 +30,10 @@ pub(super) struct Blocks<'a> {
     /// The source's offset after the last block that was closed.
     pub(super) closed_offset: u64,
     to: Destination<'a>,
-    own: Own<'a>,
 }
 
 impl<'a> Blocks<'a> {
-    pub(super) fn new(state: Following, to: Destination<'a>, own: Own<'a>) -> Self {
+    pub(super) fn new(state: Following, to: Destination<'a>) -> Self {
         let (input, in_transaction, open, open_database, closed, closed_bytes) = Default::default();
         let (parser, closed_offset) = (Parser::new(NO_LIMITS), state.offset.bytes);
         Self {
@@ -49,7 +47,6 @@ impl<'a> Blocks<'a> {
             closed_bytes,
             closed_offset,
             to,
-            own,
         }
     }
 
@@ -63,7 +60,7 @@ impl<'a> Blocks<'a> {
                 Vec::from_iter(self.parser.args().iter().map(|word| &command[word.clone()]));
             self.parser.forget_args();
             if !words.is_empty() {
-                self.add(&words)?;
+                self.add(&words);
             }
             used += len;
             self.state.offset.bytes += len as u64;
@@ -78,7 +75,7 @@ impl<'a> Blocks<'a> {
         Ok(())
     }
 
-    fn add(&mut self, words: &[&[u8]]) -> anyhow::Result<()> {
+    fn add(&mut self, words: &[&[u8]]) {
         let mut shortfall = None;
         match translate(words) {
             Step::Ignore => {}
@@ -91,7 +88,7 @@ impl<'a> Blocks<'a> {
             Step::EndTransaction => self.in_transaction = false,
             Step::ChangeLibraries => {
                 self.select(self.open_database);
-                shortfall = self.own.change_libraries(words, &mut self.open)?;
+                self.open.push(words);
             }
             Step::PassOnToWholeDatabase => {
                 // Only FLUSHDB depends on the selected database.
@@ -101,7 +98,6 @@ impl<'a> Blocks<'a> {
                         self.select(database.unwrap_or(0));
                         self.open.push(&[b"IMPORT", b"GUARD", self.to.import.as_bytes()]);
                         self.open.push(words);
-                        self.own.note_libraries(&mut self.open);
                         if is_any(words[0], &["SWAPDB"]) {
                             self.state.databases = u16::MAX;
                         }
@@ -113,17 +109,16 @@ impl<'a> Blocks<'a> {
                 (Some(database), Step::Replace(commands, why)) => {
                     shortfall = why;
                     for words in &commands {
-                        shortfall = shortfall.or(self.pass_on(database, words)?);
+                        shortfall = shortfall.or(self.pass_on(database, words));
                     }
                 }
-                (Some(database), _) => shortfall = self.pass_on(database, words)?,
+                (Some(database), _) => shortfall = self.pass_on(database, words),
             },
         }
         if let Some(why) = shortfall {
             self.state.is_whole = false;
             self.to.omissions.add(command_in(self.state.database, words), why);
         }
-        Ok(())
     }
 
     /// The selected database, if the cluster has one of that number.
@@ -132,9 +127,8 @@ impl<'a> Blocks<'a> {
     }
 
     /// Adds a command, and returns why it may have another result here than it had at the source.
-    fn pass_on(&mut self, database: u8, words: &[&[u8]]) -> anyhow::Result<Option<&'static str>> {
+    fn pass_on(&mut self, database: u8, words: &[&[u8]]) -> Option<&'static str> {
         self.select(database);
-        let doubt = self.own.make_way((database, &mut self.open), words)?;
         self.state.databases |= 1 << database;
         if is_any(words[0], &["MOVE", "COPY"]) {
             for (place, _) in named_keys(database, words) {
@@ -150,7 +144,7 @@ impl<'a> Blocks<'a> {
             }
         }
         self.open.push(words);
-        Ok(doubt.or(is_named.then_some(MAY_HAVE_EXPIRED)))
+        is_named.then_some(MAY_HAVE_EXPIRED)
     }
 
     fn select(&mut self, database: u8) {

@@ -4,7 +4,6 @@
 //! the cluster shows is one that the source had.
 
 mod blocks;
-pub(super) mod own;
 mod translate;
 
 use std::io::IsTerminal;
@@ -20,7 +19,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::blocks::Blocks;
-use self::own::Own;
 use super::cluster::lane::{Destination, Lane, PARCEL_BYTES};
 use super::report;
 use super::source::backlog::{Backlog, Progress};
@@ -72,15 +70,15 @@ impl Following {
 pub(super) fn follow(
     (server, backlog): (&Server, &Backlog),
     (lane, state): (&mut Lane<'_>, Following),
-    (to, own): (Destination<'_>, Own<'_>),
+    (to, replaces): (Destination<'_>, bool),
     stop: &AtomicBool,
 ) -> anyhow::Result<Following> {
     let (progress, unsaved_since) = (&*backlog.progress, &Mutex::new(None));
     progress.saved.store(state.offset.bytes, Relaxed);
-    lane.rely_on_hold();
+    lane.follow(replaces);
     let sent = (state.offset.bytes, None);
     let mut follower =
-        Follower { backlog, lane, blocks: Blocks::new(state, to, own), sent, unsaved_since };
+        Follower { backlog, lane, blocks: Blocks::new(state, to), sent, unsaved_since };
     std::thread::scope(|scope| {
         let (_running, ended) = mpsc::channel::<()>();
         scope.spawn(move || show_lag(progress, unsaved_since, &ended));

@@ -33,16 +33,6 @@ const LACKS_PRODUCERS: &str = "the ids of idempotent producers (the entry is cop
 const XACKDEL: &[u8] = b"for i = 2, #ARGV do \
     if redis.call('XACK', KEYS[1], ARGV[1], ARGV[i]) == 1 then redis.call('XDEL', KEYS[1], ARGV[i]) end end";
 
-/// Whether a command that succeeded at the source has the same result if any of its keys are missing.
-pub(super) fn is_blind(words: &[&[u8]]) -> bool {
-    match &keyword(words[0])[..] {
-        b"set" => !words[3..].iter().any(|word| is_any(word, &["XX", "KEEPTTL"])),
-        b"setex" | b"psetex" | b"setnx" | b"mset" | b"msetnx" | b"restore" | b"del" | b"unlink"
-        | b"publish" | b"spublish" | b"script" => true,
-        _ => false,
-    }
-}
-
 /// `words` must not be empty.
 pub(super) fn translate<'a>(words: &[&'a [u8]]) -> Step<'a> {
     if words.iter().map(|word| word.len()).sum::<usize>() > MAX_STRING_BYTES {

@@ -1,7 +1,5 @@
 //! How the load of a snapshot begins: what becomes of the cluster's own data, and of an unfinished run's.
 
-use std::collections::BTreeSet;
-
 use anstream::println;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
@@ -9,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use super::{Import, Snapshot};
 use crate::migrate::cluster::block::Block;
 use crate::migrate::cluster::lane::{Lane, Stored};
-use crate::migrate::cluster::records::{KeyName, List, Writers};
+use crate::migrate::cluster::records::{Owner, Standing};
 use crate::migrate::follow::{Following, all_databases};
 use crate::migrate::load;
 use crate::migrate::report::{key_in, quoted};
-use crate::migrate::survey::{self, KeyVisitor, library_names};
+use crate::migrate::survey::{self, library_names};
 
 const LEFT_OVER: &str = "an unfinished run may have written it, and the source does not have it";
 /// How many keys of an unfinished run are deleted in one block.
@@ -28,8 +26,9 @@ struct Loading {
     snapshot: String,
     /// The time by which the [`survey::Selection`] judges which keys have expired.
     now_ms: u64,
+    /// Whether the load was whole. The cluster may then be in use, so nothing is deleted unasked.
     #[serde(default)]
-    reach: Reach,
+    was_followed: bool,
     /// Whether the cluster may have something that is [`LEFT_OVER`].
     #[serde(default)]
     has_leftovers: bool,
@@ -38,30 +37,18 @@ struct Loading {
     databases: u16,
 }
 
-/// Which keys a load may have written.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum Reach {
-    Nothing,
-    /// The cluster had keys before. If the source is a server, the load's are in [`List::Loaded`].
-    Some,
-    #[default]
-    All,
-    /// The same, and the load was whole. The cluster may be in use, so nothing is deleted unasked.
-    Followed,
-}
-
 impl Loading {
     /// Reads lane 0's mark. A run that followed, and never cut over, is unfinished too.
     fn of_unfinished_run(mark: &str) -> Option<Self> {
         let Ok(Following { run, databases, keys_at_stop, .. }) = serde_json::from_str(mark) else {
             return serde_json::from_str(mark).ok();
         };
-        let (reach, (snapshot, now_ms, has_leftovers)) = (Reach::Followed, Default::default());
+        let (snapshot, now_ms, has_leftovers) = Default::default();
         keys_at_stop.is_none().then_some(Self {
             run,
             snapshot,
             now_ms,
-            reach,
+            was_followed: true,
             has_leftovers,
             databases,
         })
@@ -79,10 +66,9 @@ impl Import<'_> {
     pub(super) fn begin(&self, snapshot: &mut Snapshot) -> anyhow::Result<Vec<Stored>> {
         let lanes = self.to.read_lanes()?;
         let earlier = Loading::of_unfinished_run(&lanes[0].mark).filter(|_| !self.args.flush);
-        let used = snapshot.survey.databases | earlier.as_ref().map_or(0, |it| it.databases);
-        let writers = self.to.records().writers(used)?;
+        let standing = self.to.records().standing()?;
         ensure!(
-            !self.args.follow || !matches!(writers, Writers::Unrecorded),
+            !self.args.follow || standing.is_recorded,
             "the primary's release cannot show that a followed copy is whole: upgrade it, or use its own program"
         );
         let lane = &mut self.to.lane(0, lanes[0].mark.clone());
@@ -90,9 +76,9 @@ impl Import<'_> {
             self.to.omissions.add("some deletions", "an earlier run named them");
         }
         match earlier {
-            Some(mut earlier) if self.can_go_on(&earlier, snapshot, &writers)? => {
+            Some(mut earlier) if self.can_go_on(&earlier, snapshot, &standing) => {
                 snapshot.wanted.now_ms = earlier.now_ms;
-                if let Writers::Listed(_) = writers {
+                if !standing.claim.is_some_and(|claim| claim.is_sole) {
                     let Snapshot { file, wanted, .. } = snapshot;
                     load::ensure_rest_is_absent(file, wanted, self.to.cluster, &lanes)?;
                 }
@@ -101,7 +87,7 @@ impl Import<'_> {
                 self.to.push_hold(&mut block);
                 earlier.save(lane, block)?;
             }
-            earlier => self.begin_anew(snapshot, lane, earlier, &writers)?,
+            earlier => self.begin_anew(snapshot, lane, earlier, &standing)?,
         }
         let lanes = self.to.read_lanes()?;
         ensure!(lanes[0].mark == lane.saved_mark(), "another import of this source has taken over");
@@ -109,19 +95,11 @@ impl Import<'_> {
     }
 
     /// Whether an earlier run was loading this same snapshot, and nobody has touched its keys.
-    fn can_go_on(
-        &self,
-        earlier: &Loading,
-        snapshot: &Snapshot,
-        writers: &Writers,
-    ) -> anyhow::Result<bool> {
-        let is_same =
-            earlier.snapshot == self.identity(snapshot) && earlier.reach != Reach::Nothing;
+    fn can_go_on(&self, earlier: &Loading, snapshot: &Snapshot, standing: &Standing) -> bool {
         let is_plain = !self.args.replace && !self.args.follow;
-        Ok(is_same
-            && is_plain
-            && writers.keys().is_some()
-            && snapshot.written_keys(writers)?.is_empty())
+        is_plain
+            && earlier.snapshot == self.identity(snapshot)
+            && standing.ensure_untouched().is_ok()
     }
 
     fn identity(&self, Snapshot { survey, .. }: &Snapshot) -> String {
@@ -133,147 +111,97 @@ impl Import<'_> {
         &self,
         snapshot: &Snapshot,
         lane: &mut Lane<'_>,
-        earlier: Option<Loading>,
-        writers: &Writers,
+        mut earlier: Option<Loading>,
+        standing: &Standing,
     ) -> anyhow::Result<()> {
-        let (import, records) = (self.to.import.as_bytes(), &mut self.to.records());
-        let (mut block, has_leftovers, libraries) =
-            self.make_room(snapshot, lane, earlier, writers)?;
-        // The shards of a Redis Cluster have no keys in common.
-        match self.args.replace && !self.is_shard && !matches!(writers, Writers::Unrecorded) {
-            true => block.push(&[b"IMPORT", b"CLAIM", import, b"REPLACE"]),
-            false => block.push(&[b"IMPORT", b"CLAIM", import]),
-        }
+        let mut block = self.make_room(snapshot, lane, earlier.as_mut(), standing)?;
+        let words = ["IMPORT", "CLAIM", self.to.import, "AGAIN"].map(str::as_bytes);
+        block.push(&words[..3 + usize::from(earlier.is_some() && standing.claim.is_some())]);
         self.to.push_hold(&mut block);
         self.set_load_marks(&mut block, "");
-        let (identity, now_ms) = (self.identity(snapshot), snapshot.wanted.now_ms);
+        self.set_load_marks(&mut block, &load::first_mark(rand::random()));
         let mut loading = Loading {
             run: 0,
-            snapshot: identity,
-            now_ms,
-            reach: Reach::Nothing,
-            has_leftovers,
-            databases: snapshot.survey.databases,
+            snapshot: self.identity(snapshot),
+            now_ms: snapshot.wanted.now_ms,
+            was_followed: earlier.as_ref().is_some_and(|it| it.was_followed && it.has_leftovers),
+            has_leftovers: earlier.as_ref().is_some_and(|it| it.has_leftovers),
+            databases: snapshot.survey.databases | earlier.map_or(0, |it| it.databases),
         };
-        loading.save(lane, block)?;
-
-        records.set_libraries(&libraries)?;
-        [List::Own, List::Replaced, List::Loaded]
-            .into_iter()
-            .try_for_each(|list| records.delete_list(list))?;
-        loading.reach = if let Writers::Sole | Writers::Unrecorded = records.writers(0)? {
-            Reach::All
-        } else {
-            Reach::Some
-        };
-        if loading.reach == Reach::Some && self.is_server {
-            records.save_list(List::Loaded, |add| snapshot.each_key(add))?;
-            if self.args.follow {
-                let replaced = snapshot.key_set()?;
-                records.save_list(List::Own, |add| {
-                    self.each_key_since_claim(&mut |database, name| {
-                        if replaced.contains(database, name) { Ok(()) } else { add(database, name) }
-                    })
-                })?;
-            }
-        }
-        let mut block = Block::default();
-        self.set_load_marks(&mut block, &load::first_mark(loading.run));
         loading.save(lane, block)
     }
 
-    /// Shows `visit` the cluster's keys, and those that clients have deleted since the claim. Some come twice.
-    fn each_key_since_claim(&self, visit: &mut KeyVisitor<'_>) -> anyhow::Result<()> {
-        self.to.cluster.primary().each_key(true, visit)?;
-        let writers = self.to.records().writers(0)?;
-        let mut older = writers.keys().unwrap_or_default().iter().filter(|key| !key.is_new);
-        older.try_for_each(|key| visit(key.database, &key.name))
-    }
-
-    /// Fails if the cluster's own keys are in the way. Returns a block that deletes what has to go,
-    /// whether anything of an `earlier` run may be left after that, and the libraries that the load will add.
+    /// Fails if the cluster's own keys are in the way. Returns a block that deletes what has yet to go.
     fn make_room(
         &self,
         snapshot: &Snapshot,
         lane: &mut Lane<'_>,
-        mut earlier: Option<Loading>,
-        writers: &Writers,
-    ) -> anyhow::Result<(Block, bool, BTreeSet<Vec<u8>>)> {
-        let (mut block, primary) = (Block::default(), &mut self.to.cluster.primary());
-        let (mut kept, theirs) =
-            (library_names(&primary.libraries()?), library_names(&snapshot.survey.libraries));
+        mut earlier: Option<&mut Loading>,
+        standing: &Standing,
+    ) -> anyhow::Result<Block> {
+        let (mut block, keys) = (Block::default(), self.to.cluster.primary().count_keys()?);
+        let may_delete = earlier.as_ref().is_some_and(|it| !it.was_followed);
         if self.args.flush {
             block.push(&[b"FLUSHALL"]);
             block.push(&[b"FUNCTION", b"FLUSH"]);
-            kept.clear();
-        } else if earlier.as_ref().is_some_and(|it| it.reach != Reach::Followed)
-            && matches!(writers, Writers::Sole)
-        {
-            let keys = primary.count_keys()?;
+        } else if may_delete && standing.claim.as_ref().is_some_and(|claim| claim.is_sole) {
             println!("Deleting the {keys} keys of an unfinished run, and starting again.");
             block.push(&[b"IMPORT", b"GUARD", self.to.import.as_bytes()]);
             block.push(&[b"FLUSHALL"]);
-        } else if primary.count_keys()? > 0 {
+        } else if keys > 0 {
             if !self.args.replace {
                 survey::ensure_no_clash(&snapshot.file, &snapshot.wanted, self.to.cluster)?;
             }
             if let Some(earlier) = earlier.as_mut().filter(|_| self.is_server) {
-                self.clear_leftovers(snapshot, lane, earlier, writers)?;
+                self.clear_leftovers(snapshot, lane, earlier, standing)?;
             }
         }
-        if let Some(earlier) = &mut earlier {
-            for name in &self.to.records().libraries()? & &kept {
-                if writers.keys().is_some() && earlier.reach != Reach::Followed {
-                    block.push(&[b"FUNCTION", b"DELETE", &name]);
-                    kept.remove(&name);
-                } else if !theirs.contains(&name) {
-                    self.name_leftover(earlier, &format!("the library {}", quoted(&name)));
-                }
+        if may_delete && standing.claim.is_some() {
+            // This deletes only the import's own.
+            block.push(&[b"IMPORT", b"FOLLOW"]);
+            block.push(&[b"FUNCTION", b"FLUSH"]);
+        } else if let Some(earlier) = earlier {
+            let theirs = library_names(&snapshot.survey.libraries);
+            for name in standing.libraries.iter().filter(|name| !theirs.contains(*name)) {
+                self.name_leftover(earlier, &format!("the library {}", quoted(name)));
             }
         }
-        let loaded = if self.args.replace { theirs } else { &theirs - &kept };
-        Ok((block, earlier.is_some_and(|it| it.has_leftovers), loaded))
+        Ok(block)
     }
 
-    /// Finds the keys that an `earlier` snapshot may have brought, and that this one lacks. It deletes those
-    /// that are known to be that run's, and names the others.
+    /// Finds the keys that an `earlier` run may have brought, and that this snapshot lacks. It deletes those
+    /// that are known to be an unfinished load's, and names the others.
     fn clear_leftovers(
         &self,
         snapshot: &Snapshot,
         lane: &mut Lane<'_>,
         earlier: &mut Loading,
-        writers: &Writers,
+        Standing { claim, .. }: &Standing,
     ) -> anyhow::Result<()> {
-        let (current, written) = (snapshot.key_set()?, writers.key_set());
-        let primary = &mut self.to.cluster.primary();
-        let is_shared = self.to.records().is_shared()?;
-        let is_untouched = |key: &KeyName| {
-            !is_shared && written.as_ref().is_some_and(|keys| !keys.contains(key.0, &key.1))
-        };
-        match earlier.reach {
-            Reach::Nothing => Ok(()),
-            Reach::All | Reach::Followed => primary.each_key(false, &mut |database, name| {
-                let is_clients = written.as_ref().is_some_and(|keys| keys.contains(database, name));
-                if !current.contains(database, name) && !is_clients {
-                    self.name_leftover(earlier, &key_in(database.into(), name));
+        let (current, records) = (snapshot.key_set()?, &mut self.to.records());
+        let databases = claim.as_ref().map_or(earlier.databases, |claim| claim.databases);
+        self.to.cluster.primary().each_key(databases, |mut keys| {
+            keys.retain(|(database, name)| !current.contains(*database, name));
+            let owners = match claim {
+                Some(_) => records.owners(&keys)?,
+                None => vec![Owner::Doubtful; keys.len()],
+            };
+            let mut ours = Vec::new();
+            for (key, owner) in keys.iter().zip(owners) {
+                match owner {
+                    Owner::Nobody | Owner::Others => {}
+                    Owner::Import if !earlier.was_followed => ours.push(key),
+                    _ => self.name_leftover(earlier, &key_in(key.0.into(), &key.1)),
                 }
-                Ok(())
-            }),
-            Reach::Some => self.to.records().read_list(List::Loaded, |mut keys| {
-                keys.retain(|(database, name)| !current.contains(*database, name));
-                let (ours, doubtful): (Vec<_>, Vec<_>) = keys.into_iter().partition(is_untouched);
-                let databases = ours.chunk_by(|a, b| a.0 == b.0);
-                for keys in databases.flat_map(|keys| keys.chunks(DELETIONS_A_BLOCK)) {
-                    let mut block = Block { database: keys[0].0, ..Block::default() };
-                    keys.iter().for_each(|(_, name)| block.push(&[b"DEL", name]));
-                    earlier.save(lane, block)?;
-                }
-                for (database, name) in primary.existing(doubtful)? {
-                    self.name_leftover(earlier, &key_in(database.into(), &name));
-                }
-                Ok(())
-            }),
-        }
+            }
+            ours.chunks(DELETIONS_A_BLOCK).try_for_each(|keys| {
+                let mut block = Block { database: keys[0].0, ..Block::default() };
+                // It is refused if somebody else has just written one of them.
+                block.push(&[b"IMPORT", b"ADD"]);
+                keys.iter().for_each(|(_, name)| block.push(&[b"DEL", name]));
+                earlier.save(lane, block)
+            })
+        })
     }
 
     fn name_leftover(&self, earlier: &mut Loading, thing: &str) {

@@ -17,14 +17,13 @@ use self::resume::{Start, forget_flush, remember_flush};
 use super::cluster::Cluster;
 use super::cluster::block::Block;
 use super::cluster::lane::{Destination, Lane, Stored};
-use super::cluster::records::{HOLD, KeyName, KeySet, List, Writers};
-use super::follow::own::Own;
+use super::cluster::records::{Claim, HOLD, KeySet};
 use super::follow::{self, Following};
 use super::load;
-use super::report::{self, Omissions, key_in};
+use super::report::{self, Omissions};
 use super::source::backlog::{Backlog, HISTORY_LOST};
 use super::source::{Server, Source, SourceArgs};
-use super::survey::{self, KeyVisitor, OnlyDatabase, Selection, Survey};
+use super::survey::{self, OnlyDatabase, Selection, Survey};
 use crate::target::Target;
 
 const HOLD_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
@@ -68,6 +67,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         }
         report::note("Applying the source's last writes. To give up, press Ctrl-C again.");
     })?;
+    crate::machine::block_stop_signals();
     let cluster = &Cluster::find(&args.node)?;
     // Each database that is copied by itself is an import of its own.
     let only = args.database.map(|only| format!("/{}:{}", only.from, only.to)).unwrap_or_default();
@@ -86,13 +86,13 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
                 .with_context(|| format!("nothing was imported from {}", path.display()))?;
             let import = &format!("file {:016x}{only}", snapshot.survey.checksum);
             let to = Destination { cluster, import, omissions };
-            Import { args, to, is_server: false, is_shard: false }.copy(snapshot)?;
+            Import { args, to, is_server: false }.copy(snapshot)?;
         }
         Source::Server(server) => {
             let (import, server) = (&format!("{}{only}", server.address), Arc::new(server));
             let is_shard = server.may_have_other_shards().context("cannot use the source")?;
             let to = Destination { cluster, import, omissions };
-            let import = Import { args, to, is_server: true, is_shard };
+            let import = Import { args, to, is_server: true };
             remember_flush(to, args.flush)?;
             if is_shard {
                 omissions.add(
@@ -136,28 +136,12 @@ impl Snapshot {
         Ok(Self { survey: Survey::of(&file, &wanted, omissions)?, file, wanted, began })
     }
 
-    fn each_key(&self, visit: &mut KeyVisitor<'_>) -> anyhow::Result<()> {
-        survey::each_key(&self.file, &self.wanted, visit)
-    }
-
     fn key_set(&self) -> anyhow::Result<KeySet> {
         let mut keys = KeySet::default();
-        self.each_key(&mut |database, name| {
+        survey::each_key(&self.file, &self.wanted, &mut |database, name| {
             keys.insert(database, name);
             Ok(())
         })?;
-        Ok(keys)
-    }
-
-    /// Those of its keys that clients are known to have written in the cluster.
-    fn written_keys(&self, writers: &Writers) -> anyhow::Result<Vec<KeyName>> {
-        let mut keys = Vec::new();
-        if let Some(written) = writers.key_set().filter(|written| !written.is_empty()) {
-            self.each_key(&mut |database, name| {
-                keys.extend(written.contains(database, name).then(|| (database, name.to_vec())));
-                Ok(())
-            })?;
-        }
         Ok(keys)
     }
 }
@@ -167,7 +151,6 @@ struct Import<'a> {
     to: Destination<'a>,
     /// Whether the source is a server, whose next snapshot may have other keys.
     is_server: bool,
-    is_shard: bool,
 }
 
 impl<'a> Import<'a> {
@@ -182,13 +165,19 @@ impl<'a> Import<'a> {
     fn copy_and_follow(&self, server: &Arc<Server>) -> anyhow::Result<()> {
         let earlier = if self.args.flush { None } else { self.take_over()? };
         let offset = self.renewing_hold(|| {
-            let (backlog, Start { mut lane, state, own }) = match earlier {
+            let (backlog, Start { mut lane, state }) = match earlier {
                 Some(start) => self.rejoin(server, start)?,
                 None => self.copy_as_replica(server)?,
             };
-            let state =
-                follow::follow((server, &backlog), (&mut lane, state), (self.to, own), &STOP)?;
-            self.name_flushed(&self.to.records().writers(state.databases)?);
+            let to = (self.to, self.args.replace);
+            let state = follow::follow((server, &backlog), (&mut lane, state), to, &STOP)?;
+            // With no claim, the last block is refused.
+            if let Some(claim) = self.to.records().standing()?.claim {
+                self.name_flushed(&claim);
+                for thing in claim.changed {
+                    report::note(format!("A client has written {thing} since it was copied."));
+                }
+            }
             let keys_at_stop = Some(self.to.cluster.primary().count_keys()?);
             let state = Following { keys_at_stop, ..state };
             lane.save(Block { mark: state.encode(), ..Block::default() })?;
@@ -251,7 +240,7 @@ impl<'a> Import<'a> {
             doubtful_until: 0,
         };
         let lane = self.end_load(&lanes, Block { mark: state.encode(), ..Block::default() })?;
-        Ok((backlog, Start { lane, state, own: Own::read(self.to, self.args.replace)? }))
+        Ok((backlog, Start { lane, state }))
     }
 
     /// The empty mark also resets a lane's count of failures.
@@ -263,17 +252,24 @@ impl<'a> Import<'a> {
 
     fn load(&self, snapshot: &Snapshot, lanes: &[Stored]) -> anyhow::Result<()> {
         let Snapshot { file, survey, wanted, began } = snapshot;
-        let mut primary = self.to.cluster.primary();
-        primary.add_libraries(&survey.libraries, self.args.replace, self.to.omissions)?;
-        let only_adds =
-            !self.args.replace && !matches!(self.to.records().writers(0)?, Writers::Unrecorded);
-        load::load(file, wanted, self.to, lanes, only_adds)?;
-        let writers = self.to.records().writers(survey.databases)?;
-        self.name_flushed(&writers);
-        for (database, name) in snapshot.written_keys(&writers)? {
-            self.to
-                .omissions
-                .add(key_in(database.into(), &name), "a client wrote it during the load");
+        let (records, replaces) = (&mut self.to.records(), self.args.replace);
+        let (lane, before) = ((self.to.import, &*lanes[0].mark), records.standing()?);
+        self.to.cluster.primary().add_libraries(
+            lane,
+            &survey.libraries,
+            replaces,
+            self.to.omissions,
+        )?;
+        load::load(file, wanted, self.to, lanes, !replaces && before.is_recorded)?;
+        let after = records.standing()?;
+        if let Some(claim) = after.claim {
+            self.name_flushed(&claim);
+            for thing in claim.changed {
+                self.to.omissions.add(thing, "a client wrote it during the load");
+            }
+        } else if before.claim.is_some() && after.is_recorded {
+            let why = "the import was paused for too long, and clients may have changed them";
+            self.to.omissions.add("some keys", why);
         }
         // From here on a signal means the cut-over, and whoever reads the next line may send one.
         IS_FOLLOWING.store(self.args.follow, Relaxed);
@@ -282,12 +278,9 @@ impl<'a> Import<'a> {
     }
 
     /// Names the databases that a client has flushed or swapped.
-    fn name_flushed(&self, writers: &Writers) {
-        let Writers::Unknown { databases } = writers else { return };
-        for number in (0..u16::BITS).filter(|number| databases & 1 << number != 0) {
-            self.to
-                .omissions
-                .add(format!("database {number}"), "a client has flushed or swapped it");
+    fn name_flushed(&self, claim: &Claim) {
+        for database in &claim.flushed {
+            self.to.omissions.add(database, "a client has flushed or swapped it");
         }
     }
 
@@ -295,8 +288,7 @@ impl<'a> Import<'a> {
     fn end_load(&self, lanes: &[Stored], mut block: Block) -> anyhow::Result<Lane<'a>> {
         let mut lane = self.to.lane(0, lanes[0].mark.clone());
         self.set_load_marks(&mut block, "");
-        lane.save(block)?;
-        self.to.records().delete_list(List::Loaded).and(Ok(lane))
+        lane.save(block).and(Ok(lane))
     }
 
     /// Renews the import's hold, if it has one, while `work` runs. If the work fails, the hold is left to

@@ -13,7 +13,6 @@ use crate::migrate::cluster::block::Block;
 use crate::migrate::cluster::lane::{Destination, Lane};
 use crate::migrate::cluster::records::HOLD;
 use crate::migrate::follow::Following;
-use crate::migrate::follow::own::Own;
 
 /// How long the last blocks of a run that was killed may go on moving the mark.
 const TAKE_OVER_WITHIN: Duration = Duration::from_secs(5);
@@ -24,7 +23,6 @@ const FLUSH_DUE: &str = "flush";
 pub(super) struct Start<'a> {
     pub(super) lane: Lane<'a>,
     pub(super) state: Following,
-    pub(super) own: Own<'a>,
 }
 
 impl<'a> Import<'a> {
@@ -34,10 +32,10 @@ impl<'a> Import<'a> {
             let mark = self.to.read_lanes()?.swap_remove(0).mark;
             anyhow::Ok(serde_json::from_str::<Following>(&mark).ok().zip(Some(mark)))
         };
-        let Some((earlier, _)) = read_mark()? else { return Ok(None) };
-        let mut own = Own::read(self.to, self.args.replace)?;
-        own.admit(&self.to.records().writers(earlier.databases)?)
-            .with_context(|| self.cannot_resume())?;
+        if read_mark()?.is_none() {
+            return Ok(None);
+        }
+        self.to.records().standing()?.ensure_untouched().with_context(|| self.cannot_resume())?;
         let began = Instant::now();
         while let Some((earlier, mark)) = read_mark()? {
             let (may_have_swept, epoch) = (self.may_have_swept(&earlier)?, self.to.cluster.epoch());
@@ -50,7 +48,7 @@ impl<'a> Import<'a> {
             }
             let mut lane = self.to.lane(0, mark);
             match lane.save(Block { mark: state.encode(), ..block }) {
-                Ok(()) => return Ok(Some(Start { lane, state, own })),
+                Ok(()) => return Ok(Some(Start { lane, state })),
                 Err(_) if began.elapsed() < TAKE_OVER_WITHIN => {}
                 Err(error) => return Err(error.context("is this source being followed already?")),
             }

@@ -11,16 +11,16 @@ use std::ops::Bound::Unbounded;
 use std::ops::ControlFlow;
 
 use abreast_resp::Reply;
-use abreast_view::{Abort, ByName, Direction, IMPORT_HOLDS, ImportStage, Interrupted, View};
+use abreast_view::{Abort, ByName, Direction, IMPORT_HOLDS, Interrupted, View};
 
-use super::check_sizes;
+use super::{check_sizes, claims};
 use crate::args::at_least;
 use crate::failure::{Outcome, error};
 use crate::handlers::answer;
 use crate::request::Args;
 
 /// `FLUSHALL` writes them all again.
-const MAX_HOLDS: usize = 1024;
+pub(super) const MAX_HOLDS: usize = 1024;
 const MAX_HOLD_MS: usize = 60 * 60 * 1000;
 
 /// What the sweeper has to heed.
@@ -65,12 +65,6 @@ fn holds(view: &mut dyn View) -> Result<Vec<(Vec<u8>, u64)>, Interrupted> {
     Ok(holds)
 }
 
-/// Whether an import other than this one has a hold that is in force.
-pub(super) fn is_another_under_way(view: &mut dyn View, name: &[u8]) -> Result<bool, Interrupted> {
-    let now_ms = view.now_ms();
-    Ok(holds(view)?.iter().any(|(other, until_ms)| other != name && *until_ms > now_ms))
-}
-
 /// Reads `name ms`. Returns the time, and whether that import has a hold that is unbroken.
 fn find(view: &mut dyn View, args: &Args) -> Outcome<(u64, bool)> {
     check_sizes(args)?;
@@ -84,7 +78,8 @@ fn put(view: &mut dyn View, name: &[u8], duration_ms: u64) {
     view.put(IMPORT_HOLDS, name, &until_ms.to_le_bytes());
 }
 
-/// `IMPORT HOLD name ms` takes a hold or, with 0, deletes it. It answers whether the last was unbroken.
+/// `IMPORT HOLD name ms` takes a hold or, with 0, deletes it and the import's claim.
+/// It answers whether the last was unbroken.
 pub(crate) fn hold(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (duration_ms, is_unbroken) = find(view, args)?;
     if !is_unbroken
@@ -94,14 +89,17 @@ pub(crate) fn hold(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outco
         return Err(error("ERR too many imports are under way"));
     }
     match duration_ms {
-        0 => view.delete(IMPORT_HOLDS, args[2]),
+        0 => {
+            view.delete(IMPORT_HOLDS, args[2]);
+            claims::release(view, args)?;
+        }
         _ => put(view, args[2], duration_ms),
     }
     answer(reply, is_unbroken)
 }
 
 /// `IMPORT RENEW name ms` sets when a hold lapses, and ends its block if the hold is broken.
-/// It answers whether the hold was in force. A followed source's commands come after it.
+/// It answers whether the hold was in force.
 pub(crate) fn renew(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (duration_ms, true) = find(view, args)? else {
         return Err(Interrupted::Aborted(Abort::HoldBroken).into());
@@ -109,6 +107,5 @@ pub(crate) fn renew(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
     let (mut until, now_ms) = (Vec::new(), view.now_ms());
     view.get(IMPORT_HOLDS, args[2], &mut until)?;
     put(view, args[2], duration_ms);
-    view.set_import_stage(ImportStage::Following);
     answer(reply, until.try_into().is_ok_and(|until| u64::from_le_bytes(until) > now_ms))
 }

@@ -14,16 +14,21 @@
 //! So blocks can be pipelined, and sent again after any failure. `FLUSHALL` deletes the marks with the data.
 //!
 //! No key counts as expired after `BEGIN`, and [`holds`] stop the sweeper. Other clients see keys expire on
-//! time. The cluster also keeps track of other [`writers`], and keeps *notes* from one run of the importer for
-//! the next. `journal/decisions/import-and-export.md` has the alternatives.
+//! time. The cluster also knows the keys' [`owners`], which its [`guard`] goes by, and keeps *notes* from one
+//! run of the importer for the next. `journal/decisions/import-and-export.md` has the alternatives.
 
-pub(crate) mod followed;
+pub(crate) mod claims;
+pub(crate) mod guard;
 pub(crate) mod holds;
-pub(crate) mod writers;
+pub(crate) mod libraries;
+pub(crate) mod owners;
+
+use std::ops::Range;
 
 use abreast_log::varint;
 use abreast_resp::Reply;
-use abreast_view::{Abort, ByName, Interrupted, RESERVED_PREFIX, View};
+use abreast_view::{Abort, ByName, ImportBlock, Interrupted, RESERVED_PREFIX, View};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::answer;
 use crate::args::integer;
@@ -32,11 +37,12 @@ use crate::request::Args;
 
 /// How many lanes an import may have. Each has a table of its own, so that they share no lock.
 pub const IMPORT_LANES: u8 = 9;
+/// Those that load a snapshot.
+const LOAD_LANES: Range<u8> = 1..IMPORT_LANES;
 /// For a name or a mark.
 const MAX_WORD_BYTES: usize = 512;
-/// The two tables that follow those of the lanes.
+/// The table that follows those of the lanes.
 const NOTES: [u8; 3] = table_of(IMPORT_LANES);
-const WRITTEN_KEYS: [u8; 3] = table_of(IMPORT_LANES + 1);
 
 /// What is stored for a lane. An absent one has the empty mark.
 #[derive(Default)]
@@ -65,9 +71,19 @@ const fn table_of(lane: u8) -> [u8; 3] {
     [RESERVED_PREFIX, 0x11, lane]
 }
 
+/// The lane that loads the key of this name.
+pub fn import_lane(name: &[u8]) -> u8 {
+    LOAD_LANES.start + (xxh3_64(name) % LOAD_LANES.len() as u64) as u8
+}
+
+/// The hash of the name of the import that a request is about.
+fn import_hash(args: &Args) -> Outcome<u64> {
+    check_sizes(&args[..3]).map(|()| args.context().secret.hash_key(args[2]))
+}
+
 /// Deletes the marks and the notes of every import.
 pub(super) fn delete_marks(view: &mut dyn View) -> Result<(), Interrupted> {
-    for table in (0..IMPORT_LANES).map(table_of).chain([NOTES, WRITTEN_KEYS]) {
+    for table in (0..IMPORT_LANES).map(table_of).chain([NOTES]) {
         view.declare_name(&table)?;
         view.clear_members(&table);
     }
@@ -90,6 +106,11 @@ pub(crate) fn begin(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
         return Err(if view.is_provisional() { Interrupted::Retry } else { out_of_turn }.into());
     }
     view.hold_deadlines();
+    view.set_import_block(ImportBlock {
+        import: import_hash(args)?,
+        follows: false,
+        replaces: true,
+    });
     reply.take_has_error();
     reply.ok();
     Ok(())
@@ -107,7 +128,6 @@ pub(super) fn doubt_if(view: &dyn View, had_choice: bool) -> Outcome {
 /// The empty mark deletes the lane.
 pub(crate) fn end(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (table, lane) = Lane::load(view, args)?;
-    writers::note_block(view, args)?;
     if args[4].is_empty() {
         view.delete(&table, args[2]);
     } else {

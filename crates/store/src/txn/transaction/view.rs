@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use abreast_log::{MAX_RECORD_BYTES, Position, Totals};
 use abreast_view::{
     Annotation, Borrower, ByName, Catalog, ClockUse, Database, Direction, Expiry, FieldRange,
-    HEADER, HashSecret, HashedKey, ImportStage, Interrupted, Space, SpaceTotals, View, Visitor,
+    HEADER, HashSecret, HashedKey, ImportBlock, Interrupted, Space, SpaceTotals, View, Visitor,
 };
 
 use super::Transaction;
@@ -154,12 +154,12 @@ impl View for Transaction<'_> {
         self.holds_deadlines = true;
     }
 
-    fn set_import_stage(&mut self, stage: ImportStage) {
-        self.import_stage = Some(stage);
+    fn set_import_block(&mut self, block: ImportBlock) {
+        self.import_block = Some(block);
     }
 
-    fn import_stage(&self) -> Option<ImportStage> {
-        self.import_stage
+    fn import_block(&self) -> Option<ImportBlock> {
+        self.import_block
     }
 
     fn holds_deadlines(&self) -> bool {

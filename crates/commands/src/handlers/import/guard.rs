@@ -1,0 +1,157 @@
+//! Whether an import's command may use a key. That is decided in the transaction that runs it.
+//!
+//! | the key | the command |
+//! | --- | --- |
+//! | is absent, or is the import's | runs |
+//! | is somebody else's | ends its block or, if the import replaces keys, runs once the key is deleted |
+//! | was the import's, and is [lost](super::owners) | runs, and then fails unless it needs nothing of the key |
+//!
+//! So a write to the copy that the source never builds on is as if it had come after the import.
+
+use abreast_resp::{Reply, parse_integer};
+use abreast_view::{Abort, ByName, Database, ImportBlock, Interrupted, View};
+
+use super::owners::{self, Change, LOSSES, Loss, own_claim};
+use crate::args::keyword;
+use crate::command::Command;
+use crate::failure::{Outcome, SYNTAX, error};
+use crate::layout::{Head, Key};
+use crate::request::Args;
+
+/// The database and the name of each key that a request names, if it runs in `database`.
+pub fn placed_keys<'a>(command: &Command, database: u8, args: &Args<'a>) -> Vec<(u8, &'a [u8])> {
+    let mut keys = Vec::new();
+    command.key_names(args, |_, name| keys.push((database, name)));
+    let other = |number| u8::try_from(parse_integer(number)?).ok();
+    match (&keyword(args[0])[..], &args[1..]) {
+        (b"move", [name, number]) => keys.extend(other(number).zip(Some(*name))),
+        (b"copy", [_, _, options @ ..]) => {
+            let option = options.windows(2).rfind(|pair| pair[0].eq_ignore_ascii_case(b"db"));
+            keys[1].0 = option.and_then(|pair| other(pair[1])).unwrap_or(database);
+        }
+        _ => {}
+    }
+    keys
+}
+
+/// Whether a command that succeeded at the source has the same result if any of its keys are missing.
+/// A load starts each key with such a command, and uses them for nothing else.
+pub fn is_blind(words: &[&[u8]]) -> bool {
+    let needs_key = |word: &&[u8]| matches!(&keyword(word)[..], b"xx" | b"keepttl");
+    match &keyword(words[0])[..] {
+        b"set" => !words.iter().skip(3).any(needs_key),
+        b"setex" | b"psetex" | b"setnx" | b"mset" | b"msetnx" | b"restore" | b"del" | b"unlink"
+        | b"publish" | b"spublish" | b"script" => true,
+        _ => false,
+    }
+}
+
+/// The import's block that this is, if it may meet anything that others have written.
+fn guarded_block(view: &mut dyn View) -> Result<Option<ImportBlock>, Interrupted> {
+    let is_alone = own_claim(view)?.is_some_and(|claim| claim.is_sole && !claim.has_losses);
+    Ok(view.import_block().filter(|_| !is_alone))
+}
+
+/// Calls `run` for any command. If that is an import's, it goes by the table above.
+pub(crate) fn guarding_keys(
+    command: &Command,
+    view: &mut dyn View,
+    args: &Args,
+    run: impl FnOnce(&mut dyn View) -> Outcome,
+) -> Outcome {
+    let Some(block) = guarded_block(view)? else { return run(view) };
+    let (is_blind, mut is_exact) = (is_blind(args), true);
+    for (place, name) in placed_keys(command, args.context().database.number(), args) {
+        let Some(database) = Database::new(place.into()) else { continue };
+        let key = Key::new(name, &args.context().select(view, database)?);
+        view.declare(key.hashed())?;
+        is_exact &= make_way(view, block, &key, is_blind)?;
+    }
+    run(view)?;
+    if is_exact { Ok(()) } else { Err(error("ERR a client has changed one of its keys here")) }
+}
+
+/// Makes a key ready for a command, or ends the block. Says whether the result can be relied on.
+fn make_way(
+    view: &mut dyn View,
+    block: ImportBlock,
+    key: &Key<'_>,
+    is_blind: bool,
+) -> Outcome<bool> {
+    let (head, claim) = (Head::load(view, key.clone())?, own_claim(view)?);
+    let (is_others, loss) = match claim {
+        Some(claim) => (
+            head.exists() && !owners::owns(view, claim, key.hashed())?,
+            owners::loss(view, claim, key.hashed())?,
+        ),
+        // A load that began on a primary of release 0.3 has no claim.
+        None => (head.exists() && is_blind && !block.replaces, None),
+    };
+    let is_in_use = is_others && is_live(view, &head);
+    let is_of_copy = block.follows && loss == Some(Loss::Changed);
+    if is_in_use && !block.replaces && !is_of_copy {
+        return Err(Interrupted::Aborted(Abort::KeyExists).into());
+    }
+    if is_others && (is_blind || !is_of_copy) {
+        head.delete(view);
+        let change = (key.hashed(), Change { keys: -1, has_expired: !is_in_use });
+        let mut names = owners::LongNames::default();
+        names.add(key);
+        owners::note_changes(view, &names, [change].into_iter())?;
+    }
+    // What a load has lost is named when it ends.
+    let Some(claim) = claim.filter(|_| loss.is_some() && (is_blind || block.follows)) else {
+        return Ok(true);
+    };
+    view.delete(&LOSSES, &owners::loss_field(claim, key.hashed().bytes()));
+    Ok(is_blind && (block.replaces || !is_in_use))
+}
+
+/// Whether clients see the key. In an import's block, one that has expired still exists.
+pub(super) fn is_live(view: &dyn View, head: &Head<'_>) -> bool {
+    head.exists() && head.deadline().is_none_or(|ms| ms > view.now_ms())
+}
+
+/// Whether a key that a command reads without naming it is as it was at the source, if this is an import's block.
+pub(crate) fn is_as_at_source(view: &mut dyn View, key: &Key<'_>) -> Outcome<bool> {
+    let Some((block, claim)) = guarded_block(view)?.zip(own_claim(view)?) else { return Ok(true) };
+    let head = Head::load(view, key.clone())?;
+    let is_in_use = is_live(view, &head) && !owners::owns(view, claim, key.hashed())?;
+    let is_lost = owners::loss(view, claim, key.hashed())?.is_some();
+    Ok(!is_in_use && !is_lost && make_way(view, block, key, false)?)
+}
+
+/// Says what the rest of a block is.
+fn set_rules(view: &mut dyn View, follows: bool, replaces: bool, reply: &mut Reply) -> Outcome {
+    let block = view.import_block().ok_or(error("ERR this is not an import's block"))?;
+    view.set_import_block(ImportBlock { follows, replaces, ..block });
+    reply.ok();
+    Ok(())
+}
+
+/// `IMPORT ADD` comes before a load's commands, unless those may replace keys.
+pub(crate) fn add(view: &mut dyn View, _: &Args, reply: &mut Reply) -> Outcome {
+    set_rules(view, false, false, reply)
+}
+
+/// `IMPORT FOLLOW [REPLACE]` comes before a source's own commands. It ends its block if the import has no claim.
+pub(crate) fn follow(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let replaces = match &args[2..] {
+        [] => false,
+        [word] if word.eq_ignore_ascii_case(b"replace") => true,
+        _ => return Err(SYNTAX),
+    };
+    set_rules(view, true, replaces, reply)?;
+    Ok(own_claim(view)?.map(drop).ok_or(Interrupted::Aborted(Abort::NoClaim))?)
+}
+
+/// `IMPORT EXPECT key` comes before a command that may need a key which was swept. One that exists was not.
+pub(crate) fn expect(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    if !Head::load(view, args.key(2))?.exists() {
+        return Err(error(
+            "ERR it may have expired here while the import was stopped (--flush copies all again)",
+        ));
+    }
+    reply.ok();
+    Ok(())
+}
