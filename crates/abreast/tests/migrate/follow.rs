@@ -277,6 +277,8 @@ fn a_write_that_fails_is_named_and_is_not_forgotten_by_the_next_run() {
     let cluster = Cluster::start(2);
     let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());
     let (mut client, mut first) = (redis.connect(), follow(&redis, &cluster, &[]));
+    write(&mut client, ["RPUSH queue job"]);
+    wait_saved(&mut client);
     write(&mut primary, ["SET queue text"]);
     write(&mut client, ["RPUSH queue job", "INCR after"]);
     wait_saved(&mut client);
