@@ -1,4 +1,4 @@
-# B98: one record of millions of entries outgrows a small backup (open)
+# B98: one record of millions of entries outgrows a small backup
 
 ## How it showed
 Found while measuring the fix for [B75](075-record-of-small-entries.md). A backup of 64 MiB that replayed an `MSET` of 5.5 million keys peaked at 391 MiB, where its bound is 270.
@@ -24,8 +24,21 @@ It also could not be overwritten: it would first have to move to gain links, and
 The fix for B75 was kept, since the excess is bounded and brief, needs a node of under 200 MiB, and gives no wrong answer.
 
 ## Test
-`tests/bugs/memory/dense_record_outgrows_small_backup.py`, which is expected to fail. `a_huge_record_waits_while_the_last_takes_far_more_memory_than_log` (`replay/tests/replay/large.rs`) has the part that is mended.
+`tests/bugs/memory/dense_record_outgrows_small_backup.py`, which [a second fix](#a-second-fix-past-the-table) mends. `a_huge_record_waits_while_the_last_takes_far_more_memory_than_log` (`replay/tests/replay/large.rs`) has the part that is mended.
 
 ## Attack
 
 Three nodes of 64 MiB took five records of 0.4 to 1.5 million keys, and then values of up to 60 MiB. Replay did not hang, the backups peaked at 238 MiB, and `verify` agreed.
+
+## A second fix: past the table
+
+Writing the record straight to the engine was built after all (`store/src/checkpoint/direct.rs`). It applies to a batch whose versions would take over 112 MiB and half of the node's cache.
+
+- The batch's writes are sorted where they lie. Each reading of it picks out the next 256,000 or more, since a list of them all would be as large as the versions.
+- They are laid over the table's unsaved changes in one checkpoint, so its digest is the one that the other nodes have. A checkpoint of the node's own before the batch would have been simpler, and would have left those writes uncompared.
+- The objection was that cached copies of its keys must go in step with the commit. So the whole cache goes, while reads are interrupted as they are by any checkpoint that overtakes them. No rule has to know which keys the batch wrote.
+- If that checkpoint finds the disk full, the batch goes through the table as before, so that a `FLUSHALL` behind it gets in. The bound gives way there.
+
+Tests: the script, which fails on the build before, and `a_batch_too_dense_for_the_table_stays_out_of_it_and_leaves_the_same_state_and_digests`, which compares a small node with a large one, with clears, wipes and cached keys.
+
+Cost: such a node starts with a cold cache afterwards, and no longer knows that a new key is absent without asking its engine. It reads the batch up to about twenty times, and refuses reads once that has put it 2 s behind. The time was not measured. No format has changed.

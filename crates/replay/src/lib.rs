@@ -155,6 +155,9 @@ impl Replay {
         if !self.store.has_room_to_replay(bytes) {
             return Err(NoRoom { bytes });
         }
+        if is_huge && self.store.would_outgrow_table(&batch) && self.store.replay_directly(&batch) {
+            return Ok(());
+        }
         if let Some(position) = self.store.keep_up_with_larger_nodes(bytes) {
             tracing::warn!(
                 %position,

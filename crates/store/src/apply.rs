@@ -1,8 +1,10 @@
 //! Installing and publishing batches, and rolling back what was never published.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use abreast_log::{Batch, BatchHeader, Point, Position, Record, Write};
+use parking_lot::MutexGuard;
 
 use crate::{Change, Event, Store, checkpoint, mvcc};
 
@@ -78,7 +80,26 @@ impl Store {
             self.readable().position.next(),
             "batches are published in order"
         );
-        let prefix = self.shared.prefixes.publish(batch.end);
+        if self
+            .deleted_through
+            .is_some_and(|(epoch, at)| batch.end.epoch > epoch && batch.first() <= at)
+        {
+            let why = "it lacks data whose deletion was given up with an accepted loss";
+            self.shared.oldest_readable.store(u64::MAX, Ordering::SeqCst);
+            // No checkpoint may make it look complete.
+            self.shared.closed.store(true, Ordering::SeqCst);
+            self.shared.report(abreast_engine::Error::Corrupt(why.into()).into());
+        }
+        self.shared.prefixes.publish(batch.end);
+        self.follow_up(batch, publishing);
+    }
+
+    /// The same for a batch that has been replayed [directly](Self::replay_directly), and is readable.
+    pub(crate) fn publish_saved(&self, batch: &BatchHeader) {
+        self.follow_up(batch, self.publishing.lock());
+    }
+
+    fn follow_up(&self, batch: &BatchHeader, publishing: MutexGuard<'_, ()>) {
         let published_bytes = self.shared.queue.publish(batch.batch_size() as u64);
         if batch.point == Point::Verify {
             self.shared.last_to_verify.store(batch.end.position.0, Ordering::Relaxed);
@@ -88,6 +109,7 @@ impl Store {
             self.shared.scrubs_due.fetch_add(1, Ordering::Relaxed);
         }
         if batch.point != Point::Plain {
+            let prefix = Arc::clone(&self.shared.prefixes.current());
             self.request(checkpoint::Request { prefix, point: batch.point, published_bytes });
         }
         (self.shared.on_event)(Event::Readable(batch.end));

@@ -27,6 +27,9 @@ pub enum Error {
     /// A checkpoint came just before a difference was to be committed. The store is sound, and closed.
     #[error("a checkpoint has overtaken the data that was to replace it")]
     Overtaken,
+    /// Deletions have been saved ahead of their checkpoint, so the files hold no whole state.
+    #[error("the disk is full, and the store has no whole checkpoint until it has made room")]
+    Incomplete,
     /// The store has been closed.
     #[error("the store is closed")]
     Closed,
@@ -56,6 +59,8 @@ pub struct Export {
     pub mark: Mark,
     /// A folder with copies of them all can be opened as a store.
     pub files: Vec<ExportedFile>,
+    /// If not, it is [incomplete](Error::Incomplete), and of use only with the log that follows it.
+    pub is_complete: bool,
 }
 
 impl Export {

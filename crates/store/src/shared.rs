@@ -38,6 +38,11 @@ pub(crate) struct Shared {
     /// The same position, for readers that take no lock.
     pub(crate) engine_version: cache::resolved::EngineVersion,
     pub(crate) ingesting: Mutex<()>,
+    /// Held for the whole of a checkpoint.
+    pub(crate) checkpointing: Mutex<()>,
+    /// The engine may have deletions up to here, [ahead](crate::checkpoint) of their checkpoint. Raised only
+    /// under `ingesting`.
+    pub(crate) deleted_through: AtomicU64,
     pub(crate) queue: Queue,
     /// Slices that the log has asked for, and that are neither digested nor skipped yet.
     pub(crate) scrubs_due: AtomicUsize,
@@ -54,6 +59,8 @@ pub(crate) struct Shared {
     pub(crate) largest_block_bytes: AtomicU64,
     /// The checkpoint under way has found the disk full.
     pub(crate) is_out_of_space: AtomicBool,
+    /// See [`Store::is_checkpoint_stuck`].
+    pub(crate) is_stuck: AtomicBool,
     /// See [`Store::take_refusal`].
     pub(crate) was_refused: AtomicBool,
     /// For each compaction thread, whether it has found the disk full.
@@ -66,6 +73,8 @@ pub(crate) struct Shared {
     pub(crate) is_wipe_held_up: AtomicBool,
     /// The disk is nearly full, as the store's owner last reported.
     pub(crate) is_short_of_room: AtomicBool,
+    /// See [`Store::note_spare_bytes`].
+    pub(crate) spare_bytes: AtomicU64,
     pub(crate) governor: Mutex<governor::Governor>,
     /// The governor's times count from this.
     pub(crate) opened: Instant,
@@ -109,6 +118,11 @@ pub(crate) struct Shared {
 impl Shared {
     pub(crate) fn check_open(&self) -> Result<(), Error> {
         if self.closed.load(Ordering::Relaxed) { Err(Error::Closed) } else { Ok(()) }
+    }
+
+    /// Whether the engine holds exactly the state at `checkpointed`. The caller holds `ingesting`.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.deleted_through.load(Ordering::SeqCst) <= self.checkpointed.lock().position.0
     }
 
     /// Whether somebody waits for the engine to hold a state that it does not yet.

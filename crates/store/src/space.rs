@@ -56,9 +56,19 @@ impl Store {
         self.shared.is_out_of_space.load(Ordering::Relaxed)
     }
 
+    /// Whether that has lasted so long that deletions are being saved ahead of it, to make its room.
+    pub fn is_checkpoint_stuck(&self) -> bool {
+        self.shared.is_stuck.load(Ordering::Relaxed)
+    }
+
     /// Whether it waits for a little room in order to save a wipe, which will free all that it has.
     pub fn is_wipe_held_up(&self) -> bool {
         self.shared.is_wipe_held_up.load(Ordering::Relaxed)
+    }
+
+    /// Tells the store, several times a second, how much checkpoints may write without taking the room for merges.
+    pub fn note_spare_bytes(&self, bytes: u64) {
+        self.shared.spare_bytes.store(bytes, Ordering::Relaxed);
     }
 
     /// Tells the store whether its disk is short of room, as its owner should several times a

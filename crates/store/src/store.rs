@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use abreast_budget::Account;
-use abreast_log::{Mark, Position, Sequencer};
+use abreast_log::{Epoch, Mark, Position, Sequencer};
 use abreast_view::{HashSecret, Interrupted, SpaceTotals};
 use crossbeam_channel::Sender;
 use crossbeam_utils::CachePadded;
@@ -30,6 +30,8 @@ use crate::{
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
     pub(crate) earlier_checkpoints: Vec<Checkpoint>,
+    /// The record up to which the engine had deletions ahead of its checkpoint, when it was opened.
+    pub(crate) deleted_through: Option<(Epoch, Position)>,
     /// Held while a batch is published. Whoever sees it readable may publish the next, on another
     /// thread, and must not overtake its checkpoint.
     pub(crate) publishing: Mutex<()>,
@@ -58,8 +60,9 @@ impl Store {
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Arc<Self>, Error> {
         let engine = backend.open(dir, key::hasher(options.hash_secret))?;
-        let Metadata { mark, recent, has_catalog, .. } =
+        let Metadata { mark, recent, has_catalog, deleted_through, .. } =
             Metadata::load(&*engine, &options.hash_secret)?;
+        let oldest_readable = deleted_through.map_or(mark.position, |(_, position)| position).0;
         let budget = options.budget(mark.position);
         let compactors = checkpoint::compaction::threads(options.memory);
         let shared = Arc::new(Shared {
@@ -72,7 +75,9 @@ impl Store {
             smallest_peer: u64::MAX.into(),
             prefixes: mvcc::prefix::Prefixes::new(mark).into(),
             engine: Some(Arc::new(engine.clone())).into(),
-            oldest_readable: mark.position.0.into(),
+            oldest_readable: oldest_readable.into(),
+            deleted_through: oldest_readable.into(),
+            checkpointing: Mutex::default(),
             checkpointed: mark.into(),
             engine_version: cache::resolved::EngineVersion::new(mark.position),
             ingesting: Mutex::default(),
@@ -85,12 +90,14 @@ impl Store {
             live_bytes: engine.stats().disk_bytes.into(),
             largest_block_bytes: 0.into(),
             is_out_of_space: false.into(),
+            is_stuck: false.into(),
             was_refused: false.into(),
             compaction_is_out_of_space: (0..compactors).map(|_| false.into()).collect(),
             crowding_percent: 0.into(),
             awaits_compaction: false.into(),
             is_wipe_held_up: false.into(),
             is_short_of_room: false.into(),
+            spare_bytes: u64::MAX.into(),
             governor: Mutex::default(),
             opened: Instant::now(),
             compaction_bucket: Mutex::default(),
@@ -128,8 +135,15 @@ impl Store {
         let (checkpoints, threads) = (Some(checkpoints).into(), Mutex::default());
         let (earlier_checkpoints, publishing) = (recent, Mutex::default());
         let published = mark.position.0.into();
-        let store =
-            Self { shared, earlier_checkpoints, publishing, published, checkpoints, threads };
+        let store = Self {
+            shared,
+            deleted_through,
+            earlier_checkpoints,
+            publishing,
+            published,
+            checkpoints,
+            threads,
+        };
         for thread in 0..cache::evict::threads(options.memory) {
             let engine = engine.clone();
             store.spawn("evict", move |shared| cache::evict::run(shared, &*engine, thread))?;
@@ -367,7 +381,11 @@ impl Store {
     pub fn export(&self) -> Result<Export, Error> {
         let engine = self.shared.engine.load_full().ok_or(Error::Closed)?;
         let _no_ingest = self.shared.ingesting.lock();
-        Ok(Export { files: engine.export()?, mark: self.checkpointed() })
+        Ok(Export {
+            files: engine.export()?,
+            mark: self.checkpointed(),
+            is_complete: self.shared.is_complete(),
+        })
     }
 
     /// Holds on to the last checkpoint while `read` runs, however long that takes. Reading it blocks for
@@ -379,6 +397,9 @@ impl Store {
     ) -> Result<T, Error> {
         let engine = self.shared.engine.load_full().ok_or(Error::Closed)?;
         let no_ingest = self.shared.ingesting.lock();
+        if !self.shared.is_complete() {
+            return Err(Error::Incomplete);
+        }
         let (snapshot, mark) = (engine.snapshot(), self.checkpointed());
         drop(no_ingest);
         let go_on = &|| is_wanted() && self.shared.check_open().is_ok();

@@ -268,7 +268,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
         // The export itself waits for a checkpoint that is being committed, and that may hang.
         let exported = tokio::time::timeout(CHECKPOINT_LIMIT, exporting).await;
         let exported = exported.map_err(|_| BackupError::NoCheckpoint)?;
-        let Export { mark, files } = exported.map_err(io::Error::other)??;
+        let Export { mark, files, .. } = exported.map_err(io::Error::other)??;
         if point == mark.into()
             && is_same_store()
             && let Some(time) = time_of_batch(shared, mark).await
@@ -315,7 +315,10 @@ async fn time_of_batch(shared: &Shared, mark: Mark) -> Option<TimeOfDay> {
 
 /// Exports the first checkpoint that it sees at `point` or beyond.
 fn export(shared: &Shared, point: LogId) -> Result<Export, BackupError> {
-    Ok(wait_for_checkpoint(shared, point)?.export().map_err(Error::from)?)
+    let export = wait_for_checkpoint(shared, point)?.export();
+    let complete =
+        |it: Export| it.is_complete.then_some(it).ok_or(abreast_store::Error::Incomplete);
+    Ok(export.and_then(complete).map_err(Error::from)?)
 }
 
 /// Returns the store once its last checkpoint has every write acknowledged before the call.

@@ -180,7 +180,7 @@ async fn send_round(
     held: &mut BTreeMap<(String, u64), CopyGuard>,
     is_paced: bool,
 ) -> io::Result<Mark> {
-    let Export { mark, files } = store.export().map_err(io::Error::other)?;
+    let Export { mark, files, .. } = store.export().map_err(io::Error::other)?;
     let version = |file: &ExportedFile| (file.name.clone(), file.size);
     let guards = files.iter().map(|file| (version(file), file.guard_copy()));
     let had: BTreeSet<_> = std::mem::replace(held, guards.collect()).into_keys().collect();

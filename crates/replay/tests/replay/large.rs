@@ -161,3 +161,56 @@ fn a_huge_record_waits_while_the_last_takes_far_more_memory_than_log() {
     submit(&keys[..1]).unwrap();
     submit(&keys).unwrap_err();
 }
+
+/// Some writes to a few keys, with a wipe if asked.
+fn mixed_record(rng: &mut StdRng, wipes: bool) -> RecordBuilder {
+    let mut mixed = record(wipes.then_some(Write::ClearAll));
+    for key in (0..60_u8).map(|key| [key]) {
+        let (key, value) = (&key[..], [rng.random()]);
+        if rng.random_ratio(1, 6) {
+            mixed.push(Write::ClearMembers { key });
+        }
+        for field in [HEADER, b"a", b"b"] {
+            if rng.random_ratio(1, 3) {
+                let value = rng.random_ratio(3, 4).then_some(&value[..]);
+                mixed.push(Write::Object { key, field, value });
+            }
+        }
+    }
+    mixed
+}
+
+#[test]
+fn a_batch_too_dense_for_the_table_stays_out_of_it_and_leaves_the_same_state_and_digests() {
+    let keys = Vec::from_iter((0..2_400_000_u32).map(u32::to_be_bytes));
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let nodes =
+        [(0, 4 << 30), (1, 16 << 20)].map(|(at, it)| Backup::open(dirs[at].path(), it, || {}));
+    let feed = |records: &[RecordBuilder], point| {
+        let batch = batch(nodes[0].store.readable().position, records, point);
+        let [large, small] = nodes.each_ref().map(|node| {
+            let replay = node.replay(Strategy::Sharded, 2, None);
+            while let Err(refusal) = replay.submit_if_room(batch.clone()) {
+                node.store.make_room_to_replay(refusal.bytes);
+            }
+            replay.finish();
+            // What is read twice is cached.
+            let read = |key| objects(&mut node.store.snapshot(IoMode::Blocking), &[key]).unwrap();
+            Vec::from_iter((0..60).chain(0..60).map(read))
+        });
+        assert_eq!(small, large);
+    };
+    let rng = &mut StdRng::seed_from_u64(1);
+    // The wipe comes before the batch, or in it.
+    for wipe in [None, Some(0), Some(2)] {
+        feed(&[mixed_record(rng, false)], Point::Checkpoint);
+        let mut records = Vec::from_iter((0..4).map(|at| mixed_record(rng, wipe == Some(at))));
+        records.push(record(keys.iter().map(|key| put(key, HEADER, b"v"))));
+        feed(&records[..1], Point::Plain);
+        feed(&records[1..], Point::Verify);
+        assert!(nodes[1].store.stats().memory_bytes < 16 << 20);
+        assert_eq!(nodes[1].full_digest(), nodes[0].full_digest());
+    }
+    let [large, small] = nodes.map(|node| Vec::from_iter(node.rolling.try_iter()));
+    assert_eq!((small.len(), small), (6, large));
+}

@@ -43,7 +43,9 @@ pub fn inspect(
     secret: &HashSecret,
 ) -> Result<Inspection, Error> {
     let engine = backend.open_read_only(dir, hasher(*secret))?;
-    let mark = Metadata::load(&*engine, secret)?.mark;
+    let Metadata { mark, deleted_through: None, .. } = Metadata::load(&*engine, secret)? else {
+        return Err(Error::Incomplete);
+    };
     let digest = digest_all(&*engine.snapshot(), secret, &|_| Ok(()))?;
     let files = engine.export()?.into_iter().map(|file| (file.name.clone(), file.is_damaged()));
     let snapshot = engine.snapshot();

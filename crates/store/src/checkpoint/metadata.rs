@@ -1,7 +1,7 @@
 //! What the store saves with each checkpoint, in the same atomic step as the objects.
 
 use abreast_engine::Engine;
-use abreast_log::{Mark, Point};
+use abreast_log::{Epoch, Mark, Point, Position};
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,9 @@ pub(crate) struct Metadata {
     /// The checkpoint may hold the catalog, which a start must then read.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) has_catalog: bool,
+    /// The engine lacks objects that the log deletes after `mark`, up to this record: see [`ahead`](super::ahead).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) deleted_through: Option<(Epoch, Position)>,
 }
 
 impl Metadata {
@@ -35,6 +38,7 @@ impl Metadata {
             recent: Vec::new(),
             is_unmarked: false,
             has_catalog: false,
+            deleted_through: None,
         }
     }
 
@@ -47,6 +51,11 @@ impl Metadata {
         digest: Digest,
     ) -> Option<Checkpoint> {
         let after = std::mem::replace(&mut self.mark, mark).position;
+        if after == mark.position {
+            // Its batch was replayed [directly](super::direct).
+            return None;
+        }
+        self.deleted_through.take_if(|(_, position)| *position <= mark.position);
         let was_unmarked = std::mem::replace(&mut self.is_unmarked, point == Point::Plain);
         if was_unmarked || self.is_unmarked {
             return None;

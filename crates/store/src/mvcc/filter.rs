@@ -84,6 +84,11 @@ impl Filter {
             words[word].load(Relaxed) & bits == bits
         })
     }
+
+    /// Adds every key that there could be.
+    pub(crate) fn add_all(&self) {
+        self.allocate().iter().for_each(|word| word.store(u64::MAX, Relaxed));
+    }
 }
 
 /// One shard's filter. They all lie together, where readers find them without going to the shards.

@@ -422,6 +422,19 @@ impl Headers {
         self.clean(secret, numbers, checkpointed, None::<&mut dyn Judge>);
     }
 
+    /// Drops every version, none of which may be after `checkpointed`.
+    pub(crate) fn forget_all(&mut self, secret: &HashSecret, checkpointed: Position) {
+        struct KeepsNone;
+        impl Judge for KeepsNone {
+            fn keeps(&mut self, _: &Candidate<'_>) -> Option<Stamp> {
+                None
+            }
+            fn note_eviction(&mut self, _: Key<'_>, _: Stored<'_>) {}
+        }
+        let all = Vec::from_iter(self.chunks.oldest_first(checkpointed).into_iter().map(|it| it.0));
+        self.clean(secret, &all, checkpointed, Some(&mut KeepsNone));
+    }
+
     /// Unlinks the `candidates` that the judge does not keep, and leaves the others.
     fn evict(&mut self, candidates: &mut Vec<Candidate<'_>>, judge: &mut (impl Judge + ?Sized)) {
         let mut burst = Burst::new();

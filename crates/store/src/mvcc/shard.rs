@@ -313,6 +313,15 @@ impl Shard {
         number
     }
 
+    /// Empties it, once the engine has gone on to `checkpointed` with writes that never came here.
+    pub(crate) fn forget_all(&mut self, secret: &HashSecret, checkpointed: Position) {
+        self.on_disk.add_all();
+        self.headers.forget_all(secret, checkpointed);
+        self.collections = Collections::default();
+        (self.checkpointed, self.evicted_newest, self.deleted_newest) =
+            (checkpointed, checkpointed, checkpointed);
+    }
+
     /// Undoes everything after `position`.
     pub(crate) fn roll_back(&mut self, secret: &HashSecret, position: Position) {
         self.wipes.retain(|wipe| *wipe <= position);

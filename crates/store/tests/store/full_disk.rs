@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_engine::Lsm;
-use abreast_log::{Batch, Mark, Point, Position, Record, Write};
-use abreast_store::{Digest, Error, Options, Piece, Store};
+use abreast_log::{Batch, Epoch, Mark, Point, Position, Record, Write};
+use abreast_store::{Digest, Error, IoMode, Options, Piece, Store};
 use abreast_vfs::sim::SimDisk;
-use abreast_view::{HEADER, HashSecret};
+use abreast_view::{ByName, HEADER, HashSecret, Interrupted};
 use rand::prelude::*;
 
 fn open(disk: &SimDisk) -> Arc<Store> {
@@ -105,4 +105,85 @@ fn a_difference_that_is_damaged_or_no_gain_or_does_not_fit_leaves_the_store_as_i
     assert!(take(&receiver, listing(&source)).unwrap_err().is_no_space());
     receiver.close();
     assert_eq!(saved(&disks[1]).unwrap(), before);
+}
+
+/// A store of 20 MB on a disk with 6 MiB free, in which deletions with 12 MB of names are yet to be saved.
+fn with_unfit_deletions(disk: &SimDisk, is_full: bool) -> Arc<Store> {
+    let (store, rng) = (open(disk), &mut StdRng::seed_from_u64(1));
+    let names = Vec::from_iter((0..5000).map(|_| rng.random::<[u8; 4000]>()));
+    let writes = |count, value| {
+        names[..count].iter().map(move |it| Write::Object { key: &it[..2], field: it, value })
+    };
+    save(&store, writes(5000, Some(b"value")));
+    if is_full {
+        disk.set_capacity(store.disk_bytes() + (6 << 20));
+        store.note_shortage(true);
+    }
+    publish(&store, writes(3000, None));
+    store
+}
+
+#[test]
+fn deletions_that_do_not_fit_make_their_own_room() {
+    let [roomy, full] = [false, true].map(|is_full| {
+        let disk = SimDisk::new(1);
+        let store = with_unfit_deletions(&disk, is_full);
+        wait_until(|| store.stats().checkpoints_due == 0);
+        store.close();
+        (saved(&disk).unwrap(), open(&disk).earlier_checkpoints().to_vec())
+    });
+    assert_eq!(full, roomy);
+}
+
+/// What is in the way is a new value, so the store stays incomplete until the disk grows.
+#[test]
+fn a_store_with_deletions_ahead_is_never_taken_for_whole_and_its_log_completes_it() {
+    let noise = Vec::from_iter(StdRng::seed_from_u64(1).random_iter::<u8>().take(8 << 20));
+    let write = |key, value| Write::Object { key, field: HEADER, value };
+    let unfit = [write(b"old", None), write(b"new", Some(&noise[..]))];
+    let has_old =
+        |store: &Store| store.snapshot(IoMode::Blocking).get(b"old", HEADER, &mut Vec::new());
+    let disk = SimDisk::new(1);
+    let store = open(&disk);
+    save(&store, [write(b"old", Some(b"value"))]);
+    disk.set_capacity(4 << 20);
+    store.note_shortage(true);
+    publish(&store, unfit);
+    wait_until(|| !store.export().unwrap().is_complete);
+    assert_eq!(has_old(&store), Ok(false));
+    assert!(store.read_checkpoint(Position::ZERO, |_| ()).is_none());
+    store.close();
+    disk.set_capacity(1 << 30);
+    assert!(matches!(saved(&disk), Err(Error::Incomplete)));
+
+    // Another history has no such deletion.
+    let store = open(&disk);
+    assert_eq!(has_old(&store), Err(Interrupted::SnapshotTooOld));
+    assert!(matches!(store.pin_checkpoint(&|| true, |_| Ok(())), Err(Error::Incomplete)));
+    let end = Mark { position: Position(2), epoch: Epoch(1), ..Mark::default() };
+    store.publish(Batch::new([Record::default()], end, Point::Checkpoint).header());
+    assert!(has_old(&store).is_err());
+    store.close();
+
+    let store = open(&disk);
+    save(&store, unfit);
+    assert_eq!(has_old(&store), Ok(false));
+    store.close();
+    let digest = Digest::of(&HashSecret::PUBLIC, b"new", HEADER, &noise);
+    assert_eq!(saved(&disk).unwrap(), (Position(2), digest));
+}
+
+#[test]
+fn a_wipe_makes_the_room_for_what_it_writes_again() {
+    let noise = Vec::from_iter(StdRng::seed_from_u64(1).random_iter::<u8>().take(8 << 20));
+    let kept = Write::Object { key: b"scripts", field: b"one", value: Some(&noise) };
+    let disk = SimDisk::new(1);
+    let store = open(&disk);
+    save(&store, [kept]);
+    disk.set_capacity(10 << 20);
+    store.note_shortage(true);
+    save(&store, [Write::ClearAll, kept]);
+    store.close();
+    let digest = Digest::of(&HashSecret::PUBLIC, b"scripts", b"one", &noise);
+    assert_eq!(saved(&disk).unwrap(), (Position(2), digest));
 }

@@ -49,7 +49,8 @@ impl Store {
             shared.pause(Duration::from_millis(1)).ok().filter(|()| Instant::now() < deadline)?;
         }
         let engine = shared.engine.load_full()?;
-        let no_ingest = shared.ingesting.try_lock_until(deadline)?;
+        let no_ingest =
+            shared.ingesting.try_lock_until(deadline).filter(|_| shared.is_complete())?;
         let (files, mark) = (engine.snapshot(), self.checkpointed());
         drop(no_ingest);
         let empty_shard = Shard::new(mark.position, Filter::new(0, false), 0);
