@@ -2,7 +2,7 @@
 
 Found by a review of what B44 and B46 had left.
 
-Mended for small checkpoints, and [for most merges](#a-second-fix-paring). Open for larger checkpoints.
+Mended [for checkpoints of any size](#a-third-fix-deletions-go-ahead), and [for most merges](#a-second-fix-paring).
 
 ## How it showed
 
@@ -51,7 +51,7 @@ Cost: none until a partition's merges have failed twice in a row on a disk that 
 
 ## What remains
 
-`large`, where 12 MB of deletions were unsaved when the reserve was lost. It is expected to fail. Smaller checkpoints would not mend it, since those deletions are one record.
+Until the third fix: `large`, where 12 MB of deletions were unsaved when the reserve was lost. Smaller checkpoints would not mend it, since those deletions are one record.
 Nothing in the store is garbage until they are saved. Dropping the hash first, as the log allows, would leave a store that is the state at no position, and that is what every copy, archive and digest is made from.
 
 Lending a checkpoint 13 MiB in place of 8 was tried, which leaves just enough for `FLUSHALL` to be taken. `large` passed. With 18 MB of deletions in place of 12 it failed again, and now with 3 MiB left, where no other deletion is taken.
@@ -68,3 +68,26 @@ Paring held in about 510 cuts on real nodes, checked against a model, with 26 ki
 Two leads about paring beside damage were staged later, and were both right: [B193](193-paring-beside-damage.md).
 While a transfer holds the old run, paring takes room and frees none: one `HDEL` was refused for 15 s.
 The test of a cut between rounds first had polls of 30 s, and failed once in 512 runs, after 66 s; that output was lost. We infer the same two polls as in [other tests](../decisions/tests-that-raced.md), and it now has the real poll.
+
+## A third fix: deletions go ahead
+
+Deletions that are larger than all the room can be saved after all, a mebibyte at a time, if the store may for a while be the state at no position (`store/src/checkpoint/ahead.rs`).
+It is then its last checkpoint less some objects that the committed log has deleted since, and replaying that log makes it whole. The metadata names the record. Until a checkpoint has passed that:
+
+- Reads before it are interrupted, and the scrub and `verify` skip their scans. Archives and exports are refused.
+- A copy is allowed, since it carries the metadata, and its receiver replays the same log.
+- If a loss is accepted that gives up that record, the store counts as damaged. That takes a lost reserve and damage to every log at once, and could then cost the store. It is the fix's price.
+
+The first build stuck all the same, in `large` and in B374's scene. The whole checkpoint came to fit with 456 KiB to spare, and no merge could then run. The first fix had that fault too. So the last room belongs to merges:
+
+- A checkpoint of over 1 MiB is not committed if it leaves under 12 MiB, while it has deletions that could go ahead.
+- Merges that are due may have 6 MiB of the log's share, down to a floor of 6.
+- Below 12 MiB, deletions get 1 KiB for each measurement. That trickle also passes the backlog of a stuck checkpoint, so a `DEL` gets in when it is new data that does not fit (`written`).
+
+Tests: `large`, which fails on the build before, `written`, and two tests in `store/tests/store/full_disk.rs`. They compare the digests with those of a roomy disk, and restart an incomplete store.
+[B100's](100-flushall-behind-backlog.md) scene waited for deletions to be refused for good, which they no longer are. The other program now takes what comes free meanwhile. Staging it with 40 MB of new data was tried first, and lost a race with their checkpoint in one run of two.
+
+Cost: a program that takes every free byte now leaves 6 MiB, and not 8. The checkpoint's metadata has one more field, only while it is incomplete. 0.3 ignores that field, and replays the same log before it serves. No request takes a further step.
+
+Merges keep the limits that [paring](#what-remains) has. With 6 MiB, a partition of over about 100 MB gives room back only once nearly all of it is deleted. Only a reserve that no other program can take would end that:
+extents that the pool keeps allocated. That was weighed and not built, since it changes how every node on a disk counts its room.

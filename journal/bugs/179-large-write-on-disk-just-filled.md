@@ -1,4 +1,4 @@
-# B179: a large write committed on a disk that had filled since it was let in (open in part)
+# B179: a large write committed on a disk that had filled since it was let in
 
 Found by a tester of [B162](162-deletions-count-on-free-room.md)'s fix. It is older than that.
 
@@ -16,7 +16,7 @@ The disk can still fill after that, before every node has logged the record. Onl
 Nothing is lost, and it ends once there is room.
 
 ## Test
-`tests/bugs/disk_space/slow_write_commits_on_full_disk.py` and `large_write_meets_disk_just_filled.py`. With `logged`, the second is expected to fail.
+`tests/bugs/disk_space/slow_write_commits_on_full_disk.py` and `large_write_meets_disk_just_filled.py`. With `logged`, the second failed until [the third try](#a-third-try-which-is-kept).
 
 ## Cost
 A slow write can be refused after all its work. A large one makes one more system call.
@@ -33,3 +33,15 @@ The reserve was made larger by 64 MiB, the largest record. `logged` then passed,
 - A copy is written beside the reserve. By calculation 64 MiB more takes a third of the 200 MiB with which a full backup can come back ([B48](048-full-backup-stays-out.md)), and 256 take all. That needs no other program and no bad moment.
 
 A reserve that gives the extra up as its disk slowly fills might avoid the last. It was not written.
+
+## A third try, which is kept
+
+The reserve grows only while it is needed (`cluster/src/space/in_flight.rs`). The primary says how much log may be uncommitted, each node reserves twice that and says so, and a write of over 8 MiB takes its position only once the primary and a backup have.
+Large writes that come together are added up. Small ones are covered by the admission window, which changes slowly, so they wait for nobody.
+Once the disks are nearly full the primary asks only for what is really uncommitted, so the extra is given up within 10 s. That answers the second try's last two objections, and [B103's third fix](103-lost-reserve.md#a-third-fix-deletions-go-ahead) its first.
+
+In `logged` the backups are stopped before they can answer, so the write is refused. `logged again` sends such a write beforehand. The primary then logs the second at once, and the backups log it from their reserves.
+`logged` fails on the build before.
+
+Cost: the first such write in a minute waits for two rounds of gossip, up to about 0.4 s by calculation. After one of 64 MiB each node holds 112 MiB more for one to two minutes, and up to 80 MiB more under full load.
+Gossip has two more fields. A backup of 0.3 reserves nothing, and is not waited for. Small writes take no further step.

@@ -83,4 +83,5 @@ pub use node::Node;
 pub use options::{Options, Storage, Tuning};
 pub use primary::admission::{Cause, advice, bottleneck_label};
 pub use service::{Progress, Service, Unavailable};
+pub use space::in_flight::LogClaim;
 pub use wal::cursor::{LogCursor, LogGap};

@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::clock::jumps::Jumps;
-use crate::space::accounting::UNLIMITED;
+use crate::space::accounting::{TRICKLE, UNLIMITED};
 use crate::space::ballast::Ballast;
+use crate::space::in_flight::{InFlight, LogClaim};
 use crate::{ClockTrust, ClusterClock, Moment, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
@@ -23,6 +24,8 @@ pub(crate) const MAX_LAG: Duration = Duration::from_millis(1950);
 const RENEWAL_WAIT: Duration = Duration::from_millis(1450);
 /// A few records of this size would use up the reserve for the log.
 const LARGE_RECORD_BYTES: usize = 4 << 20;
+/// How long such a record waits for the reserves to grow.
+const RESERVE_WAIT: Duration = Duration::from_secs(3);
 
 /// Why a request must be refused. Nothing was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -87,7 +90,9 @@ pub struct Service {
     admit_below: AtomicU64,
     /// What is left of the [allowance](crate::space::accounting::DiskSpace::allowance) on a nearly full disk.
     allowance: AtomicU64,
+    room_to_wipe: AtomicU64,
     ballast: Option<Arc<Ballast>>,
+    pub(crate) in_flight: Box<InFlight>,
     progress: watch::Sender<Progress>,
 }
 
@@ -186,7 +191,12 @@ impl Service {
 
     /// As [`Self::may_write`], for a write that only deletes, which a nearly full disk still has room for.
     pub fn may_delete(&self) -> Result<(), Unavailable> {
-        self.may_log(1)
+        // The backlog may be waiting for the very room that a trickle of deletions will free.
+        let passes = || self.store.is_checkpoint_stuck() && self.allowance.load(SeqCst) <= TRICKLE;
+        match self.may_log(1) {
+            Err(Unavailable::Overloaded) if passes() && !self.store.is_wipe_held_up() => Ok(()),
+            verdict => verdict,
+        }
     }
 
     /// As [`Self::may_delete`], for a wipe, which passes the backlog on a nearly full disk. That
@@ -205,6 +215,25 @@ impl Service {
         let needed = 2 * bytes.min(MAX_RECORD_BYTES) as u64;
         bytes >= LARGE_RECORD_BYTES
             && self.ballast.as_ref().is_some_and(|ballast| ballast.shows_less_than(needed))
+    }
+
+    /// Whether a record of about `bytes` needs a [claim](Self::claim_log).
+    #[inline]
+    pub fn is_large(bytes: usize) -> bool {
+        bytes >= LARGE_RECORD_BYTES
+    }
+
+    /// Waits until the reserves would hold a large record of about `bytes`, should the disks fill before
+    /// it is logged. It gives up early if the write would be refused anyway.
+    pub fn claim_log(&self, bytes: usize) -> Option<LogClaim<'_>> {
+        let deadline = clock::now() + RESERVE_WAIT;
+        while clock::now() < deadline && self.check_current().is_ok() && !self.is_full() {
+            if let Some(claim) = self.in_flight.claim(bytes.min(MAX_RECORD_BYTES) as u64) {
+                return Some(claim);
+            }
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        None
     }
 
     /// Takes `bytes` of log for a deletion on such a disk, unless the disk cannot spare so many just now.
@@ -273,6 +302,15 @@ impl Service {
     #[inline]
     pub fn room_to_delete(&self) -> Option<u64> {
         Some(self.allowance.load(SeqCst)).filter(|bytes| *bytes != UNLIMITED)
+    }
+
+    /// How many bytes a wipe may log beyond that.
+    pub fn room_to_wipe(&self) -> usize {
+        self.room_to_wipe.load(SeqCst) as usize
+    }
+
+    pub(crate) fn set_room_to_wipe(&self, bytes: u64) {
+        self.room_to_wipe.store(bytes, SeqCst);
     }
 
     pub(crate) fn set_allowance(&self, bytes: u64) {
@@ -391,7 +429,9 @@ impl Services {
             ended: false.into(),
             admit_below: u64::MAX.into(),
             allowance: allowance.into(),
+            room_to_wipe: 0.into(),
             ballast: self.ballast.get().cloned(),
+            in_flight: Box::default(),
             progress: watch::Sender::new(progress),
         });
         self.replace(Some(Arc::clone(&service)));

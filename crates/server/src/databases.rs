@@ -119,6 +119,7 @@ fn delete(service: &Service, keys: &[Vec<u8>], io_mode: IoMode) -> Result<(), In
     keys.iter().for_each(|key| lock_set.add(key));
     let mut transaction = store.begin(sequencer, lock_set, clock.now_ms(), io_mode)?;
     delete_all(&mut transaction)?;
-    commit_deletions(service, transaction);
-    Ok(())
+    // On a full disk it keeps to its order, since the merge of a part that it has emptied needs no room.
+    let must_retry = !commit_deletions(service, transaction) && service.is_full();
+    if must_retry { Err(Interrupted::Retry) } else { Ok(()) }
 }

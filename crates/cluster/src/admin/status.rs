@@ -172,6 +172,8 @@ impl Gossip {
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
             marks_cursors: true,
             room,
+            log_demand: shared.inspect(|driver| driver.log_demand()),
+            reserved_log_bytes: Some(shared.log_reserve.bytes()),
             leaves_log: log_receiver::should_leave_log_to_others(shared),
             backlogs: log_receiver::backlogs(shared),
             has_log_consumers: shared.retention.has_consumers(),

@@ -261,6 +261,7 @@ impl Driver {
         let (services, allowance) = (&shared.events.services, self.allowance(shared));
         let service =
             services.lead(&self.store, &shared.clock, &leadership.sequencer, until, allowance);
+        service.set_room_to_wipe(self.room_to_wipe(shared));
         self.leadership.as_mut().expect("it is still the leader").service = Some(service);
     }
 
@@ -282,21 +283,44 @@ impl Driver {
         shared.clock.note_log(self.end, self.leadership.is_some());
     }
 
-    /// A write needs room here and on a backup. While none is in touch, it may be saved on any.
     pub(crate) fn allowance(&self, shared: &Shared) -> u64 {
+        self.room(shared, DiskSpace::allowance)
+    }
+
+    pub(crate) fn room_to_wipe(&self, shared: &Shared) -> u64 {
+        self.room(shared, DiskSpace::for_wipe)
+    }
+
+    /// A write needs room here and on a backup. While none is in touch and working, it may be saved on any.
+    fn room(&self, shared: &Shared, measure: fn(DiskSpace) -> u64) -> u64 {
         let (own, Status { name, members, .. }) = (*shared.room.lock(), self.machine.status());
-        let allowance_of = |member: &MemberStatus| {
+        let room_of = |member: &MemberStatus| {
             let room = self.peers.gossip(member.name).room;
             let copy_bytes = own.copy_bytes(self.store.disk_bytes());
-            if lacks_store(member.report) { room.awaiting_copy(copy_bytes) } else { room }
-                .allowance()
+            measure(if lacks_store(member.report) { room.awaiting_copy(copy_bytes) } else { room })
         };
         let placement = &self.machine.config().placement;
         let backups =
             || members.iter().filter(|m| placement.are_apart(name, m.name) && m.in_sync_set);
-        let roomiest = backups().filter(|m| m.reachable).map(allowance_of).max();
-        let theirs = roomiest.or_else(|| backups().map(allowance_of).min());
-        own.allowance().min(theirs.unwrap_or(UNLIMITED))
+        let works = |m: &&MemberStatus| m.reachable && m.report.is_none_or(|it| !it.stalled);
+        let roomiest = backups().filter(works).map(room_of).max();
+        let theirs = roomiest.or_else(|| backups().map(room_of).min());
+        measure(own).min(theirs.unwrap_or(UNLIMITED))
+    }
+
+    /// See [`in_flight`](crate::space::in_flight).
+    pub(crate) fn log_demand(&self) -> u64 {
+        self.leadership.as_ref().map_or(0, Leadership::log_demand)
+    }
+
+    /// For how much uncommitted log this node has reserved room, and so has a backup that could save it.
+    pub(crate) fn reserved_log_bytes(&self, shared: &Shared) -> u64 {
+        let Status { name, mut members, .. } = self.machine.status();
+        let placement = &self.machine.config().placement;
+        members.retain(|m| placement.are_apart(name, m.name) && m.in_sync_set && m.reachable);
+        let gossip = members.iter().map(|m| self.peers.gossip(m.name)).filter(|it| !it.leaves_log);
+        let theirs = gossip.map(|it| it.reserved_log_bytes.unwrap_or(u64::MAX)).max();
+        shared.log_reserve.bytes().min(theirs.unwrap_or(0))
     }
 
     /// How long a write now waits for its commit, or would if there were one. None unless this node,

@@ -59,10 +59,13 @@ fn watch_room(shared: &Arc<Shared>) -> io::Result<()> {
         shared.handle(Input::CopyWouldFit);
     }
     shared.inspect(|driver| {
-        driver
-            .leadership
-            .iter()
-            .for_each(|leadership| leadership.set_allowance(driver.allowance(shared)));
+        if let Some(leadership) = &driver.leadership {
+            leadership.set_room(
+                driver.allowance(shared),
+                driver.room_to_wipe(shared),
+                driver.reserved_log_bytes(shared),
+            );
+        }
     });
     Ok(())
 }

@@ -151,6 +151,7 @@ impl Node {
             swapping: Mutex::new(()),
             ballast,
             room: Mutex::default(),
+            log_reserve: Default::default(),
             claimed_bytes: 0.into(),
             copy_bytes: 0.into(),
             rebuild_blocker: Mutex::default(),

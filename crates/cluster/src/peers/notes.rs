@@ -57,6 +57,9 @@ pub(crate) struct Gossip {
     /// The means of [`abreast_store::Store::write_times`].
     pub(crate) store_times: [Option<Duration>; 3],
     pub(crate) room: DiskSpace,
+    /// See [`crate::space::in_flight`]: what a primary asks for, and what a node has reserved. 0.3 does not say.
+    pub(crate) log_demand: u64,
+    pub(crate) reserved_log_bytes: Option<u64>,
     /// See [`crate::backup::log_receiver::should_leave_log_to_others`].
     pub(crate) leaves_log: bool,
     /// See [`crate::backup::log_receiver::backlogs`].

@@ -297,13 +297,24 @@ impl Leadership {
     /// Opens or closes the gate for writes, until the next tick.
     pub(crate) fn update_admission(&mut self) {
         let Some(service) = &self.service else { return };
+        let unsealed = self.sequencer.filled_bytes().saturating_sub(self.filled_at_seal);
+        service.in_flight.set_uncommitted(self.uncommitted_bytes as u64 + unsealed);
         self.admission.tick(self.queued_bytes(), service.store.backpressure());
         self.update_overload();
     }
 
     /// Refuses writes for as long as there is no room for them.
-    pub(crate) fn set_allowance(&self, bytes: u64) {
-        self.service.iter().for_each(|service| service.set_allowance(bytes));
+    pub(crate) fn set_room(&self, allowance: u64, room_to_wipe: u64, reserved_log_bytes: u64) {
+        if let Some(service) = &self.service {
+            service.set_allowance(allowance);
+            service.set_room_to_wipe(room_to_wipe);
+            service.in_flight.set_reserved(reserved_log_bytes);
+        }
+    }
+
+    pub(crate) fn log_demand(&self) -> u64 {
+        let window = self.admission.window_bytes();
+        self.service.as_ref().map_or(0, |it| it.in_flight.demand(window, it.is_full()))
     }
 
     /// Why writes are being held back or refused, if they are.

@@ -19,6 +19,7 @@ use crate::runtime::events::Events;
 use crate::runtime::worker::{Launcher, Worker};
 use crate::space::accounting::DiskSpace;
 use crate::space::ballast::Ballast;
+use crate::space::in_flight::LogReserve;
 use crate::transfer::{FailedCopies, RebuildBlocker};
 use crate::wal::queue::Disk;
 use crate::wal::retention::Retention;
@@ -49,6 +50,7 @@ pub(crate) struct Shared {
     pub(crate) ballast: Arc<Ballast>,
     /// The last measurement of the disk's space.
     pub(crate) room: Mutex<DiskSpace>,
+    pub(crate) log_reserve: LogReserve,
     /// The bytes of an incoming checkpoint that have yet to arrive. They count as used, so that the
     /// log leaves room for them.
     pub(crate) claimed_bytes: AtomicU64,

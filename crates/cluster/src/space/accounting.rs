@@ -16,6 +16,8 @@ use crate::space::ballast::{Plan, SLICE};
 const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
 /// The [allowance](DiskSpace::allowance) of a disk that has room for every write.
 pub(crate) const UNLIMITED: u64 = u64::MAX;
+/// The allowance while others wait for room to be made. It is enough to delete a whole key, which may make it.
+pub(crate) const TRICKLE: u64 = 1 << 10;
 
 /// How a node's disk stands, in bytes. One that has not been measured is not short.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -47,6 +49,10 @@ pub(crate) struct DiskSpace {
     least_held_by_neighbours: Option<u64>,
     /// Deletions have [outrun the merges](Self::outrun) that give their room back.
     awaits_merges: bool,
+    /// Merges are due, or soon will be, and only [their room](Self::for_merges) is left. Or a stuck
+    /// checkpoint has as many deletions behind it as memory should hold.
+    #[serde(default)]
+    spares_merges: bool,
 }
 
 impl DiskSpace {
@@ -106,6 +112,18 @@ impl DiskSpace {
     fn lend(self, plan: Plan, is_held_up: bool) -> Plan {
         let floor = if is_held_up { self.for_deletions() / 4 } else { u64::MAX };
         Plan { floor: plan.floor.min(floor), ..plan }
+    }
+
+    /// The very last room is for merges, since only they give any back. While they `need_it`, they may
+    /// have all but what a wipe needs.
+    fn lend_to_merges(self, plan: Plan, need_it: bool) -> Plan {
+        let floor = self.available.saturating_sub(self.for_merges() / 2).max(self.for_merges() / 2);
+        Plan { floor: if need_it { plan.floor.min(floor) } else { plan.floor }, ..plan }
+    }
+
+    /// What large checkpoints and all but the smallest deletions leave available.
+    fn for_merges(self) -> u64 {
+        self.for_deletions() * 3 / 8
     }
 
     /// For a disk that is short, where `bytes` of the compaction that is owed have been written. If
@@ -209,10 +227,18 @@ impl DiskSpace {
             _ if !self.is_short() => UNLIMITED,
             left if left < reserved / 16 => 0,
             left if left < reserved / 4 || self.awaits_merges => 1,
+            _ if self.spares_merges => TRICKLE,
             left => {
                 (left.saturating_sub(self.owed + reserved / 2).min(held) / 4).max(reserved / 240)
             }
         }
+    }
+
+    /// How many bytes a wipe may log. It frees the store before its checkpoint needs any, so that is all but
+    /// the room for elections, and for the log's own checks.
+    pub(crate) fn for_wipe(self) -> u64 {
+        let left = self.available.saturating_sub(self.for_deletions() / 32);
+        (left - left / 8).min(self.for_deletions() / 2)
     }
 
     pub(crate) fn trouble(self, name: Name) -> Option<String> {

@@ -2,3 +2,4 @@
 
 pub(crate) mod accounting;
 pub(crate) mod ballast;
+pub(crate) mod in_flight;

@@ -120,9 +120,8 @@ fn sweep(service: &Service, shard: IndexShard, io_mode: IoMode) -> Result<bool, 
 
 /// Commits a background transaction, unless its keys are reserved or the disk has no room for it.
 pub(crate) fn commit_deletions(service: &Service, transaction: Transaction<'_>) -> bool {
-    let has_room = || {
-        service.may_write() != Err(Unavailable::Full)
-            || service.take_room(transaction.record_bytes())
-    };
-    transaction.check_reservations().is_ok() && has_room() && transaction.commit().is_ok()
+    let bytes = if service.is_full() { transaction.record_bytes() } else { 0 };
+    transaction.check_reservations().is_ok()
+        && service.take_room(bytes)
+        && transaction.commit().inspect_err(|_| service.return_room(bytes)).is_ok()
 }

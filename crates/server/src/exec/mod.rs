@@ -66,7 +66,7 @@ pub(crate) trait Job {
     fn economize(&self) -> bool {
         false
     }
-    /// Whether it writes nothing but the deletion of all keys.
+    /// Whether it writes nothing but the deletion of all keys, or of all that such a wipe would write again.
     fn only_wipes(&self) -> bool {
         false
     }
@@ -331,10 +331,6 @@ fn closed<J: Job>(job: &J) -> Outcome<J::Effect> {
     Outcome::Refused(if job.writes() { errors::READ_ONLY } else { errors::ROLE_CHANGED })
 }
 
-/// A wipe writes the system tables again, and those of `ONCE`. So much of that needs no room beyond
-/// the log's reserve, or a full disk could refuse the one command that frees it.
-const FREE_WIPE_BYTES: usize = 8 << 20;
-
 /// Commits a transaction that has run and has its locks, if `is_due` agrees at the last moment.
 #[inline]
 fn commit<J: Job>(
@@ -356,9 +352,11 @@ fn commit<J: Job>(
             return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
         }
     }
-    let bytes = full.map_or(0, |_| match job.only_wipes() && transaction.has_cleared_all() {
-        true => transaction.record_bytes().saturating_sub(FREE_WIPE_BYTES),
-        false => transaction.record_bytes(),
+    // A wipe writes the system tables again, and those of `ONCE`. It may have all the room that there is
+    // for that, or a full disk could refuse the one command that frees it.
+    let bytes = full.map_or(0, |service| {
+        let free = if job.only_wipes() { service.room_to_wipe() } else { 0 };
+        transaction.record_bytes().saturating_sub(free)
     });
     if full.is_some_and(|service| !service.take_room(bytes)) {
         return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));

@@ -24,9 +24,10 @@
 
 use std::time::{Duration, Instant};
 
+use abreast_cluster::{LogClaim, Service, Unavailable};
 use abreast_log::Sequencer;
 use abreast_resp::Reply;
-use abreast_store::{IoMode, Reservation, Store, Undeclared};
+use abreast_store::{IoMode, Reservation, Store, Transaction, Undeclared};
 use abreast_view::{Interrupted, View};
 
 use super::{Job, Limits, Outcome, commit};
@@ -107,10 +108,7 @@ pub(super) fn transact<J: Job>(
         };
         if transaction.is_bulky() || are_very_many(keys) {
             if reservation.is_none() {
-                late_reservation = store.reserve(sequencer, |visit| {
-                    keys(visit);
-                    transaction.keys_of_counts(visit);
-                })?;
+                late_reservation = store.reserve(sequencer, with_counts(keys, &transaction))?;
                 if !transaction.rely_on_if_unchanged(&late_reservation, keys) {
                     continue;
                 }
@@ -121,6 +119,7 @@ pub(super) fn transact<J: Job>(
             }
         }
         running = began.elapsed();
+        let Ok(_claim) = claim_log(limits, &transaction) else { return Ok(Outcome::Overloaded) };
         wait_for(allow(committing));
         let is_outdated = transaction.valid_before_ms().is_some_and(|ms| ms <= now_ms());
         let locking = Instant::now();
@@ -157,6 +156,16 @@ pub(super) fn transact<J: Job>(
     Ok(Outcome::Refused(errors::INTERRUPTED))
 }
 
+/// Room in the reserves for a large record. On a full disk the allowance for deletions decides instead.
+fn claim_log<'a>(
+    limits: Limits<'a>,
+    transaction: &Transaction<'_>,
+) -> Result<Option<LogClaim<'a>>, Unavailable> {
+    let bytes = transaction.memory_bytes();
+    let disks = limits.disks.filter(|it| Service::is_large(bytes) && !it.is_full());
+    disks.map(|service| service.claim_log(bytes).ok_or(Unavailable::Overloaded)).transpose()
+}
+
 type Visit<'a> = &'a mut dyn FnMut(&[u8]);
 
 /// Shows its argument each key that `job` names, or has been found to need.
@@ -164,6 +173,14 @@ fn all_keys(job: &impl Job, undeclared: &Undeclared) -> impl Fn(Visit<'_>) + Cop
     |visit| {
         job.keys(visit);
         undeclared.keys(visit);
+    }
+}
+
+/// Shows the `keys`, and those of the counts that the `transaction` changes.
+fn with_counts(keys: impl Fn(Visit<'_>), transaction: &Transaction<'_>) -> impl Fn(Visit<'_>) {
+    move |visit| {
+        keys(visit);
+        transaction.keys_of_counts(visit);
     }
 }
 

@@ -180,6 +180,10 @@ impl Job for ScriptRequest<'_> {
         matches!(self.id, FunctionDelete | FunctionFlush | ScriptFlush)
     }
 
+    fn only_wipes(&self) -> bool {
+        matches!(self.id, ScriptCommand::FunctionFlush | ScriptCommand::ScriptFlush)
+    }
+
     fn lock_set(&self, store: &Store) -> LockSet {
         let mut lock_set = store.lock_set();
         self.command.keys(&self.args, |key| lock_set.add_hash(key.hashed().hash()));

@@ -191,6 +191,11 @@ impl Admission {
         self.quota.map_or(in_window, |quota| in_window.min(quota - self.spent)).max(0.0) as u64
     }
 
+    /// How much log may wait for its commit.
+    pub(crate) fn window_bytes(&self) -> u64 {
+        self.rate.window_bytes() as u64
+    }
+
     /// Why some writes are held back at present, if they are.
     pub(crate) fn throttle(&self) -> Option<Throttle> {
         (self.pressure.level > 0.0).then_some(self.pressure.throttle)

@@ -9,6 +9,7 @@ use abreast_store::Store;
 
 use super::DiskSpace;
 use crate::runtime::shared::Shared;
+use crate::space::ballast::Plan;
 use crate::transfer::{RebuildBlocker, receive};
 
 impl DiskSpace {
@@ -44,13 +45,25 @@ impl DiskSpace {
             (room, is_at_work) =
                 (room.compacting(written.min(compaction)), is_at_work || written > 0 || shrinks);
         }
-        if pretended.is_none() {
-            if room.is_short() && !store.is_out_of_space() {
-                room = room.outrun(store.merges_due());
-            }
-            let plan = room.plan(is_at_work, store.is_wipe_held_up());
-            shared.ballast.follow(room.lend(plan, store.is_checkpoint_held_up()))?;
+        if pretended.is_none() && room.is_short() && !store.is_out_of_space() {
+            room = room.outrun(store.merges_due());
         }
+        let plan = room.plan(is_at_work, store.is_wipe_held_up());
+        let plan = room.lend(plan, store.is_checkpoint_held_up());
+        let will_merge =
+            room.is_short() && (store.is_checkpoint_stuck() || store.merges_due().0 > 0);
+        // What a merge has written comes back, whether it ends or fails.
+        let at_rest = Self { available: room.available + store.passing_bytes(), ..room };
+        let plan = at_rest.lend_to_merges(plan, will_merge);
+        let spare = at_rest.available.saturating_sub(room.for_merges());
+        room.spares_merges = spare == 0 && (will_merge || store.is_checkpoint_held_up());
+        room.spares_merges |=
+            store.is_checkpoint_stuck() && (store.is_congested() || store.pressure() >= 1.0);
+        store.note_spare_bytes(if pretended.is_none() { spare } else { u64::MAX });
+        shared.log_reserve.follow(log_demand(shared), |extra| match pretended {
+            None => shared.ballast.follow(Plan { target: plan.target + extra, ..plan }),
+            Some(_) => Ok(()),
+        })?;
         room.held = pretended.unwrap_or_else(|| shared.ballast.held());
         room.for_copy = keep_for_copy(shared, room);
         // Nothing else has the log give up its spare files.
@@ -59,6 +72,16 @@ impl DiskSpace {
         *shared.room.lock() = room;
         Ok(room)
     }
+}
+
+/// The most uncommitted log that a primary in touch has asked room for.
+fn log_demand(shared: &Shared) -> u64 {
+    shared.inspect(|driver| {
+        let members = driver.machine.status().members.into_iter().filter(|it| it.reachable);
+        members
+            .map(|it| driver.peers.gossip(it.name).log_demand)
+            .fold(driver.log_demand(), u64::max)
+    })
 }
 
 /// A log with no store cannot be trimmed, and the primary's store grows with it. The copy on its way
