@@ -28,3 +28,8 @@ B267's script required the `-TOOOLD`, and requires the saved reply instead. Its 
 ## Cost
 
 If saved replies are what has filled the disk, `FLUSHALL` does not free them: they go when they are forgotten. A wipe's record may take 8 MiB of the log's reserve, where it was 4.
+
+## Later: narrowed
+
+Background deletions now [get by without the reserve](374-many-once-clients-block-flushall.md#later-the-background-finds-room), if the names in one partition fit in the log's share. So with up to two million keys a flush forgets nothing, unless even small deletions are refused.
+The unit test has that case. Beyond it the choice stands as above.

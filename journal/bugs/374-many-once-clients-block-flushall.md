@@ -26,3 +26,9 @@ Replacing the heads by one mark, which makes every unknown client `-TOOOLD` for 
 ## Cost
 
 Such a flush holds other writers while it copies up to 5 MiB. Not measured.
+
+## Later: the background finds room
+
+The background deletions stuck for the reasons of [B103](103-lost-reserve.md#a-third-fix-deletions-go-ahead): their log and their checkpoint took the room of the merges. They also went on to other keys when they were refused, and so emptied no partition.
+With both mended, the script's mode `more`, with 300,000 clients, has half of its room back in about 20 s. On a build with only the first half of that fix it had none after 60.
+What remains is B103's limit on merges: a store of many millions of keys, with that many clients and no reserve.

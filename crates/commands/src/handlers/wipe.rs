@@ -5,12 +5,12 @@
 //! primary deletes the old keys in the background.
 //!
 //! Those deletions take room before they give any, so on a nearly full disk much more is written again.
-//! If another program has also taken the reserve, they may have no room at all. Then, and only if the
+//! If another program has also taken the reserve, those of a large store may have no room at all. Then, and only if the
 //! tables have none either, it keeps just each client's [head](OnceHead). That is enough to refuse every
 //! number that may have been used.
 
 use std::borrow::Cow;
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::Unbounded;
 use std::ops::ControlFlow;
 
 use abreast_budget::Charge;
@@ -31,6 +31,8 @@ const MAX_ONCE_BYTES_IF_FULL: usize = 5 << 20;
 const MAX_ONCE_BYTES_AT_LAST: usize = 2 << 20;
 /// With less room for deletions than this, the reserve is not whole.
 const LEAST_ROOM_TO_DELETE: u32 = 1 << 20;
+/// The log's share of it still holds the names in one partition of so many keys, which is what a merge needs.
+const MOST_KEYS_WITHOUT_RESERVE: i64 = 2_000_000;
 
 pub(super) fn delete_all_keys(view: &mut dyn View, context: &Context) -> Outcome {
     let (mut kept, mut uses_once) = (Kept::default(), false);
@@ -55,7 +57,10 @@ fn once_on_full_disk(view: &mut dyn View, disk: FullDisk) -> Result<Option<Kept>
         if disk.room_bytes > 1 { MAX_ONCE_BYTES_IF_FULL } else { MAX_ONCE_BYTES_AT_LAST };
     match Kept::of_once(view, Keep::All, max_bytes)? {
         None if disk.room_bytes < LEAST_ROOM_TO_DELETE => {
-            Kept::of_once(view, Keep::Heads { idle_before: disk.once_idle_before }, max_bytes)
+            let heads =
+                Kept::of_once(view, Keep::Heads { idle_before: disk.once_idle_before }, max_bytes)?;
+            let can_wait = disk.room_bytes > 1 && view.totals().keys <= MOST_KEYS_WITHOUT_RESERVE;
+            Ok(heads.filter(|heads| !(heads.drops_replies && can_wait)))
         }
         whole => Ok(whole),
     }
@@ -87,6 +92,8 @@ enum Keep {
 struct Kept {
     members: Vec<[Vec<u8>; 3]>,
     charge: Charge,
+    /// Some reply that is still remembered is not among them.
+    drops_replies: bool,
 }
 
 impl Kept {
@@ -115,14 +122,14 @@ impl Kept {
         max_bytes: usize,
     ) -> Result<usize, Interrupted> {
         let mut bytes = 0;
-        let end = match keep {
-            Keep::All => Unbounded,
-            Keep::Heads { .. } => Excluded(&[OnceHead::KIND + 1][..]),
-        };
         view.declare_name(table)?;
-        view.scan(table, (Unbounded, end), Direction::Forward, &mut |field, value| {
+        view.scan(table, (Unbounded, Unbounded), Direction::Forward, &mut |field, value| {
             let value = match keep {
                 Keep::All => Cow::Borrowed(value),
+                Keep::Heads { .. } if field[0] > OnceHead::KIND => {
+                    self.drops_replies = true;
+                    return ControlFlow::Break(());
+                }
                 Keep::Heads { idle_before }
                     if OnceHead::take(&mut { value }).is_idle(idle_before) =>
                 {

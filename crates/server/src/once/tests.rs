@@ -239,9 +239,12 @@ fn a_long_reply_is_deleted_as_soon_as_it_leaves_the_window() {
 
 #[test]
 fn a_flush_on_a_full_disk_forgets_nothing_that_it_can_write_again_or_leave_in_place() {
-    for (reply_bytes, room_bytes, is_wipe) in
-        [(10_000, 1, true), (100_000, 100_000, true), (200_000, 4 << 20, false)]
-    {
+    for (reply_bytes, room_bytes, is_wipe) in [
+        (10_000, 1, true),
+        (100_000, 100_000, true),
+        (200_000, 4 << 20, false),
+        (200_000, 100_000, false),
+    ] {
         let primary = Primary::new();
         primary.once("c", 1, &format!("SET k {}", "x".repeat(reply_bytes)));
         let replies = || Vec::from_iter((2..=40).map(|number| primary.once("c", number, "GET k")));
