@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Another program has filled both disks, and has won all of the reserve but the log's share. Deletions go on.
-`flush`: their checkpoint does not fit, and they pile up behind it until the store admits no write. Should: FLUSHALL gets in, and frees the room.
+`flush`: it takes whatever comes free, so their checkpoint does not fit, and they pile up behind it until they are refused. Should: FLUSHALL gets in, and frees the room.
 `checkpoint`: a hash of 200 MB is deleted behind such a checkpoint. Should: its room comes back.
 `large`: the same, but that checkpoint is larger than what the reserve can give it.
+`written`: the same, but it also has 40 MB of new data, so that the store admits no write.
 `stolen`: the other program also takes what the reserve releases for such a checkpoint. Should: FLUSHALL still frees the room.
 `merge`: half of the hash is deleted, and what is left of it does not fit in the free room. Should: the room of that half comes back.
 With `once`, ONCE has saved more replies than a FLUSHALL writes again.
 Needs root, for unshare -m.
-usage: full_disk_with_reserve_lost.py ABREAST flush|checkpoint|large|stolen|merge [once]   (exit 1: the bug shows; 2: the scene could not be set)"""
+usage: full_disk_with_reserve_lost.py ABREAST flush|checkpoint|large|written|stolen|merge [once]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from cluster import *
 
@@ -70,6 +71,11 @@ def main():
         time.sleep(4)
     # These pack well in the log, and not at all in the store.
     removals = [[("SREM", f"s{i}", MEMBER) for i in range(at, at + 25)] for at in range(0, SETS, 25)]
+    if MODE == "written":
+        cl.leave(1000)
+        cl.must(("SET", "room", 1))
+        block = [("MULTI",), *[("SADD", f"new{i}", MEMBER, "stays") for i in range(10_000)], ("EXEC",)]
+        assert isinstance(cl.conn(cl.primary()).pipe(block)[-1], list)
     if MODE in ("flush", "large", "stolen"):  # their checkpoint will outgrow what the reserve can give it
         cl.must(*sum(removals[:120], []))
         del removals[:120]
@@ -83,7 +89,16 @@ def main():
     before = cl.pool_mib()
 
     if MODE == "flush":
+        is_over = threading.Event()
+
+        def steal() -> None:
+            while not is_over.wait(0.1):
+                cl.leave(1, False)
+
+        (thief := threading.Thread(target=steal, daemon=True)).start()
         refusal = next(filter(None, (cl.send(commands, 8) for commands in removals)), None)
+        is_over.set()
+        thief.join()
         print("deletions ended with:", refusal)
         assert refusal
         print("FLUSHALL:", [cl.conn(i)("FLUSHALL") for i in cl.p])
@@ -92,8 +107,8 @@ def main():
             cl.leave(1, False)
             time.sleep(0.2)
         print("FLUSHALL:", cl.send([("FLUSHALL",)]) or "OK")
-    elif MODE in ("checkpoint", "large"):
-        for commands in removals[:100]:
+    elif MODE in ("checkpoint", "large", "written"):
+        for commands in removals[: 0 if MODE == "written" else 100]:
             cl.must(*commands)
         cl.must(("DEL", "hash"))
     else:
