@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Three nodes share a disk with gigabytes free. Another program takes it all, once, just as a large write (or with `lrem`, large deletions)
 arrives. That is let in by the last measurement, and outgrows the reserves. Should: it is refused or acknowledged, and deletions go on (P66).
-usage: large_write_meets_disk_just_filled.py ABREAST [lrem | logged] [control]   (exit 1: the bug shows; needs root and a loop device)
-With `control` it is sent 0.5 s later. With `logged` the disk fills once the primary has logged it, and before the backups have."""
+usage: large_write_meets_disk_just_filled.py ABREAST [lrem | logged [again]] [control]   (exit 1: the bug shows; needs root and a loop device)
+With `control` it is sent 0.5 s later. With `logged` the disk fills once the primary has logged it, and before the backups have.
+With `again` such a write has come before, so the primary logs this one without asking the backups for room."""
 
 from cluster import *
 import contextlib, signal
@@ -20,6 +21,9 @@ def main():
         for at in range(500):
             assert isinstance(c("RPUSH", "list", os.urandom(100_000), *range(40 * (at < 250))), int)
         count, request = 6, b"".join(enc(["LREM", "list", 0, n]) for n in range(6))
+    if "again" in sys.argv:
+        assert c("SET", "picture", os.urandom(60 << 20)) == "OK" and c("DEL", "picture") == 1
+        assert cl.cli("verify", p)[0] == 0
     time.sleep(3)
     print("reserves:", [os.path.getsize(f"{cl.dir}/n{i}/reserve") >> 20 for i in range(3)])
     cut = len(request) - 9 if count == 1 else 0

@@ -5,9 +5,10 @@ tests/bugs/disk_space/full_disk_with_reserve_lost.py.
 
 docs/known-issues.md, B103: then deleting part of the data may give no room back, but "`FLUSHALL` does".
 P119: "On a full disk FLUSHALL is taken and gives room back." The control sends the same writes as 1,000 clients.
+With `more` there are 300,000, which is more than a wipe can write again.
 Needs root, for small disks.
 
-usage: many_once_clients_block_flushall.py ABREAST [control]   (PATIENCE is how many seconds to wait: 60)"""
+usage: many_once_clients_block_flushall.py ABREAST [control|more]   (PATIENCE is how many seconds to wait: 60)"""
 
 import os
 import shutil
@@ -22,7 +23,8 @@ from operator_rig import Rig, own_mounts, run, verdict, wait_for
 def main() -> None:
     own_mounts()
     rig = Rig(sys.argv[1], n=2, disk_mib=2000).up()
-    client, names = rig.conn(0), 1000 if "control" in sys.argv else 120_000
+    writes = 300_000 if "more" in sys.argv else 120_000
+    client, names = rig.conn(0), 1000 if "control" in sys.argv else writes
 
     def leave(mib: int) -> None:
         """Stands in for the other program, without taking the memory."""
@@ -35,7 +37,7 @@ def main() -> None:
     def flush() -> Any:
         return min((rig.conn(i)("FLUSHALL") for i in rig.p), key=lambda reply: reply.startswith("READONLY"))
 
-    for first in range(0, 120_000, 1000):
+    for first in range(0, writes, 1000):
         client.pipe([("ONCE", f"web-{n % names}", 1 + n // names, "INCR", "views") for n in range(first, first + 1000)])
     for _ in range(1500):
         client("MSET", *[word for _ in range(1000) for word in (os.urandom(32).hex(), os.urandom(40))])
