@@ -35,6 +35,29 @@ pub fn is_bad_sector(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|inner| inner.is::<BadSector>())
 }
 
+impl dyn crate::File + '_ {
+    /// Reads with zeros for the blocks that are bad, or have been cut off. Returns their offsets.
+    pub fn read_with_losses(&self, buffer: &mut [u8], offset: u64) -> io::Result<Vec<u64>> {
+        let is_lost = |bytes: &mut [u8], at| match self.read_exact_at(bytes, at) {
+            Err(error) if is_bad_sector(&error) || error.kind() == io::ErrorKind::UnexpectedEof => {
+                Ok(true)
+            }
+            outcome => outcome.map(|()| false),
+        };
+        let mut lost = Vec::new();
+        if is_lost(buffer, offset)? {
+            for (block, at) in buffer.chunks_mut(crate::BLOCK).zip((offset..).step_by(crate::BLOCK))
+            {
+                if is_lost(block, at)? {
+                    block.fill(0);
+                    lost.push(at);
+                }
+            }
+        }
+        Ok(lost)
+    }
+}
+
 pub(crate) fn is_eio(error: &io::Error) -> bool {
     error.raw_os_error() == Some(libc::EIO)
 }

@@ -77,7 +77,7 @@ fn put_back_deleted_log(shared: &Shared) -> io::Result<()> {
         return Ok(());
     }
     tracing::warn!("files of the log have been deleted: writing them again");
-    match shared.disk.writer.lock().put_back_segments(&shared.options.storage.vfs, checkpoint) {
+    match shared.disk.writer.lock().put_back_segments(&shared.ballast.drawing_vfs(), checkpoint) {
         Err(error) if abreast_vfs::is_no_room(&error) => Ok(()),
         outcome => outcome,
     }

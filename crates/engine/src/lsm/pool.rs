@@ -247,9 +247,21 @@ impl Pool {
         Ok(())
     }
 
-    /// Whether the file has been deleted, and [`Self::put_back`] has yet to be tried.
-    pub(super) fn is_newly_deleted(&self) -> bool {
-        self.file().is_deleted() && !self.is_stranded.load(Relaxed)
+    /// Whether the file has been deleted, and [`Self::put_back`] has yet to be tried, or now has room.
+    pub(super) fn is_put_back_due(&self) -> bool {
+        match self.is_stranded.load(Relaxed) {
+            true => self.has_room_for_copy(),
+            false => self.file().is_deleted(),
+        }
+    }
+
+    fn bytes_of_copy(&self) -> u64 {
+        let free = self.free();
+        (u64::from(free.end) - free.holes.len() as u64) * self.extent_bytes
+    }
+
+    fn has_room_for_copy(&self) -> bool {
+        !self.vfs.free_bytes(&self.dir).is_ok_and(|room| room < self.bytes_of_copy())
     }
 
     /// Copies the file back under its name if it has been deleted or replaced, and says whether it had.
@@ -262,17 +274,14 @@ impl Pool {
         let path = self.dir.join(FILE);
         let ids = self.vfs.file_id(&path).zip(self.file_id);
         if ids.is_some_and(|(found, own)| found.is_copy_of(own)) || !self.vfs.exists(&path)? {
-            let free = self.free();
-            let bytes = (u64::from(free.end) - free.holes.len() as u64) * self.extent_bytes;
-            drop(free);
             // Checkpoints go on in the open file, so that an archive can still rescue it.
-            if self.vfs.free_bytes(&self.dir).is_ok_and(|room| room < bytes) {
+            if !self.has_room_for_copy() {
                 if !self.is_stranded.swap(true, Relaxed) {
                     tracing::error!(
                         path = %path.display(),
-                        bytes,
+                        bytes = self.bytes_of_copy(),
                         "this file has been deleted, and there is no room to write it again: make room \
-                         or an archive before this node is stopped"
+                         or an archive, and stop this node only once `verify` passes"
                     );
                 }
                 return Ok(false);

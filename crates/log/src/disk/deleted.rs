@@ -1,4 +1,4 @@
-//! Writes segments again that were deleted while they were open, as by a job that cleans up `*.log`.
+//! Writes segments again that were deleted or renamed while open, as by a job that rotates `*.log`.
 //!
 //! Such a file goes on taking writes and syncs, and all of it ends with the process.
 
@@ -22,7 +22,7 @@ impl Log {
         let needed = segments.iter().filter(|segment| segment.end.position >= checkpoint);
         let mut files = Vec::from_iter(needed.map(|it| (it.start, Arc::clone(&it.file))));
         drop(segments);
-        files.retain(|(_, file)| file.is_deleted());
+        files.retain(|(start, file)| file.has_lost_name(&segment_path(&self.dir, *start)));
         files
     }
 }

@@ -3,13 +3,13 @@
 use std::io;
 use std::path::Path;
 
-use abreast_vfs::{File, Open, Vfs, is_bad_sector};
+use abreast_vfs::{File, Open, Vfs};
 use bytes::Bytes;
 
 /// Offsets, lengths and addresses of all reads and writes are multiples of this. It is part of the
 /// format, so it does not follow the disk's.
 pub(super) const BLOCK: usize = 4096;
-const _: () = assert!(BLOCK.is_multiple_of(abreast_vfs::BLOCK));
+const _: () = assert!(BLOCK == abreast_vfs::BLOCK);
 
 #[derive(Debug)]
 pub(super) struct BlockFile(Box<dyn File>);
@@ -44,25 +44,8 @@ impl BlockFile {
     ) -> io::Result<(Bytes, Vec<u64>)> {
         let mut bytes = vec![0; len + BLOCK];
         let skip = bytes.as_ptr().align_offset(BLOCK);
-        let (blocks, mut lost) = (&mut bytes[skip..skip + len], Vec::new());
-        if !self.read_unless_bad(blocks, offset)? {
-            for (block, at) in blocks.chunks_mut(BLOCK).zip((offset..).step_by(BLOCK)) {
-                if !self.read_unless_bad(block, at)? {
-                    block.fill(0);
-                    lost.push(at);
-                }
-            }
-        }
+        let lost = self.0.read_with_losses(&mut bytes[skip..skip + len], offset)?;
         Ok((Bytes::from(bytes).slice(skip..skip + len), lost))
-    }
-
-    fn read_unless_bad(&self, blocks: &mut [u8], offset: u64) -> io::Result<bool> {
-        match self.0.read_exact_at(blocks, offset) {
-            Err(error) if is_bad_sector(&error) || error.kind() == io::ErrorKind::UnexpectedEof => {
-                Ok(false)
-            }
-            outcome => outcome.map(|()| true),
-        }
     }
 
     /// Writes `blocks`, which come from [`aligned`].
@@ -70,8 +53,8 @@ impl BlockFile {
         self.0.write_all_at(blocks, offset)
     }
 
-    pub(super) fn is_deleted(&self) -> bool {
-        self.0.is_deleted()
+    pub(super) fn has_lost_name(&self, path: &Path) -> bool {
+        self.0.has_lost_name(path)
     }
 
     /// Gives `path` a copy of it.

@@ -131,6 +131,10 @@ impl File for Retrying<Box<dyn File>> {
         self.inner.is_deleted()
     }
 
+    fn has_lost_name(&self, path: &Path) -> bool {
+        self.inner.has_lost_name(path)
+    }
+
     fn try_lock(&self) -> io::Result<bool> {
         self.inner.try_lock()
     }
