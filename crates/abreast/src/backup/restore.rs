@@ -95,9 +95,12 @@ pub(super) fn check(folder: &Path) -> anyhow::Result<()> {
     let log = ArchivedLog::open(&storage, folder, &copy)?;
     let [start, end] = log.coverage.positions;
     let bar = progress("Checking", end.0 - start.0);
-    let flushes = log.check(&|position| bar.set_position(position.0 - start.0))?;
+    let mut flushes = Vec::new();
+    let outcome = log.check(&mut flushes, &|position| bar.set_position(position.0 - start.0));
     drop(bar);
-    println!("It covers {}.", log.coverage);
+    if outcome.is_ok() {
+        println!("It covers {}.", log.coverage);
+    }
     for Flush { position, time, databases } in flushes {
         let numbers = Vec::from_iter(databases.iter().map(|it| it.number().to_string())).join(", ");
         let what = match databases.len() {
@@ -107,6 +110,7 @@ pub(super) fn check(folder: &Path) -> anyhow::Result<()> {
         };
         println!("Record {position}, at {time}, {what}.");
     }
+    outcome?;
     println!("The backup is whole.");
     Ok(())
 }

@@ -99,7 +99,10 @@ impl<'a> Sources<'a> {
             Err(failure) => return self.move_on(failure).map(|()| false),
         };
         writer.append(&piece).context(CANNOT_WRITE)?;
-        let (now, end) = (Instant::now(), writer.end().expect("a piece says where the log is"));
+        let behind = || Failure { why: "it is behind".to_owned(), is_refusal: false };
+        let (now, Some(end)) = (Instant::now(), writer.end()) else {
+            return self.move_on(behind()).map(|()| false);
+        };
         if let Some((position, lag)) = piece.goal() {
             self.pace.note_goal(position.0, asked_at - lag);
         }
@@ -116,7 +119,7 @@ impl<'a> Sources<'a> {
             }
         }
         if !has_helped || !piece.is_fresh {
-            self.move_on(Failure { why: "it is behind".to_owned(), is_refusal: false })?;
+            self.move_on(behind())?;
         } else if piece.is_last() {
             self.scout = None;
         } else {

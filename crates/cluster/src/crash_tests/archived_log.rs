@@ -166,7 +166,7 @@ fn a_restore_that_finds_its_disk_full_fails_and_can_be_repeated() {
 fn every_changed_byte_and_every_missing_file_is_named() {
     let (source, vfs) = (Source::new(), SimDisk::new(1).vfs());
     source.archive(&vfs);
-    let check = || source.open(&vfs).and_then(|log| log.check(&|_| {}));
+    let check = || source.open(&vfs).and_then(|log| log.check(&mut Vec::new(), &|_| {}));
     let dir = Path::new(ARCHIVE).join("log");
     for name in vfs.list(&dir).unwrap() {
         let (path, aside) = (dir.join(&name), Path::new("/aside"));
@@ -270,7 +270,7 @@ fn a_check_finds_rot_under_the_page_cache_in_every_file() {
         let check = || {
             let storage = storage(&disk.vfs());
             Manifest::read(&storage, dir)?.check(&storage, dir)?;
-            source.open(&disk.vfs())?.check(&|_| {})
+            source.open(&disk.vfs())?.check(&mut Vec::new(), &|_| {})
         };
         check().unwrap();
         disk.rot(&path, 5);

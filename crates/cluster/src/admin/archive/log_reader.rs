@@ -72,11 +72,11 @@ impl ArchivedLog {
             Until::Time(time) if time > to => None,
             Until::Time(time) => {
                 let (mut found, mut has_passed) = ((from <= time).then_some(first), false);
-                let mut end = self.start;
+                let (mut end, mut batches) = (self.start, self.batches()?);
                 // `reset-clock` takes the time back, so the first later batch does not end the search.
-                for batch in self.batches()? {
+                while let Some(batch) = batches.next() {
                     let batch = match batch {
-                        Err(_) if has_passed => break,
+                        Err(_) if has_passed || time <= batches.complete_at => break,
                         read => read?,
                     };
                     if TimeOfDay::of_batch(&batch) > time {
@@ -92,9 +92,13 @@ impl ArchivedLog {
         found.ok_or(BackupError::NotCovered(until, self.coverage))
     }
 
-    /// Reads every record, and returns all the flushes. `progress` is told how far it has come.
-    pub fn check(&self, progress: &dyn Fn(Position)) -> Result<Vec<Flush>, BackupError> {
-        let (mut flushes, mut batches) = (Vec::new(), self.batches()?);
+    /// Reads every record, and lists the `flushes` up to any damage. `progress` is told how far it has come.
+    pub fn check(
+        &self,
+        flushes: &mut Vec<Flush>,
+        progress: &dyn Fn(Position),
+    ) -> Result<(), BackupError> {
+        let mut batches = self.batches()?;
         for batch in &mut batches {
             let batch = batch?;
             for (position, record) in batch.records() {
@@ -109,7 +113,7 @@ impl ArchivedLog {
             }
             progress(batch.end().position);
         }
-        batches.blemished.map_or(Ok(flushes), |name| Err(BackupError::Blemished(name)))
+        batches.blemished.map_or(Ok(()), |name| Err(BackupError::Blemished(name)))
     }
 
     /// Reads the last segment, which is quick however long the log is.
@@ -130,7 +134,15 @@ impl ArchivedLog {
         let not_after_start = unread.partition_point(|first| *first <= self.start.position.next());
         unread.drain(..not_after_start.saturating_sub(1));
         let (segment, group, blemished) = Default::default();
-        Ok(Batches { log: self, unread, segment, group, end: self.start, blemished })
+        Ok(Batches {
+            log: self,
+            unread,
+            segment,
+            group,
+            end: self.start,
+            complete_at: self.coverage.times[0],
+            blemished,
+        })
     }
 }
 
@@ -143,6 +155,8 @@ pub(crate) struct Batches<'a> {
     group: std::vec::IntoIter<Batch>,
     /// The end of the last batch given.
     end: Mark,
+    /// The batches given have every write that was acknowledged by then.
+    complete_at: TimeOfDay,
     /// A segment that has damage in the padding of a group.
     blemished: Option<String>,
 }
@@ -169,6 +183,9 @@ impl Batches<'_> {
             match self.group.next() {
                 Some(batch) if batch.end().position <= self.log.start.position => {}
                 Some(batch) if batch.follows(self.end) => {
+                    if TimeOfDay::is_told_by(&batch, self.end) {
+                        self.complete_at = TimeOfDay::of_batch(&batch);
+                    }
                     self.end = batch.end();
                     return Ok(batch);
                 }
@@ -215,7 +232,7 @@ impl Batches<'_> {
     }
 
     fn damage(&self, what: impl Display) -> BackupError {
-        let (position, time) = (self.end.position, TimeOfDay::of(self.end));
+        let (position, time) = (self.end.position, self.complete_at);
         BackupError::Damaged(format!(
             "{what}. It can be restored up to position {position}, of {time}"
         ))

@@ -32,8 +32,8 @@ pub struct LogWriter {
     state: Option<LogState>,
     /// Those that have been heard of before the log has begun, as by a follower whose copy was cut short.
     earlier_addresses: Vec<String>,
-    /// The segment that this writer has begun, and its size.
-    segment: Option<(Box<dyn File>, u64)>,
+    /// The segment that this writer has begun, its size and its path.
+    segment: Option<(Box<dyn File>, u64, PathBuf)>,
     pub(crate) segment_bytes: u64,
 }
 
@@ -159,8 +159,7 @@ impl LogWriter {
         let start = self.check(piece)?;
         let mut state = match self.state.clone() {
             Some(state) => state,
-            // Its node has not shown that it has the copy's history, so it must not give the log its cluster.
-            None if self.copy.is_some() && piece.is_empty() && !piece.is_last() => {
+            None if !self.may_begin_with(piece) => {
                 self.earlier_addresses.clone_from(&piece.addresses);
                 return Ok(());
             }
@@ -184,6 +183,12 @@ impl LogWriter {
         Ok(())
     }
 
+    /// Its node must show that it has the copy's history, since it gives the log its cluster. With no copy
+    /// yet it must be fresh, or the others' logs may not reach back to where it stands.
+    fn may_begin_with(&self, piece: &LogPiece) -> bool {
+        if self.copy.is_some() { !piece.is_empty() || piece.is_last() } else { piece.is_fresh }
+    }
+
     fn begin_log(&self, piece: &LogPiece, end: Mark) -> io::Result<LogState> {
         let LogPiece { format, cluster, .. } = *piece;
         let (complete_at, addresses) = (TimeOfDay::of(end), piece.addresses.clone());
@@ -192,17 +197,19 @@ impl LogWriter {
         state.write(&self.vfs, &self.dir).map(|()| state)
     }
 
-    fn write_group(&mut self, batches: &[Batch]) -> io::Result<()> {
-        if let Some((full, _)) = self.segment.take_if(|(_, size)| *size >= self.segment_bytes) {
-            full.sync()?;
+    fn write_group(&mut self, batches: &[Batch]) -> Result<(), BackupError> {
+        if let Some((full, _, path)) =
+            self.segment.take_if(|(_, size, _)| *size >= self.segment_bytes)
+        {
+            sync_segment(&*full, &path)?;
         }
-        let (file, offset) = match &mut self.segment {
+        let (file, offset, _) = match &mut self.segment {
             Some(segment) => segment,
             none => {
                 let path = self.dir.join(segment_path(batches[0].header().first()));
                 let file = self.vfs.open(&path, Open::CreateNew)?;
                 self.vfs.sync_dir(&self.dir.join(LOG_DIR))?;
-                none.insert((file, 0))
+                none.insert((file, 0, path))
             }
         };
         let size = encoded_size(batches);
@@ -217,7 +224,18 @@ impl LogWriter {
 
     /// Makes all that has been appended durable, and part of the archive.
     pub fn commit(&mut self) -> Result<(), BackupError> {
-        self.segment.iter().try_for_each(|(file, _)| file.sync())?;
+        self.segment.iter().try_for_each(|(file, _, path)| sync_segment(&**file, path))?;
         Ok(self.state.iter().try_for_each(|state| state.write(&self.vfs, &self.dir))?)
     }
+}
+
+fn sync_segment(file: &dyn File, path: &Path) -> Result<(), BackupError> {
+    file.sync()?;
+    if file.has_lost_name(path) {
+        return Err(BackupError::Damaged(format!(
+            "{} has been deleted or renamed",
+            path.display()
+        )));
+    }
+    Ok(())
 }

@@ -96,8 +96,8 @@ fn is_debris(name: &str) -> bool {
     ["lost+found", "lock", "node.new"].contains(&name) || TempDir::is_name(name)
 }
 
-/// Empty at the end of the file.
+/// Empty at the end of the file. Whether a bad sector matters is left to the checksums.
 fn read_chunk(file: &dyn File, offset: u64) -> io::Result<Vec<u8>> {
     let mut chunk = vec![0; file.size()?.saturating_sub(offset).min(CHUNK_SIZE) as usize];
-    file.read_exact_at(&mut chunk, offset).map(|()| chunk)
+    file.read_with_losses(&mut chunk, offset).map(|_| chunk)
 }
