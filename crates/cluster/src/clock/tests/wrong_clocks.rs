@@ -104,23 +104,37 @@ fn two_nodes_a_little_apart_take_only_the_times_to_live_that_they_can_keep() {
     assert!(World::new(&[0, TOLERANCE]).request(0, ttl(MILLISECOND)).is_ok());
 }
 
-/// The clock begins with a lag, from a wrong clock or from an outage that it hides. A lock is granted,
-/// and a third node then settles the time.
+/// The clock begins with a lag, from a wrong clock or from an outage that it hides. Whenever the lock
+/// is granted, a third node and an election follow.
 #[test]
 fn a_lock_lasts_its_time_though_the_clock_began_by_lagging() {
-    for (error, outage) in [(-1900 * MILLISECOND, DAY), (-300 * MILLISECOND, DAY), (-DAY, SECOND)] {
-        let mut world = World::right(3);
-        world.now += outage;
-        world.set_wall(1, error);
-        world.kill(2);
-        (0..2).for_each(|node| world.restart(node));
-        world.run(SECOND);
-        let late = world.request(0, ttl(60 * SECOND)).expect("it is long enough");
-        assert!(late.abs() <= 3 * JITTER, "{late}");
-        world.restart(2);
-        world.run(4 * HEARTBEAT);
-        world.assert_error(0);
-        world.assert_serves(2, SECOND);
+    let small = [-1900, -300].map(|ms| (ms * MILLISECOND, DAY));
+    let hidden = [1000, 1500].map(|ms| (-DAY, ms * MILLISECOND));
+    for (error, outage) in small.into_iter().chain(hidden) {
+        for (is_third_first, all_restart) in
+            [(true, false), (false, false), (true, true), (false, true)]
+        {
+            let mut world = World::right(3);
+            world.now += outage;
+            world.set_wall(1, error);
+            world.kill(2);
+            (0..2).for_each(|node| world.restart(node));
+            world.run(SECOND);
+            if is_third_first {
+                world.restart(2);
+                world.run(4 * HEARTBEAT);
+                world.assert_serves(0, 0);
+            }
+            let late = world.request(0, ttl(60 * SECOND)).expect("it is long enough");
+            assert!(late.abs() <= 3 * JITTER, "{late}");
+            (if all_restart { 0 } else { 2 }..3).for_each(|node| world.restart(node));
+            world.primary = Some(2);
+            world.run(4 * HEARTBEAT);
+            let early = world.nodes[2].log.time - world.now - late;
+            assert!((0..=JITTER).contains(&early), "{error}: it ends {early} early");
+            world.assert_error(0);
+            world.assert_serves(2, SECOND);
+        }
     }
 }
 
