@@ -95,6 +95,10 @@ impl Pressure {
         Self { level: store.level, throttle }
     }
 
+    fn at_most(self, level: f64) -> Self {
+        Self { level: self.level.min(level), ..self }
+    }
+
     fn max(self, other: Self) -> Self {
         if other.level > self.level { other } else { self }
     }
@@ -135,12 +139,12 @@ impl Admission {
                 standbys.extend(backup.is_standby.then_some(replay));
             }
             // Fewer writes do nothing for a full disk, nor for a replay that stands still by itself.
-            let pressure = match backup.store.bottleneck {
-                Some(Bottleneck::DiskFull) => Pressure::default(),
-                _ if lag.is_moving => store.max(replay),
-                _ => store,
+            let (store, replay) = match backup.store.bottleneck {
+                Some(Bottleneck::DiskFull) => Default::default(),
+                _ if lag.is_moving => (store, replay),
+                _ => (store, Pressure::default()),
             };
-            needs.push((backup.name, Need { pressure, serves_reads: lag.serves_reads() }));
+            needs.push((backup.name, Need { store, replay, serves_reads: lag.serves_reads() }));
         }
         self.stragglers.review(needs.into_iter());
         pressures.sort_by(|a, b| a.level.total_cmp(&b.level));

@@ -12,8 +12,9 @@
 //! - It **pays** for the writes that are lost while it straggles: the share by which the rate is below
 //!   the *pace*, which is the rate while no backup alone held it down.
 //!
-//! So a backup that can do three quarters of the pace is carried. A slower one is waited for until it
-//! has cost [`BURST`] seconds of writes, and then falls behind alone.
+//! So a store that can do 85% of the pace is carried. A slower one is waited for until it has cost
+//! [`BURST`] seconds of writes, and then falls behind alone. Replay has no merges to get over, so credit
+//! never buys it more than [`REPLAY_SHARE`], which evens out machines that are nearly equal.
 //!
 //! The pace cannot be seen while a straggler sets the rate, and the load may have risen meanwhile. So
 //! after [`PROBE_AFTER`] seconds its help is suspended until other nodes are pressed, which *probes* the
@@ -28,9 +29,11 @@ use super::commit_rate::{HEADROOM, LEAST_RATE};
 
 const TICK_SECONDS: f64 = Timing::TICK.as_secs_f64();
 /// The share of the pace that a backup may take for good.
-const SHARE: f64 = 0.25;
+const SHARE: f64 = 0.15;
+/// The share of the pace that its replay may take at any moment.
+const REPLAY_SHARE: f64 = 0.1;
 /// The credit that a backup needs before it may spend any. It takes ten seconds to earn.
-const DEPOSIT: f64 = 2.5;
+const DEPOSIT: f64 = 1.5;
 /// The most credit that it can have.
 pub(super) const BURST: f64 = 5.0;
 /// A straggler never stops writes. An open tick admits twice the pace, so this leaves a quarter of it.
@@ -49,7 +52,8 @@ const PROVEN_SECONDS: f64 = 30.0;
 /// What one backup asks for.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Need {
-    pub(super) pressure: Pressure,
+    pub(super) store: Pressure,
+    pub(super) replay: Pressure,
     pub(super) serves_reads: bool,
 }
 
@@ -66,10 +70,11 @@ struct Account {
 }
 
 impl Account {
-    /// Its pressure, if it can pay for that.
-    fn granted(&self) -> Pressure {
+    /// Its pressure, if it can pay for that. That of its replay counts up to `ceiling`.
+    fn granted(&self, ceiling: f64) -> Pressure {
         let most = if self.may_spend && !self.is_probed { MAX_LEVEL } else { 0.0 };
-        Pressure { level: self.need.pressure.level.min(most), ..self.need.pressure }
+        let ceiling = if self.need.serves_reads { ceiling } else { 0.0 };
+        self.need.store.max(self.need.replay.at_most(ceiling)).at_most(most)
     }
 
     fn devalue(&mut self, factor: f64) {
@@ -78,8 +83,9 @@ impl Account {
     }
 
     /// `needed` is the others' level, and `lost` the share of the pace that is not being committed.
-    fn tick(&mut self, needed: f64, lost: f64) {
-        let (asked, granted) = (self.need.pressure.level, self.granted().level);
+    fn tick(&mut self, needed: f64, ceiling: f64, lost: f64) {
+        let (asked, granted) =
+            (self.need.store.max(self.need.replay).level, self.granted(ceiling).level);
         let is_alone = asked > 0.0 && needed == 0.0;
         // Closing a share of the ticks loses at most that share of the writes. Closing most of them
         // costs something even if it loses none, since writes then wait.
@@ -113,6 +119,8 @@ pub(super) struct Stragglers {
     /// In bytes a second: the recent rate, and the same while no backup alone held it down.
     rate: f64,
     pace: f64,
+    /// The level that the others need while no backup is granted more.
+    usual: f64,
     /// The highest rate that the backups' credit is good for.
     proven: f64,
 }
@@ -129,15 +137,21 @@ impl Stragglers {
         self.bytes += bytes as f64;
     }
 
-    /// The highest pressure that a backup can pay for in the next tick, in which the primary and the
+    /// The highest pressure that a backup is granted in the next tick, in which the primary and the
     /// median backup need the level `needed`.
     pub(super) fn tick(&mut self, needed: f64) -> Pressure {
-        let granted = self.accounts.values().map(Account::granted);
+        let ceiling = self.usual + REPLAY_SHARE * (1.0 - self.usual);
+        let granted = self.accounts.values().map(|account| account.granted(ceiling));
         let granted = granted.fold(Pressure::default(), Pressure::max);
         let sample = std::mem::take(&mut self.bytes) / TICK_SECONDS;
         self.rate += (sample - self.rate) * TICK_SECONDS / RATE_SECONDS;
-        if granted.level == 0.0 || needed > 0.0 {
-            self.pace += (self.rate - self.pace) * TICK_SECONDS / PACE_SECONDS;
+        // Until a probe presses the others, the rate is only what their stores can absorb.
+        let is_probing = self.accounts.values().any(|it| it.is_probed && it.may_spend);
+        if granted.level == 0.0 && !is_probing || needed > 0.0 {
+            self.pace += (sample - self.pace) * TICK_SECONDS / PACE_SECONDS;
+        }
+        if granted.level <= needed {
+            self.usual += (needed - self.usual) * TICK_SECONDS / RATE_SECONDS;
         }
         // Credit that was earned under a light load is worth less under a heavy one.
         let drift = (2.0 * self.pace - self.proven) * TICK_SECONDS / PROVEN_SECONDS;
@@ -146,7 +160,7 @@ impl Stragglers {
         let lost = if self.rate < self.pace { 1.0 - self.rate / self.pace } else { 0.0 };
         for account in self.accounts.values_mut() {
             account.devalue(proven / self.proven);
-            account.tick(needed, lost);
+            account.tick(needed, ceiling, lost);
         }
         granted
     }

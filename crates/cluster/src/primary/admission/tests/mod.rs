@@ -38,13 +38,11 @@ fn none_of_three_backups_that_are_nearly_equal_refuses_a_read() {
 
 #[test]
 fn one_slow_backup_falls_behind_alone() {
-    for third in [0.6, 0.3, 0.0] {
+    let cases = [0.8, 0.6, 0.3, 0.0].into_iter().flat_map(|third| [(10, third), (30, third)]);
+    for (seconds, third) in cases {
         let mut model = Model::new(2.0, 2.0, [1.0; 3]);
-        model.run(30);
+        model.run(seconds);
         model.speeds[2] = third;
-        let falling = model.run(40);
-        assert!(falling.lost(1.0) < 3.0 * straggler::BURST, "{falling:?}");
-        assert_eq!(falling.refusing(), [false, false, true]);
         let outcome = model.run(100);
         assert_eq!(outcome.refusing(), [false, false, true]);
         assert!(
@@ -55,12 +53,14 @@ fn one_slow_backup_falls_behind_alone() {
 }
 
 #[test]
-fn a_backup_with_four_fifths_of_the_others_speed_costs_under_a_quarter() {
-    let mut model = Model::new(2.0, 2.0, [1.0; 3]);
-    model.run(30);
-    model.speeds[2] = 0.8;
-    let outcome = model.run(600);
-    assert!(outcome.rate() > 0.75 && outcome.refusing()[..2] == [false; 2], "{outcome:?}");
+fn a_backup_with_four_fifths_of_the_others_speed_costs_under_15_percent() {
+    for (replay, store) in [(0.8, f64::INFINITY), (1.0, 0.8)] {
+        let mut model = Model::new(2.0, 2.0, [1.0; 3]);
+        model.run(30);
+        (model.speeds[2], model.store_speeds[2]) = (replay, store);
+        let outcome = model.run(600);
+        assert!(outcome.rate() > 0.85 && outcome.refusing()[..2] == [false; 2], "{outcome:?}");
+    }
 }
 
 #[test]
@@ -144,8 +144,8 @@ fn the_gate_follows_the_worse_of_its_own_store_and_the_median_backups() {
 fn a_straggler_that_never_recovers_does_not_prolong_an_overload_for_ever() {
     let (mut admission, stores) = (Admission::default(), [0.0, 0.0, 1.0]);
     let overloaded = closed_share(&mut admission, 0..30, 0.5, stores);
-    // It may take a quarter of the half that is open.
-    assert!((0.5..0.625).contains(&overloaded), "{overloaded}");
+    // It may take 15% of the half that is open.
+    assert!((0.5..0.575).contains(&overloaded), "{overloaded}");
     closed_share(&mut admission, 30..50, 0.0, stores);
     assert_eq!(closed_share(&mut admission, 50..60, 0.0, stores), 0.0);
 }

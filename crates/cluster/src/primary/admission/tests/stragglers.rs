@@ -111,7 +111,7 @@ fn a_slow_backup_does_not_cap_a_load_that_rises_slowly() {
 }
 
 #[test]
-fn a_backup_that_keeps_failing_and_recovering_takes_at_most_a_quarter() {
+fn a_backup_that_keeps_failing_and_recovering_takes_at_most_15_percent() {
     for (good_seconds, bad_seconds) in [(5, 5), (15, 10), (30, 12), (60, 20)] {
         let mut model = Model::new(2.0, 1.0, [5.0; 3]);
         let mut rates = Vec::new();
@@ -122,6 +122,6 @@ fn a_backup_that_keeps_failing_and_recovering_takes_at_most_a_quarter() {
             }
         }
         let rate = rates.iter().sum::<f64>() / rates.len() as f64;
-        assert!(rate > 0.75, "{good_seconds}, {bad_seconds}: {rate}");
+        assert!(rate > 0.85, "{good_seconds}, {bad_seconds}: {rate}");
     }
 }
