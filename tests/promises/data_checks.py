@@ -142,10 +142,7 @@ def feed_of_databases(bed: Bed) -> None:
         assert wait_for(lambda: len(records) > 15_000, 120)
     feeds: dict[int, list[Any]] = {1: [], 2: []}
     keys: dict[int, set[bytes]] = {1: set(), 2: set()}
-    optional = set()  # a flush of one database may also be listed in another that is empty
     for position, (database, name, key) in sorted(records.items()):
-        if name == "FLUSHDB" and not keys[3 - database]:
-            optional.add((3 - database, position))
         if name == "SWAPDB":
             keys = {1: keys[2], 2: keys[1]}
         else:
@@ -159,7 +156,6 @@ def feed_of_databases(bed: Bed) -> None:
         while after < max(records):
             after, listed_records = client("CHANGES", after, "BLOCK", 1000)
             got += [[position, plain(names)] for position, names in listed_records]
-        got = [[position, names] for position, names in got if names or (database, position) not in optional]
         held = got == feeds[database] and set(client("KEYS", "*")) == keys[database]
         listed_by, wanted_by = dict(got), dict(feeds[database])
         wrong = [at for at in sorted(listed_by | wanted_by) if listed_by.get(at, []) != wanted_by.get(at, [])]

@@ -19,8 +19,8 @@ pub const DATABASE_MAP_EVENT: u8 = 6;
 pub enum Annotation<'a> {
     /// The client's name for a key that is stored under an alias, and that may be written.
     LongName(HashedKey<'a>, &'a [u8]),
-    /// No other database has keys, so deleting everything flushes only this one.
-    SoleDatabase(Database),
+    /// A database that is flushed or swapped. Deleting everything changes no other.
+    Replaced(Database),
 }
 
 /// Where the databases are after a record, and which of them it has flushed or swapped.

@@ -324,6 +324,11 @@ pub trait View {
     /// A view with no log drops it.
     fn log_event(&mut self, _kind: u8, _parts: &[&[u8]]) {}
 
+    /// Whether it has written or deleted a client's key in another space than this.
+    fn has_written_outside(&self, _space: Space) -> bool {
+        false
+    }
+
     /// Notes something that readers of the log will need, if the view goes on to write.
     fn annotate(&mut self, _annotation: Annotation<'_>) {}
 

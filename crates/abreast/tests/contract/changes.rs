@@ -61,7 +61,14 @@ fn each_database_is_told_of_its_own_keys_and_flushes() {
         ("SWAPDB 0 1; SET c 1; SELECT 1; SET d 1", ["nil [c]", "nil [d]"]),
         ("SWAPDB 2 3; MULTI; SWAPDB 0 1; SET e 1; SWAPDB 0 1; EXEC", ["", "[e]"]),
         ("SELECT 1; FLUSHDB; SET f 1", ["", "nil [f]"]),
-        ("MULTI; SELECT 1; DEL f; SELECT 0; FLUSHDB; EXEC", ["nil", "nil"]),
+        ("MULTI; SELECT 1; DEL f; SELECT 0; FLUSHDB; EXEC", ["nil", "[f]"]),
+        ("MULTI; SET h 1; FLUSHDB; SET i 1; FLUSHDB; EXEC", ["nil", ""]),
+        ("SELECT 1; MULTI; SET h 1; FLUSHDB; EXEC", ["", "nil"]),
+        ("SET h 1; MULTI; SWAPDB 0 1; SELECT 1; FLUSHDB; EXEC", ["[h] nil", "nil"]),
+        ("SET h 1; MULTI; FLUSHDB; SELECT 1; FLUSHDB; EXEC", ["[h] nil", "nil"]),
+        ("SET h 1; MULTI; FLUSHALL; SELECT 1; FLUSHDB; EXEC", ["[h] nil", "nil"]),
+        ("MULTI; FLUSHDB; FLUSHALL; EXEC", ["nil", "nil"]),
+        ("SET h 1; SELECT 1; SET h 1; MULTI; FLUSHDB; SELECT 0; FLUSHDB; EXEC", ["[h] nil"; 2]),
         ("MULTI; FLUSHALL; SET g 1; EXEC; SET g 2", ["nil [g]", "nil"]),
     ] {
         assert_eq!(pair.changes_by(requests), expected, "{requests:.80}");

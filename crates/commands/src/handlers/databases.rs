@@ -6,7 +6,7 @@ use abreast_view::{Annotation, Database, Space, View};
 use super::import::owners;
 use super::wipe::delete_all_keys;
 use crate::args::keyword;
-use crate::context::{Context, NO_SUCH_DATABASE};
+use crate::context::NO_SUCH_DATABASE;
 use crate::failure::{Outcome, SYNTAX, error};
 use crate::request::Args;
 
@@ -23,7 +23,9 @@ pub(crate) fn swapdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
     let pair = Database::new(first).zip(Database::new(second)).ok_or(error(NO_SUCH_DATABASE))?;
     if first != second {
         let mut catalog = view.catalog()?.clone();
-        catalog.swap(pair.into());
+        let pair: [Database; 2] = pair.into();
+        pair.into_iter().for_each(|database| view.annotate(Annotation::Replaced(database)));
+        catalog.swap(pair);
         view.set_catalog(catalog)?;
         owners::note_swap(view, pair.into())?;
     }
@@ -33,6 +35,7 @@ pub(crate) fn swapdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
 
 pub(crate) fn flushall(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     check_flush_mode(args)?;
+    Database::all().for_each(|database| view.annotate(Annotation::Replaced(database)));
     delete_all_keys(view, args.context())?;
     owners::note_flush(view, u16::MAX)?;
     reply.ok();
@@ -52,28 +55,25 @@ pub(crate) fn flushdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Ou
 fn empty_database(view: &mut dyn View, args: &Args) -> Outcome {
     let (mut catalog, database) = (view.catalog()?.clone(), args.context().database);
     let space = catalog.space(database);
+    view.annotate(Annotation::Replaced(database));
     if let Some(spare) = view.spare_space(database)? {
         catalog.assign(database, spare);
         return Ok(view.set_catalog(catalog)?);
     }
     if space == Space::ZERO && !catalog.has_prefixed_keys {
-        return flush_sole_database(view, args.context());
+        return delete_all_keys(view, args.context());
     }
     let totals = view.space_totals()?;
     let mut owners = totals.keys().filter_map(|space| catalog.database_of(*space));
-    if owners.all(|owner| owner == database) {
-        return flush_sole_database(view, args.context());
+    // Deleting everything would drop from the record what has emptied another database.
+    if owners.all(|owner| owner == database) && !view.has_written_outside(space) {
+        return delete_all_keys(view, args.context());
     }
     if totals.contains_key(&space) {
         catalog.assign(database, catalog.spare_space(database, |it| totals.contains_key(&it)));
         view.set_catalog(catalog)?;
     }
     Ok(())
-}
-
-fn flush_sole_database(view: &mut dyn View, context: &Context) -> Outcome {
-    view.annotate(Annotation::SoleDatabase(context.database));
-    delete_all_keys(view, context)
 }
 
 fn check_flush_mode(args: &Args) -> Outcome {

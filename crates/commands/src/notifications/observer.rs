@@ -128,6 +128,7 @@ impl View for Observer<'_> {
         fn declare(self: &mut Self, key: HashedKey<'_>) -> Result<(), Interrupted>;
         fn is_writable(self: &Self) -> bool;
         fn written_bytes(self: &Self) -> usize;
+        fn has_written_outside(self: &Self, space: Space) -> bool;
         fn annotate(self: &mut Self, annotation: Annotation<'_>);
         fn clear_all(self: &mut Self);
         fn add_to_totals(self: &mut Self, change: Totals);

@@ -22,15 +22,15 @@ pub(crate) struct Annotations(Option<Box<Noted>>);
 struct Noted {
     /// By their stored keys.
     long_names: HashMap<Box<[u8]>, Box<[u8]>>,
-    /// The only database that had keys when the transaction began, if that is known.
-    sole_database: Option<Database>,
+    /// Whether each database has been flushed or swapped.
+    replaced: [bool; Database::COUNT],
     charge: Charge,
 }
 
 impl Annotations {
     #[cold]
-    pub(crate) fn add(&mut self, annotation: Annotation<'_>, writes: &Writes) {
-        let Noted { long_names, sole_database, charge } = &mut **self.0.get_or_insert_default();
+    pub(crate) fn add(&mut self, annotation: Annotation<'_>) {
+        let Noted { long_names, replaced, charge } = &mut **self.0.get_or_insert_default();
         match annotation {
             Annotation::LongName(key, name) => {
                 // If the memory is refused, so is the commit.
@@ -40,9 +40,7 @@ impl Annotations {
                     long_names.insert(key.bytes().into(), name.into());
                 }
             }
-            // An earlier write may be what has emptied another database.
-            Annotation::SoleDatabase(_) if writes.wiped || writes.keys().next().is_some() => {}
-            Annotation::SoleDatabase(database) => *sole_database = Some(database),
+            Annotation::Replaced(database) => replaced[usize::from(database.number())] = true,
         }
     }
 
@@ -75,7 +73,7 @@ impl Annotations {
             return Ok(());
         }
         let noted = self.0.take();
-        log_databases(writes, catalogs, noted.as_ref().and_then(|it| it.sole_database))?;
+        log_databases(writes, catalogs, noted.as_ref().map(|it| it.replaced).unwrap_or_default())?;
         noted.map_or(Ok(()), |noted| noted.log_names(writes))
     }
 }
@@ -83,10 +81,10 @@ impl Annotations {
 fn log_databases(
     writes: &mut Writes,
     [old, new]: [&Catalog; 2],
-    sole_database: Option<Database>,
+    replaced: [bool; Database::COUNT],
 ) -> Result<(), OverBudget> {
     let is_replaced = |database: &Database| match writes.wiped {
-        true => sole_database.is_none_or(|sole| sole == *database),
+        true => replaced[usize::from(database.number())],
         false => old.space(*database) != new.space(*database),
     };
     let map = DatabaseMap::new(new, Database::all().filter(is_replaced));

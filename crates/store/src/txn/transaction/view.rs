@@ -6,6 +6,7 @@ use abreast_log::{MAX_RECORD_BYTES, Position, Totals};
 use abreast_view::{
     Annotation, Borrower, ByName, Catalog, ClockUse, Database, Direction, Expiry, FieldRange,
     HEADER, HashSecret, HashedKey, ImportBlock, Interrupted, Space, SpaceTotals, View, Visitor,
+    is_reserved,
 };
 
 use super::Transaction;
@@ -380,8 +381,13 @@ impl View for Transaction<'_> {
         _ = self.writes.events.push(kind, parts);
     }
 
+    fn has_written_outside(&self, space: Space) -> bool {
+        let mut keys = self.writes.keys().map(|(key, _)| key.bytes);
+        keys.any(|key| !is_reserved(key) && Space::of(self.hash_secret(), key).0 != space)
+    }
+
     fn annotate(&mut self, annotation: Annotation<'_>) {
-        self.annotations.add(annotation, &self.writes);
+        self.annotations.add(annotation);
     }
 
     fn clear_all(&mut self) {
