@@ -22,3 +22,10 @@ Only the primary has a sound store, as before the command, but n2 can no longer 
 ## Test
 
 `tests/bugs/data_loss/removal_after_remade_value.py recover`. Without `recover` it follows the old recipe, and shows the bug as it was.
+
+## A value that was made by the old recipe
+
+The script had come to run only with `recover`. Run as it was, it still showed the bug, and values from 0.2's recipe must still work.
+Such a value waits for all its members, so only an accepted loss can go on without one. That swap marks them all as having started, as `recover` does. A member that is added later is still known to be new.
+A new cluster's value is left alone: it has only one member in its sync set. Both modes are cases, and the plain one failed without this. No format has changed.
+The cost is that `finish-upgrade` waits until such a member has started or has been removed.

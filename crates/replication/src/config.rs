@@ -198,6 +198,7 @@ impl Config {
     /// Notes that the present epoch was raised to go on from `kept`, which may lack any write
     /// after `after`.
     pub(crate) fn accept_loss(&mut self, kept: LogId, after: Position) {
+        self.dismiss_unrecorded_starts();
         self.accepted_loss = Some(AcceptedLoss { epoch: self.epoch, kept });
         self.losses.insert(self.epoch, after);
         if self.losses.len() > REMEMBERED_LOSSES

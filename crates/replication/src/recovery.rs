@@ -105,6 +105,16 @@ impl Config {
         Some(amended)
     }
 
+    /// A value that was made anew by release 0.2's recipe has every member in its sync set, and no
+    /// record of who has started. Those that an election goes on without may hold data.
+    pub(crate) fn dismiss_unrecorded_starts(&mut self) {
+        if self.is_blank() && self.recovery.is_none() && self.sync_set.len() > 1 {
+            for member in self.members.iter_mut().filter(|it| self.sync_set.contains(&it.name)) {
+                member.incarnation.get_or_insert(Incarnation::DISMISSED);
+            }
+        }
+    }
+
     /// The [bystanders](Self::bystanders) of a recovery from this value.
     fn uninvolved(&self) -> BTreeSet<Name> {
         let unstarted =
