@@ -102,7 +102,7 @@ def waiters_on_lost_nodes(bed: Bed) -> None:
     block(cut_off, bed.client(1), "XREAD BLOCK 0 STREAMS stream 0")
     bed.network.split([1], [0, 2, 3])
     reply, seconds = spot_checks.timed(cut_off.read)
-    expect("P196", refused(reply, "MASTERDOWN") and seconds < 10, f"cut off: {reply}, after {seconds} s")
+    expect("P196", refused(reply, "MASTERDOWN") and seconds <= 5, f"cut off: {reply}, after {seconds} s")
     bed.network.heal()
     assert bed.primary() == 0 and listener("SUBSCRIBE", "news")[0] == b"subscribe"
     block(rebuilt, bed.client(2), "XREAD BLOCK 0 STREAMS stream 0")

@@ -34,8 +34,9 @@ use crate::exec::runner::{Done, QUICK_CPU};
 use crate::exec::{Job, Outcome, execute};
 use crate::once::{Once, Ticket};
 
-/// How long a node may be cut off before its blocked clients are told, so that they can look for another.
-const CUT_OFF_WAIT: Duration = Duration::from_secs(5);
+/// How long a node may refuse reads before its blocked clients are told, so that they can look for another.
+/// Refusals begin within 2 s of a cut, so those clients are told within 5 s.
+const CUT_OFF_WAIT: Duration = Duration::from_millis(2800);
 
 /// How many blocked commands one write's thread may run. The clients of any more are woken, and run their own.
 const MOST_ATTEMPTS: usize = 64;
@@ -231,7 +232,7 @@ impl Blocked {
     /// Fails every blocked command if the node has been cut off for long. Call it a few times a second.
     pub(crate) fn release_if_cut_off(&self, service: &Service) {
         let mut since = self.cut_off_since.lock();
-        if service.may_read() != Err(Unavailable::Stale) {
+        if service.may_read() != Err(Unavailable::Stale) || service.expects_renewal() {
             *since = None;
         } else if since.get_or_insert_with(Instant::now).elapsed() >= CUT_OFF_WAIT {
             self.lock().cut_off();
