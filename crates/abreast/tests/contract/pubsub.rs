@@ -241,21 +241,27 @@ fn subscribers_that_do_not_read_are_disconnected_in_bounded_memory() {
     assert!(listener.receive().list()[2].bytes() == text);
 }
 
-/// Trying the patterns on all these messages takes about a minute. Whoever had to wait for that at
-/// every twentieth subscription would hear the last before finishing.
-#[test]
-fn slow_patterns_do_not_hold_up_other_subscriptions() {
-    const MESSAGES: usize = 100;
-    let cluster = Cluster::start(2);
+const SLOW_MESSAGES: usize = 100;
+
+/// A subscriber whose patterns would take about a minute for the messages that are due, and another
+/// whose `last` message comes after those.
+fn beside_slow_patterns(cluster: &Cluster) -> (Connection, Connection) {
     let patterns = Vec::from_iter((0..1024).map(|nth| format!("*{}{nth}*", "a".repeat(500))));
-    let slow = subscriber(&cluster, 1, &format!("PSUBSCRIBE {}", patterns.join(" ")));
-    let (mut publisher, mut other) =
-        (cluster.connect(0), subscriber(&cluster, 1, "SUBSCRIBE news"));
+    let slow = subscriber(cluster, 1, &format!("PSUBSCRIBE {}", patterns.join(" ")));
+    let (mut publisher, mut other) = (cluster.connect(0), subscriber(cluster, 1, "SUBSCRIBE news"));
     publisher.ask("PUBLISH news first");
-    publisher.pipeline(&vec![format!("PUBLISH {} text", "a".repeat(1024)); MESSAGES]);
+    publisher.pipeline(&vec![format!("PUBLISH {} text", "a".repeat(1024)); SLOW_MESSAGES]);
     publisher.ask("PUBLISH news last");
     assert_eq!(next_text(&mut other), "first");
-    for count in 2..2 + 20 * MESSAGES {
+    (slow, other)
+}
+
+/// Whoever had to wait for one message at every twentieth subscription would hear the last before finishing.
+#[test]
+fn slow_patterns_do_not_hold_up_other_subscriptions() {
+    let cluster = Cluster::start(2);
+    let (slow, mut other) = beside_slow_patterns(&cluster);
+    for count in 2..2 + 20 * SLOW_MESSAGES {
         assert_eq!(
             other.ask(&format!("SUBSCRIBE {count}")),
             format!("[subscribe {count} {count}]")
@@ -263,6 +269,21 @@ fn slow_patterns_do_not_hold_up_other_subscriptions() {
     }
     drop(slow);
     assert_eq!(next_text(&mut other), "last");
+}
+
+/// It waits for the earlier messages, but would cost the connection if it waited for all those matches.
+#[test]
+fn a_subscription_can_be_ended_beside_slow_patterns() {
+    let cluster = Cluster::start(2);
+    let (_slow, mut other) = beside_slow_patterns(&cluster);
+    assert_eq!(other.ask("SUBSCRIBE more"), "[subscribe more 2]");
+    assert_eq!(other.ask("UNSUBSCRIBE more"), "[message news last]");
+    assert_eq!(other.receive(), "[unsubscribe more 1]");
+    let replies = other.pipeline(&["SUBSCRIBE more", "UNSUBSCRIBE more"].repeat(1000));
+    for pair in replies.list().chunks(2) {
+        assert_eq!(pair[0], "[subscribe more 2]");
+        assert_eq!(pair[1], "[unsubscribe more 1]");
+    }
 }
 
 #[test]
