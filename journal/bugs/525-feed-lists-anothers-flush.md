@@ -16,7 +16,11 @@ Every flush and swap notes its databases, and a record that deletes everything l
 
 ## Test
 
-The scene, without its exception, and more cases in `each_database_is_told_of_its_own_keys_and_flushes`. The scene failed on the program without the fix. One case of the Rust test had required the nil, and now requires the key.
+The scene, without its exception, and more cases in `each_database_is_told_of_its_own_keys_and_flushes`. One case of that had required the nil, and now requires the key, so it fails without the fix. The scene shows the bug only in most runs.
+
+## On the way
+
+With the first form of the fix the scene failed: since B491's fix such a record also deletes the keys that its block had written, and after a swap those were listed in the wrong database. The nil had hidden that. They are skipped. A node of 0.3.0 still lists such a key, where it gave nil.
 
 ## Cost
 

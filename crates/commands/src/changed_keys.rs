@@ -51,7 +51,9 @@ impl<'a> ChangedKeys<'a> {
             return Ok(Changed::Everything);
         }
         let own_space = map.map_or(self.database.home(), |map| map.space(self.database));
-        for stored in record.writes().filter_map(Write::key) {
+        // After a wipe there is nothing to delete, and the key's space may have been another database's.
+        let is_void = |write: &Write| is_wipe && matches!(write, Write::Object { value: None, .. });
+        for stored in record.writes().filter(|write| !is_void(write)).filter_map(Write::key) {
             let (space, local) = Space::of(self.secret, stored);
             if space != own_space || is_reserved(stored) || self.is_repeat(stored) {
                 continue;

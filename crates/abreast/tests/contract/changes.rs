@@ -67,6 +67,7 @@ fn each_database_is_told_of_its_own_keys_and_flushes() {
         ("SET h 1; MULTI; SWAPDB 0 1; SELECT 1; FLUSHDB; EXEC", ["[h] nil", "nil"]),
         ("SET h 1; MULTI; FLUSHDB; SELECT 1; FLUSHDB; EXEC", ["[h] nil", "nil"]),
         ("SET h 1; MULTI; FLUSHALL; SELECT 1; FLUSHDB; EXEC", ["[h] nil", "nil"]),
+        ("SWAPDB 0 1; MULTI; SET h 1; FLUSHDB; EXEC", ["nil nil", "nil"]),
         ("MULTI; FLUSHDB; FLUSHALL; EXEC", ["nil", "nil"]),
         ("SET h 1; SELECT 1; SET h 1; MULTI; FLUSHDB; SELECT 0; FLUSHDB; EXEC", ["[h] nil"; 2]),
         ("MULTI; FLUSHALL; SET g 1; EXEC; SET g 2", ["nil [g]", "nil"]),

@@ -27,7 +27,7 @@ pub(crate) fn swapdb(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
         pair.into_iter().for_each(|database| view.annotate(Annotation::Replaced(database)));
         catalog.swap(pair);
         view.set_catalog(catalog)?;
-        owners::note_swap(view, pair.into())?;
+        owners::note_swap(view, pair)?;
     }
     reply.ok();
     Ok(())
