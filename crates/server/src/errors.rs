@@ -45,6 +45,7 @@ pub(crate) fn over_budget(why: OverBudget) -> &'static str {
 
 pub(crate) fn aborted(why: Abort) -> &'static str {
     match why {
+        Abort::ClientGone => "UNBLOCKED the client has closed its connection",
         Abort::Killed => "ERR Script killed by user with SCRIPT KILL or FUNCTION KILL",
         Abort::OutOfTurn => "TRYAGAIN this is not the import's next block",
         Abort::NotSoleWriter => "ERR the cluster has keys of its own, or others have written to it",

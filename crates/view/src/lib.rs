@@ -111,6 +111,8 @@ pub enum Interrupted {
 pub enum Abort {
     /// By `SCRIPT KILL` or `FUNCTION KILL`.
     Killed,
+    /// The client of a blocking pop has closed its connection.
+    ClientGone,
     /// It is a library that took too long to register its functions.
     LoadTimeout,
     /// It has asked for the time, which has come into doubt since it began.

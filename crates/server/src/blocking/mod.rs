@@ -12,6 +12,7 @@ mod line;
 mod queues;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use abreast_budget::Account;
@@ -20,13 +21,14 @@ use abreast_commands::{Args, Attempt, Command, Context, Wait};
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply};
 use abreast_store::{IoMode, LockSet, Store, Versioned, Written};
-use abreast_view::Interrupted;
+use abreast_view::{Abort, Interrupted};
 use parking_lot::{Mutex, MutexGuard};
 
 use self::line::LapseLine;
 pub(crate) use self::line::Place;
 pub(crate) use self::queues::{InVain, Next, Queues, Turn};
 use crate::Server;
+use crate::client::mailbox::Mailbox;
 use crate::client::memory::QUICK_LIMIT;
 use crate::client::registry::Entry;
 use crate::exec::jobs::Single;
@@ -44,7 +46,7 @@ const MOST_ATTEMPTS: usize = 64;
 const WORDS_AN_ATTEMPT: usize = 16;
 
 /// One run of a blocking command. If it asks to wait, its reply is a null array that must not be sent.
-pub(crate) struct BlockingJob<'a>(pub(crate) Single<'a>);
+pub(crate) struct BlockingJob<'a>(pub(crate) Single<'a>, pub(crate) &'a Mailbox);
 
 impl Job for BlockingJob<'_> {
     type Effect = Option<Box<Wait>>;
@@ -74,6 +76,9 @@ impl Job for BlockingJob<'_> {
         view: &mut dyn Versioned,
         reply: &mut Reply<'_>,
     ) -> Result<Self::Effect, Interrupted> {
+        if self.writes() && self.1.has_hung_up.load(Relaxed) {
+            return Err(Interrupted::Aborted(Abort::ClientGone));
+        }
         let wait = self.0.command.run_or_wait(view, &self.0.args, reply)?;
         Ok(wait.inspect(|_| reply.null_array()))
     }
@@ -151,7 +156,10 @@ impl BlockedRequest {
         take: impl FnOnce(&BlockingJob<'_>) -> T,
     ) -> T {
         let words = Vec::from_iter(self.words.iter().map(Vec::as_slice));
-        take(&BlockingJob(Single { command: self.command, args: Args::new(&words, &context) }))
+        take(&BlockingJob(
+            Single { command: self.command, args: Args::new(&words, &context) },
+            &self.entry.mailbox,
+        ))
     }
 
     fn attempt(&self, server: &Server, attempt: Attempt) -> Attempted {

@@ -15,6 +15,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -83,6 +84,8 @@ pub(super) struct Connection {
     errand: Option<BoxFuture<Box<State>>>,
     /// That of the errand.
     alarm: Option<Box<Alarm>>,
+    /// The client had not closed its side when the errand began.
+    was_open: bool,
     link: Link,
 }
 
@@ -149,7 +152,7 @@ impl Connection {
         };
         let session = Session::new(client);
         let state = Box::new(State { input, session, pause: Pause::Turn });
-        Self { state: Some(state), errand: None, alarm: None, link }
+        Self { state: Some(state), errand: None, alarm: None, was_open: true, link }
     }
 
     pub(super) fn stream(&mut self) -> &mut Stream {
@@ -177,6 +180,9 @@ impl Connection {
             }
             link.has_run = !matches!(state.pause, Pause::Turn);
             (self.state, self.errand) = (Some(state), None);
+            link.entry.mailbox.has_hung_up.store(false, Relaxed);
+        } else if self.errand.is_some() && self.was_open && link.stream.has_seen_end() {
+            link.entry.mailbox.has_hung_up.store(true, Relaxed);
         }
         let Some(state) = self.state.as_deref_mut().filter(|_| !link.has_run) else {
             return Ok(false);
@@ -268,6 +274,7 @@ impl Connection {
     {
         let mut state = self.state.take().expect("it is on no other errand");
         self.alarm = Alarm::of(&mut state.session);
+        self.was_open = !self.link.stream.has_seen_end();
         let errand = self.errand.insert(Box::pin(errand(state)));
         let Poll::Ready(state) = self.link.poll(errand) else {
             return Next::Wait(None, self.alarm.as_ref().map(|alarm| alarm.due));

@@ -174,7 +174,9 @@ fn a_command_that_has_to_wait_counts_as_a_use() {
     primary.wait(9 * MINUTE_MS);
     let words = [&b"BLPOP"[..], b"q", b"0"];
     let context = Context { attempt: Attempt::First, ..Context::PUBLIC };
-    let pop = BlockingJob(Single { args: Args::new(&words, &context), ..Single::of(&words) });
+    let mailbox = Default::default();
+    let pop =
+        BlockingJob(Single { args: Args::new(&words, &context), ..Single::of(&words) }, &mailbox);
     assert!(primary.log(&Once::new(&pop, &ticket("c", 2))).1.is_some());
     primary.wait(9 * MINUTE_MS);
     primary.sweep();

@@ -79,8 +79,16 @@ impl Session {
             // The next in line goes on once this one has been answered or has joined its queues.
             let _place = self.lapse_place.take();
             let context = Context { attempt: Attempt::First, ..self.client.context() };
-            let job = BlockingJob(Single { command, args: request.args(words, &context) });
-            self.run_or_park(&job, load, flags)?;
+            let entry = Arc::clone(&self.client.entry);
+            let job = BlockingJob(
+                Single { command, args: request.args(words, &context) },
+                &entry.mailbox,
+            );
+            let handled = self.run_or_park(&job, load, flags);
+            if let Err(Pause::Lock(_) | Pause::Overload | Pause::Memory) = handled {
+                self.waiting_since.get_or_insert_with(Instant::now);
+            }
+            handled?;
         }
         // The time that it has waited is no sign that the node is behind.
         let flags = RequestFlags { late: false, ..flags };
