@@ -11,10 +11,15 @@ class Patience:
         # By the wall clock, which goes on while a machine is suspended.
         self._safe_until = time.time() + SAFE_SECONDS
         self.renew()
+        self._first_deadline = time.monotonic() + timeout
 
     def renew(self) -> None:
         """A node is holding the request, so the timeout starts again."""
         self._deadline = time.monotonic() + self._timeout
+
+    def limit(self, wait: float) -> None:
+        """A node has held the request only to refuse it, so renewals count for no more than its `wait`."""
+        self._deadline = min(self._deadline, self._first_deadline + wait)
 
     def has_ended(self) -> bool:
         return time.monotonic() >= self._deadline

@@ -5,7 +5,14 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from redis.client import EMPTY_RESPONSE
 from redis.commands import CoreCommands
-from redis.exceptions import AuthenticationError, DataError, ExecAbortError, RedisError, ResponseError
+from redis.exceptions import (
+    AuthenticationError,
+    DataError,
+    ExecAbortError,
+    RedisError,
+    ResponseError,
+    TryAgainError,
+)
 from redis.utils import str_if_bytes as text
 
 from .blocking import turns
@@ -157,6 +164,8 @@ class Block(CoreCommands):
                 position, replies = node.ask(requests, writes, **waiting)
             except NOT_RUN as error:
                 self._in_doubt = was_in_doubt
+                if wait and isinstance(error.__cause__, TryAgainError):
+                    patience.limit(wait)
                 if len(commands) == 1 or not isinstance(error, ResponseError):
                     raise
                 raise ExecAbortError(f"none of the block has run: {error}") from error

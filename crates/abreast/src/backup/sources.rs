@@ -88,11 +88,7 @@ impl<'a> Sources<'a> {
 
     /// Asks one node for what follows the `writer`'s log, and appends it. Says whether that was all there is.
     pub(super) fn fetch(&mut self, writer: &mut LogWriter) -> anyhow::Result<bool> {
-        for address in writer.addresses() {
-            if !self.addresses.contains(address) {
-                self.addresses.push_back(address.clone());
-            }
-        }
+        self.learn(writer.addresses());
         let asked_at = Instant::now();
         let piece = match self.ask(writer) {
             Ok(piece) => piece,
@@ -126,6 +122,14 @@ impl<'a> Sources<'a> {
             self.look_for_quicker_node(is_slow);
         }
         Ok(piece.is_last())
+    }
+
+    fn learn(&mut self, addresses: &[String]) {
+        for address in addresses {
+            if !self.addresses.contains(address) {
+                self.addresses.push_back(address.clone());
+            }
+        }
     }
 
     /// It may be the follower's own link that `is_slow`. So the node stays in use until another has let
@@ -173,7 +177,12 @@ impl<'a> Sources<'a> {
         let damaged = || Failure { why: "its answer is damaged".to_owned(), is_refusal: false };
         let piece = LogPiece::decode(bytes).ok_or_else(damaged)?;
         let checked = writer.check(&piece);
-        self.has_begun |= checked != Err(CannotFollow::OtherCluster);
+        if checked != Err(CannotFollow::OtherCluster) {
+            self.has_begun = true;
+            if writer.addresses().is_empty() {
+                self.learn(&piece.addresses);
+            }
+        }
         checked.map_err(|why| Failure { why: why.to_string(), is_refusal: true })?;
         Ok(piece)
     }

@@ -26,7 +26,7 @@ pub struct LogPiece {
     pub(crate) cluster: u64,
     pub(crate) hash_fingerprint: u64,
     /// The members' client addresses.
-    pub(crate) addresses: Vec<String>,
+    pub addresses: Vec<String>,
     /// What the batches follow, or why there are none.
     pub(crate) after: Result<Mark, CannotFollow>,
     /// If they reach the end of the node's log: every write that was acknowledged by then is there.
