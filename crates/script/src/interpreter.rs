@@ -10,7 +10,7 @@ use crate::library::CALLBACK;
 use crate::run::{Registration, Run};
 use crate::sandbox::{self, Globals};
 use crate::vm::{Error, Index, Lua, REGISTRY, Result, Value, Vm};
-use crate::{Failure, Function, Host, Script, convert, quoted};
+use crate::{Failure, Function, Host, Script, Sha, convert, quoted};
 
 /// A state whose heap is larger than this after a run has its garbage collected. If half as much is
 /// left, it is dropped, with the scripts that it has compiled. No request is charged for this memory.
@@ -39,6 +39,27 @@ pub fn compile(script: &Script, host: &mut dyn Host) -> std::result::Result<(), 
         let compiled = push_chunk(lua, script, Kind::Script);
         compiled.map_err(|error| failure(lua, "Error compiling script (new function)", error))
     })?
+}
+
+/// Checks that a library compiles, where there is no request to run it for.
+pub fn compile_library(source: &[u8]) -> std::result::Result<(), Failure> {
+    compile(&Script::library(Sha::of(source), source)?, &mut NoHost)
+}
+
+struct NoHost;
+
+impl Host for NoHost {
+    fn call(&mut self, _: &[&[u8]], _: &mut Reply<'_>) -> std::result::Result<(), Interrupted> {
+        unreachable!("compiling runs no code")
+    }
+
+    fn may_call(&self, _: &[&[u8]]) -> Option<bool> {
+        None
+    }
+
+    fn poll(&mut self) -> std::result::Result<(), Interrupted> {
+        Ok(())
+    }
 }
 
 /// Runs a script that compiles, and writes its result or its error as one reply.

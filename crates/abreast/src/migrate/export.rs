@@ -2,14 +2,16 @@
 
 use std::path::{self, PathBuf};
 
+use abreast_rdb::portable_library;
+use abreast_script::compile_library;
 use abreast_vfs::Open;
 use anstream::println;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 
-use super::report::Omissions;
+use super::report::{Omissions, quoted};
 use super::source::link::Link;
-use super::survey::{Selection, Survey};
+use super::survey::{Selection, Survey, library_names};
 use crate::target::Target;
 
 #[derive(Debug, clap::Args)]
@@ -49,6 +51,14 @@ pub(crate) fn run(Args { node, file }: &Args) -> anyhow::Result<()> {
     let position = survey.position.map(|it| format!(", as of position {it}")).unwrap_or_default();
     let size = ByteSize(survey.bytes);
     println!("Exported {} keys to {} ({size}){position}.", survey.keys, file.display());
+    let unloadable = |source: &&Vec<u8>| compile_library(&portable_library(source)).is_err();
+    let names = library_names(&Vec::from_iter(survey.libraries.iter().filter(unloadable).cloned()));
+    ensure!(
+        names.is_empty(),
+        "the file is whole, but only Abreast can load it. These libraries say `server`, and have too many \
+        local variables or upvalues for the code that declares it. Write `redis` in its place in: {}",
+        Vec::from_iter(names.iter().map(|name| quoted(name))).join(", ")
+    );
     ensure!(
         survey.disputed_keys.is_empty(),
         "the file is whole, but do not load it into {}. Unlike all other releases from Redis 7.0 on, they \

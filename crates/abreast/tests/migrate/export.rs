@@ -62,6 +62,27 @@ fn an_export_under_load_is_one_prefix_with_every_acknowledged_write() {
 }
 
 #[test]
+fn a_library_with_no_room_to_declare_server_is_named() {
+    let cluster = Cluster::start(2);
+    let (mut primary, file) = (cluster.connect_primary(), cluster.dir().join("crowded.rdb"));
+    for (locals, upvalues) in [(199, 1), (60, 60)] {
+        let names = |count| Vec::from_iter((0..count).map(|n| format!("v{n}"))).join(", ");
+        let library = format!(
+            "#!lua name=crowded\nlocal {}\nserver.register_function('f', function() return server.call({}) end)",
+            names(locals),
+            names(upvalues)
+        );
+        assert_eq!(
+            primary.queue_words(&["FUNCTION", "LOAD", "REPLACE", &library]).receive(),
+            "crowded"
+        );
+        let complaint = cli(&["export", &cluster.address(0), file.to_str().unwrap()]).failure();
+        assert_has(&complaint, &["only Abreast can load it", "\"crowded\""]);
+        import(&file, &cluster, &["--flush"]).success();
+    }
+}
+
+#[test]
 fn a_library_that_says_server_runs_in_redis_and_comes_back_as_it_was() {
     const LIBRARY: &str = "#!lua name=both\nserver.log(server.LOG_DEBUG, server.REDIS_VERSION)
         local function count(key) return server.call('INCR', key) + redis.call('INCR', key) end
