@@ -10,13 +10,15 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use abreast_cluster::{Inspection, Manifest, Storage};
+use abreast_cluster::{Archive, Inspection, Manifest, Storage};
 use anstream::println;
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytesize::ByteSize;
 
 use crate::access::{Access, MAX_SILENCE, SILENT, despite_pauses, explain};
 use crate::target::Target;
+
+const ATTEMPTS: usize = 3;
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -71,18 +73,38 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Takes a copy. If the node is rebuilt meanwhile, it takes a newer one.
 fn back_up(
     access: &Access,
     address: &str,
     folder: &Path,
     rate: ByteSize,
 ) -> anyhow::Result<(Manifest, Inspection)> {
-    // Like `verify`, this takes as long as a read of all the data.
-    let (json, mut node) = access.ask_at_length(address, &["BACKUP"])?;
-    let manifest = Manifest::decode(json.as_bytes(), "that node's data")?;
+    for _ in 0..ATTEMPTS {
+        // Like `verify`, this takes as long as a read of all the data.
+        let (json, node) = access.ask_at_length(address, &["BACKUP"])?;
+        let manifest = Manifest::decode(json.as_bytes(), "that node's data")?;
+        match fetch(node, &manifest, folder, rate) {
+            Err(error) if error.to_string().ends_with(Archive::REBUILT) => {
+                println!("The node has been rebuilt, so the copy starts again.");
+                let vfs = abreast_vfs::real();
+                manifest.files().try_for_each(|(name, _)| vfs.discard(&folder.join(name)))?;
+            }
+            found => return Ok((manifest, found?)),
+        }
+    }
+    bail!("the node was rebuilt during each of {ATTEMPTS} copies: try another")
+}
+
+fn fetch(
+    mut node: redis::Connection,
+    manifest: &Manifest,
+    folder: &Path,
+    rate: ByteSize,
+) -> anyhow::Result<Inspection> {
     node.set_read_timeout(Some(MAX_SILENCE))?;
     let mut due = Instant::now();
-    let found = manifest.save(&Storage::default(), folder, move |name, offset| {
+    manifest.save(&Storage::default(), folder, move |name, offset| {
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
         let began = Instant::now();
         let read = || redis::cmd("ABREAST").arg(("BACKUP-READ", name, offset)).query(&mut node);
@@ -90,8 +112,7 @@ fn back_up(
             .map_err(|error| if error.is_timeout() { anyhow!(SILENT) } else { explain(error) })?;
         due = began + Duration::from_secs_f64(chunk.len() as f64 / rate.as_u64() as f64);
         anyhow::Ok(chunk)
-    })?;
-    Ok((manifest, found))
+    })
 }
 
 fn describe(manifest: &Manifest, found: &Inspection) {

@@ -230,7 +230,7 @@ impl Manifest {
     }
 }
 
-/// A checkpoint that a node keeps for as long as this lives.
+/// A checkpoint that a node keeps for as long as this lives, unless the node is rebuilt.
 #[derive(Debug)]
 pub struct Archive {
     /// What it holds.
@@ -240,15 +240,18 @@ pub struct Archive {
 }
 
 impl Archive {
+    /// What a read fails with once the checkpoint's store has been closed.
+    pub const REBUILT: &str = "this node has been rebuilt meanwhile, or is stopping";
+
     /// The next bytes of one of the manifest's files. It waits for the disk.
     pub fn read(&self, name: &str, offset: u64) -> io::Result<Vec<u8>> {
         let file = self.files.iter().find(|file| file.name == name);
-        file.ok_or(io::ErrorKind::NotFound)?.read(offset, CHUNK_SIZE).map_err(|error| {
-            match self.store.upgrade().is_none_or(|store| store.is_closed()) {
-                true => io::Error::other("this node has been rebuilt meanwhile, or is stopping"),
-                false => io::Error::other(error),
-            }
-        })
+        let read = file.ok_or(io::ErrorKind::NotFound)?.read(offset, CHUNK_SIZE);
+        // A closed store's files may be moved, deleted or written over.
+        match self.store.upgrade().is_none_or(|store| store.is_closed()) {
+            true => Err(io::Error::other(Self::REBUILT)),
+            false => read.map_err(io::Error::other),
+        }
     }
 }
 
