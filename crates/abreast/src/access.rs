@@ -177,9 +177,15 @@ pub(crate) fn explain(error: RedisError) -> anyhow::Error {
         _ if error.kind() == ErrorKind::ParseError => {
             anyhow!("its answer is not in Redis's protocol: does it want --tls?")
         }
+        _ if io_kind(&error) == Some(io::ErrorKind::Interrupted) => Paused.into(),
         _ => anyhow!("{error}"),
     }
 }
+
+/// What [`explain`] makes of a read that failed since this process was stopped and continued.
+#[derive(Debug, thiserror::Error)]
+#[error("a pause of this program has interrupted its request")]
+pub(crate) struct Paused;
 
 #[cfg(test)]
 mod tests {

@@ -134,9 +134,9 @@ def follow(redis: Redis, *options: Any) -> Import:
     return importer
 
 
-def tap(cluster: Cluster, look: Callable[[bytes], None]) -> int:
-    """Returns the port of a proxy to the primary, which shows `look` all bytes before it passes them on."""
-    listener, primary = socket.create_server(("127.0.0.1", 0)), ("127.0.0.1", CLUSTER_PORT + cluster.primary())
+def tap(port: int, look: Callable[[bytes], None]) -> int:
+    """Returns the port of a proxy to `port`, which shows `look` all bytes before it passes them on."""
+    listener = socket.create_server(("127.0.0.1", 0))
 
     def pass_on(near: socket.socket, far: socket.socket) -> None:
         with suppress(OSError):
@@ -147,7 +147,7 @@ def tap(cluster: Cluster, look: Callable[[bytes], None]) -> int:
 
     def accept() -> None:
         while True:
-            ends = listener.accept()[0], socket.create_connection(primary)
+            ends = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
             for pair in ends, ends[::-1]:
                 threading.Thread(target=pass_on, args=pair, daemon=True).start()
 

@@ -10,7 +10,7 @@ A proxy holds that block back until the client has written.
 In the control the cluster never had those names, so that it guards them itself.
 """
 
-from moving_rig import IS_CONTROL, Import, Redis, new_cluster, no_scene, tap, verdict, wait_for
+from moving_rig import CLUSTER_PORT, IS_CONTROL, Import, Redis, new_cluster, no_scene, tap, verdict, wait_for
 
 nodes, cluster = new_cluster(n=2)
 redis = Redis()
@@ -24,7 +24,7 @@ def write_first(data: bytes) -> None:
         answers.append(cluster("SET", names[0], "ours", "NX"))
 
 
-importer = Import(redis.url, "--follow", port=tap(nodes, write_first))
+importer = Import(redis.url, "--follow", port=tap(CLUSTER_PORT + nodes.primary(), write_first))
 if not importer.follows():
     no_scene(importer.output)
 cluster("DEL", *names)

@@ -7,7 +7,7 @@ A proxy holds the reply back until the signal has come. In the control the signa
 
 import time
 
-from moving_rig import IS_CONTROL, Import, Redis, new_cluster, no_scene, tap, verdict, wait_for
+from moving_rig import CLUSTER_PORT, IS_CONTROL, Import, Redis, new_cluster, no_scene, tap, verdict, wait_for
 
 nodes, cluster = new_cluster(n=2)
 redis = Redis()
@@ -24,7 +24,7 @@ def signal_before_reply(data: bytes) -> None:
         seen.append(data)
 
 
-importer = Import(redis.url, "--follow", port=tap(nodes, signal_before_reply))
+importer = Import(redis.url, "--follow", port=tap(CLUSTER_PORT + nodes.primary(), signal_before_reply))
 if not importer.follows():
     no_scene(importer.output)
 cluster("DEL", "total")

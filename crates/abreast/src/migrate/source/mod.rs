@@ -19,7 +19,7 @@ use redis::{
 
 use self::link::{Link, Refusal, is_absent_command};
 use super::report::{self, Omissions};
-use crate::access::{Access, explain};
+use crate::access::{Access, Paused, explain};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(60);
 const WANTS_PASSWORD: &str =
@@ -173,11 +173,24 @@ impl Server {
                     "The source takes no replicas ({refusal}), so it is read key by key. \
                     Writes that it takes meanwhile may be missed."
                 ));
-                key_by_key::save(self.connect()?, only, &file, omissions)?;
+                return self.read_key_by_key(only, omissions);
             }
             Err(refusal) => bail!("the source cannot send a snapshot now: {refusal}"),
         }
         Ok(file)
+    }
+
+    fn read_key_by_key(&self, only: Option<u64>, omissions: &Omissions) -> anyhow::Result<File> {
+        loop {
+            let file = spool_file(&self.spool_dir)?;
+            match self.connect().and_then(|source| key_by_key::save(source, only, &file, omissions))
+            {
+                Err(error) if error.is::<Paused>() => {
+                    report::note("After a pause, the source is read again.")
+                }
+                outcome => return outcome.and(Ok(file)),
+            }
+        }
     }
 
     /// Becomes its replica, and asks to go on after `known`.
