@@ -10,6 +10,8 @@
 //!
 //! Two more settings have to be there before the first allocation, and are in `.cargo/config.toml`.
 
+mod remapped;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::collections::HashSet;
 use std::ffi::{c_int, c_long};
@@ -28,10 +30,13 @@ struct Allocator;
 
 #[expect(unsafe_code, reason = "an allocator is unsafe to implement")]
 // SAFETY: every block of mimalloc's is aligned for a word, and is freed or resized in the same way
-// however it was allocated. The callers' promises are passed on.
+// however it was allocated. A block's layout says whose it is. The callers' promises are passed on.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if remapped::suits(layout) {
+            return remapped::map(layout.size());
+        }
         let is_plain = layout.align() <= align_of::<usize>();
         // SAFETY: as above.
         unsafe { if is_plain { mi_malloc(layout.size()).cast() } else { MiMalloc.alloc(layout) } }
@@ -39,6 +44,9 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if remapped::suits(layout) {
+            return remapped::map(layout.size());
+        }
         let is_plain = layout.align() <= align_of::<usize>();
         // SAFETY: as above.
         unsafe {
@@ -49,13 +57,32 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: as above.
-        unsafe { MiMalloc.dealloc(block, layout) }
+        unsafe {
+            match remapped::suits(layout) {
+                true => remapped::unmap(block, layout.size()),
+                false => MiMalloc.dealloc(block, layout),
+            }
+        }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         // SAFETY: as above.
-        unsafe { MiMalloc.realloc(block, layout, size) }
+        unsafe {
+            let new_layout = Layout::from_size_align_unchecked(size, layout.align());
+            match [layout, new_layout].map(remapped::suits) {
+                [false, false] => MiMalloc.realloc(block, layout, size),
+                [true, true] => remapped::resize(block, layout.size(), size),
+                _ => {
+                    let new = self.alloc(new_layout);
+                    if !new.is_null() {
+                        new.copy_from_nonoverlapping(block, size.min(layout.size()));
+                        self.dealloc(block, layout);
+                    }
+                    new
+                }
+            }
+        }
     }
 }
 

@@ -58,6 +58,8 @@ use crate::queue::{Queue, Ticket};
 
 /// What an account, or a running request, may use without drawing on the budget.
 pub const FREE_BYTES: usize = 32 << 10;
+/// The program's allocator grows a block of this size or more without copying it. No record is so large.
+pub const REMAPPED_BYTES: usize = 72 << 20;
 
 /// Why a request was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -133,8 +133,9 @@ fn grow<T>(vector: &mut Vec<T>, additional: usize) -> Result<usize, OverBudget> 
         TRACKER.with(|tracker| tracker.budget.get()).map_or(usize::MAX, Budget::request_limit);
     let step = if old * size_of::<T>() > most / 6 { old / 8 } else { old / 2 };
     let new = vector.len().saturating_add(additional).max(old + step).max(8);
-    // The old allocation is still there while its contents move to the new one.
-    admit(new.saturating_mul(size_of::<T>()))?;
+    // Unless it is remapped, the old allocation is still there while its contents move to the new one.
+    let needed = if old * size_of::<T>() >= crate::REMAPPED_BYTES { new - old } else { new };
+    admit(needed.saturating_mul(size_of::<T>()))?;
     vector.reserve_exact(new - vector.len());
     let grown = (new - old) * size_of::<T>();
     count(|used| used.wrapping_add(grown));
