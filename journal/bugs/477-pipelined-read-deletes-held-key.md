@@ -12,10 +12,15 @@ Such a read runs in a view that can write, and deletes the expired key. In datab
 
 ## Fix
 
-Any command in a view that can write is observed while an import watches. The source's renewal is then named, and the exit code is 1. **The key is still deleted.** Keeping it would be better, and was not built.
+Any command in a view that can write is observed while an import watches. The source's renewal is then named, and the exit code is 1. The key was still deleted.
 
 **Cost.** Those reads take the slower path during an import. Not measured.
 
+## The rest
+
+While an import watches, a command that only reads is shown a view that cannot write, so the key stays for its renewal.
+A transaction that finds a key expired and writes nothing then logs its time, if the log has not reached that deadline. Otherwise a backup would show the key at the position of the reply.
+
 ## Test
 
-`tests/bugs/migration/pipelined_read_deletes_held_key.py`, which the tester saw fail.
+`tests/bugs/migration/pipelined_read_deletes_held_key.py`, which the tester saw fail. It then passed any exit code but 0. It demands that the keys stay, and so failed again before the second fix.

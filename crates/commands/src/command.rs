@@ -256,7 +256,7 @@ impl Command {
             _ => Counting::Uses,
         });
         let start = reply.mark();
-        // A read in a view that can write deletes the expired keys that it meets.
+        // A read in a view that can write would delete the expired keys that it meets.
         let may_write = self.access == Access::Write || view.is_writable();
         let catalog = view.catalog()?;
         let space = catalog.space(args.context().database);

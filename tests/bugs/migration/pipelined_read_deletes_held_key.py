@@ -38,4 +38,4 @@ time.sleep(1)
 code = importer.cut_over()
 importer.show()
 lost = [name for name in names if redis("EXISTS", name) and not cluster("EXISTS", name)]
-verdict(lost and not code, f"exit {code}; the cluster lacks {lost}")
+verdict(lost, f"exit {code}; the cluster lacks {lost}")

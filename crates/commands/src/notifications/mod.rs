@@ -101,7 +101,9 @@ pub(crate) fn run_and_notify(
     args: &Args,
     reply: &mut Reply,
 ) -> Outcome {
-    let mut observer = Observer::new(view, is_noted);
+    // An import may yet renew them.
+    let keeps_expired_keys = is_noted && !command.may_write();
+    let mut observer = Observer::new(view, is_noted, keeps_expired_keys);
     let outcome = handler(&mut observer, args, reply);
     if !matches!(outcome, Err(Failure::Interrupted(_))) {
         let Observer { fates, changes, events, .. } = observer;

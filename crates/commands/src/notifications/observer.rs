@@ -63,6 +63,8 @@ impl Changes {
 
 pub(super) struct Observer<'a> {
     view: &'a mut dyn View,
+    /// The command only reads, and is not to delete them.
+    keeps_expired_keys: bool,
     pub(super) fates: Fates,
     /// None unless they are wanted.
     pub(super) changes: Option<Changes>,
@@ -71,9 +73,13 @@ pub(super) struct Observer<'a> {
 }
 
 impl<'a> Observer<'a> {
-    pub(super) fn new(view: &'a mut dyn View, wants_changes: bool) -> Self {
+    pub(super) fn new(
+        view: &'a mut dyn View,
+        wants_changes: bool,
+        keeps_expired_keys: bool,
+    ) -> Self {
         let changes = wants_changes.then(Changes::default);
-        Self { view, fates: Fates::default(), changes, events: Vec::new() }
+        Self { view, keeps_expired_keys, fates: Fates::default(), changes, events: Vec::new() }
     }
 
     fn change(&mut self, key: HashedKey<'_>) -> Option<&mut Change> {
@@ -126,7 +132,6 @@ impl View for Observer<'_> {
         fn space_totals(self: &mut Self) -> Result<SpaceTotals, Interrupted>;
         fn skip_to_spaces(self: &mut Self, spaces: &[Space], cursor: u64) -> Result<Option<u64>, Interrupted>;
         fn declare(self: &mut Self, key: HashedKey<'_>) -> Result<(), Interrupted>;
-        fn is_writable(self: &Self) -> bool;
         fn written_bytes(self: &Self) -> usize;
         fn has_written_outside(self: &Self, space: Space) -> bool;
         fn annotate(self: &mut Self, annotation: Annotation<'_>);
@@ -134,6 +139,10 @@ impl View for Observer<'_> {
         fn add_to_totals(self: &mut Self, change: Totals);
         fn postponement(self: &mut Self, old: Expiry, deadline_ms: u64) -> u32;
         fn save_counts(self: &mut Self) -> Result<(), Interrupted>;
+    }
+
+    fn is_writable(&self) -> bool {
+        !self.keeps_expired_keys
     }
 
     fn read(

@@ -86,7 +86,13 @@ impl Transaction<'_> {
         let valid_before_ms = self.unswept_before_ms.min(*valid_before_ms);
         let draft = Draft { valid_before_ms, clock_offset, ..Draft::tick(self.now_ms) };
         if self.writes.is_empty() {
-            let observe = || self.catalog.while_newest(store, || self.sequencer.observe(draft));
+            // A key that it has found expired, and has not deleted, must be so at its position too.
+            let position =
+                || match self.passed_ms > 0 && self.passed_ms > self.sequencer.end().time_ms {
+                    true => self.sequencer.append(draft).map(|slot| slot.position),
+                    false => self.sequencer.observe(draft),
+                };
+            let observe = || self.catalog.while_newest(store, position);
             return if is_due() {
                 self.pins.commit(&store.pin_counts, observe)
             } else {

@@ -144,7 +144,11 @@ impl View for Transaction<'_> {
     }
 
     fn has_passed(&mut self, deadline_ms: u64) -> bool {
-        !self.holds_deadlines && self.reader.has_passed(deadline_ms, self.now_ms)
+        let has_passed = !self.holds_deadlines && self.reader.has_passed(deadline_ms, self.now_ms);
+        if has_passed {
+            self.passed_ms = self.passed_ms.max(deadline_ms);
+        }
+        has_passed
     }
 
     fn expiry_time_ms(&self) -> u64 {
