@@ -1,6 +1,6 @@
 # B119: a write of a million keys stalls other requests while it commits
 
-Open for requests of thousands of keys, and on an overloaded machine for those of a hundred.
+Mended for reads of strings and small collections. Open for wide writes, and for reads of members of thousands of large collections.
 
 ## How it showed
 
@@ -25,9 +25,15 @@ A request of thousands of keys needs nearly every shard, so no order helps it. T
 Nor may its position become readable, so every later write's reply would wait for the whole install, which is worse. Otherwise readers would have to merge the write set into what they read.
 That was not built: a mistake there is a wrong answer.
 
+A later attempt found a third way for readers. Such a write has reserved every key that it writes, and headers can be read with no lock. So it marks its shards, and a reader that meets the mark goes on without the lock unless its key is reserved.
+With four million keys, on three busy cores, the longest wait of an `MGET` of 10,000 fell from 2.09 s to 0.08, in one run each.
+
+Members of large collections have no path without the lock, and nor have writes. A write's reply must in any case wait until the large record before it has committed.
+
 ## Test
 
-The script passes as it first was. It is expected to fail with `widest`, and with `wide`, which a second reader saw fail in 4 runs of 8 at five threads or more to a core (0.25 to 0.53 s). `a_bulky_write_is_validated_with_no_locks_and_its_keys_cannot_change_meanwhile` and `a_bulky_write_runs_again_if_a_key_has_changed_or_been_wiped`
+The script passes as it first was. It passes with `wide`, and with `widest`, which failed before the last fix. It is expected to fail with `members`.
+`a_transaction_with_a_reservation_holds_up_only_the_readers_of_its_own_keys` does not depend on timing. `a_bulky_write_is_validated_with_no_locks_and_its_keys_cannot_change_meanwhile` and `a_bulky_write_runs_again_if_a_key_has_changed_or_been_wiped`
 are in `slow/tests.rs`, and the order of shards is tested in `store/src/txn/scope.rs`.
 
 ## Cost

@@ -3,14 +3,18 @@
 so reads of unrelated keys on the primary may have to wait. A shard that a GET asks for is installed first.
   wide: the read is an MGET of 100 keys, and the MSET has four million.
   widest: the same with an MGET of 10,000 keys, which needs nearly every shard.
+  members: the same with a script that reads one field each of 3,000 large hashes.
 Should: "nothing slow holds up other clients" (ARCHITECTURE.md).
-usage: large_record_holds_its_locks.py ABREAST [wide | widest]   (exit 1: a read waited over 0.25 s, and five times as long as any PING)"""
+usage: large_record_holds_its_locks.py ABREAST [wide | widest | members]   (exit 1: a read waited over 0.25 s, and five times as long as any PING)"""
 
 from cluster import *
 import multiprocessing, traceback
 
 WIDTH = 10_000 if "widest" in sys.argv else 100 if "wide" in sys.argv else 0
 READ, KEYS = (["MGET", *range(WIDTH)], 4_000_000) if WIDTH else (["GET", "unrelated"], 1_000_000)
+HASHES = 3000 if "members" in sys.argv else 0
+if HASHES:
+    READ, KEYS = ["EVAL_RO", f"for n = 1, {HASHES} do redis.call('HSTRLEN', 'h' .. n, 'f') end", 0], 4_000_000
 
 
 def keep_asking(command, worst):
@@ -25,6 +29,7 @@ def keep_asking(command, worst):
 try:
     cl = Cluster(sys.argv[1], 24940, n=2, memory="2GiB", oom_mib=3000, extra=["--max-cpu-ms", "0"])
     p = cl.ready()
+    cl.conn(p).pipe([("HSET", f"h{n + 1}", "f", "x" * 2000) for n in range(HASHES)])
     get, ping, forking = multiprocessing.Value("d"), multiprocessing.Value("d"), multiprocessing.get_context("fork")
     askers = [forking.Process(target=keep_asking, args=it, daemon=True) for it in [(READ, get), (["PING"], ping)]]
     [asker.start() for asker in askers]

@@ -73,10 +73,17 @@ impl<'a> LockFree<'a> {
     /// check afterwards that no checkpoint has passed that position.
     #[inline(always)]
     pub(crate) fn get(&self, key: Key<'_>, position: Position) -> Option<Option<&[u8]>> {
-        let (memory, shard) = (self.memory, key.shard());
-        if memory.is_in_transaction(shard) {
-            return None;
+        if self.memory.is_in_transaction(key.shard()) {
+            None
+        } else {
+            self.get_spared(key, position)
         }
+    }
+
+    /// The same, for a key that the transaction which has its shard is known not to write.
+    #[inline(always)]
+    pub(crate) fn get_spared(&self, key: Key<'_>, position: Position) -> Option<Option<&[u8]>> {
+        let (memory, shard) = (self.memory, key.shard());
         let is_it = |version: Stored<'_>| are_equal(version.key(), key.bytes);
         let Some((buckets, place, version)) = self.search((shard, key.tag()), is_it) else {
             return (!memory.filters[shard].may_hold(key.tag())).then_some(None);

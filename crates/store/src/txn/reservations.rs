@@ -15,7 +15,8 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
 use abreast_log::Sequencer;
@@ -243,7 +244,7 @@ impl Reservations {
         let _changing = self.changing.lock();
         let mut claims = Vec::clone(&self.claims.load());
         change(&mut claims);
-        self.any.store(!claims.is_empty(), Relaxed);
+        self.any.store(!claims.is_empty(), Release);
         self.claims.swap(Arc::new(claims))
     }
 }

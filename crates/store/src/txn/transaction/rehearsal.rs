@@ -9,6 +9,7 @@ use super::Transaction;
 use crate::cache::reader::{IoMode, Reader};
 use crate::expiry::Place;
 use crate::key::{IndexShard, Key};
+use crate::mvcc::memory::ShardGuard;
 use crate::mvcc::pages::Window;
 use crate::mvcc::shard::Shard;
 use crate::txn::lock_set::LockSet;
@@ -145,7 +146,7 @@ impl<'a> Transaction<'a> {
         }
         let (store, read_at) = (self.reader.store, self.reader.prefix.end.position);
         let first_deadlines = self.first_deadlines();
-        let locks = lock_set.lock(&store.memory, IoMode::Blocking)?;
+        let mut locks = lock_set.lock(&store.memory, IoMode::Blocking)?;
         // As at the start.
         if self.sequencer.is_closed() {
             return Err(Interrupted::Closed);
@@ -159,6 +160,9 @@ impl<'a> Transaction<'a> {
         }
         if !is_unchanged {
             return Ok(false);
+        }
+        if self.reservation.is_some() && !self.has_wiped() {
+            locks.shards().for_each(ShardGuard::write_only_reserved);
         }
         // A sweep may have raised the bounds since its entries in the expiry index lowered them.
         first_deadlines.into_iter().for_each(|(shard, at)| store.expiry_bounds.lower(shard, at));

@@ -84,3 +84,25 @@ fn no_transaction_commits_after_what_it_has_pinned_is_replaced() {
         }
     }
 }
+
+#[test]
+fn a_transaction_with_a_reservation_holds_up_only_the_readers_of_its_own_keys() {
+    use abreast_view::{ByName, HEADER};
+
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
+    let sequencer = Sequencer::new(store.readable(), Epoch(1));
+    let read = |key: &[u8]| store.snapshot(IoMode::NonBlocking).get(key, HEADER, &mut Vec::new());
+    for (wipes, other) in [(false, Ok(false)), (true, Err(Interrupted::Locked))] {
+        let (reservation, mut everything) =
+            (store.reserve(&sequencer, |visit| visit(b"own")).unwrap(), store.lock_set());
+        everything.add_everything();
+        let mut transaction = store.dry_run(&sequencer, 0, IoMode::Blocking).unwrap();
+        transaction.rely_on(&reservation);
+        if wipes {
+            transaction.clear_all();
+        }
+        assert_eq!(transaction.lock_if_unchanged(everything, |_| {}), Ok(true));
+        assert_eq!([read(b"own"), read(b"other")], [Err(Interrupted::Locked), other]);
+    }
+}
