@@ -145,12 +145,38 @@ impl<'a> Queue<'a> {
             if renewed_at.is_some() {
                 TABLE.delete(self.view, &age_field(&sha));
             }
-            scripts.push((renewed_at.unwrap_or([place, u64::MAX]), sha));
+            // Release 0.3 leaves the age of a script that it drops.
+            scripts.push((renewed_at.max(Some([place, u64::MAX])), sha));
         }
         scripts.sort_unstable();
         for (place, (_, sha)) in (self.oldest..).zip(scripts) {
             TABLE.put(self.view, &queue_field(place), &sha);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_log::{Epoch, Sequencer};
+    use abreast_store::{IoMode, Options, Store};
+
+    use super::*;
+
+    #[test]
+    fn an_age_that_release_0_3_has_left_behind_does_not_count() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+        let sequencer = Sequencer::new(store.readable(), Epoch(1));
+        let view = &mut store.dry_run(&sequencer, 0, IoMode::Blocking).unwrap();
+        let sources = [b"return 1", b"return 2"];
+        TABLE.put_numbers(view, &age_field(&Sha::of(sources[1]).0), &[0, 1]);
+        for source in sources {
+            let script = Script::new(Sha::of(source), source).ok().unwrap();
+            Queue::open(view).unwrap().load(&script).unwrap();
+        }
+        let mut queue = Queue::open(view).unwrap();
+        queue.sort().unwrap();
+        assert_eq!(queue.at(0).unwrap(), Sha::of(sources[0]).0);
     }
 }
