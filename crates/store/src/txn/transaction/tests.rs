@@ -106,3 +106,29 @@ fn a_transaction_with_a_reservation_holds_up_only_the_readers_of_its_own_keys() 
         assert_eq!([read(b"own"), read(b"other")], [Err(Interrupted::Locked), other]);
     }
 }
+
+#[test]
+fn a_listing_gives_a_transactions_own_keys_a_page_at_a_time() {
+    use abreast_view::{ByName, HEADER};
+
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
+    let (sequencer, mut everything) =
+        (Sequencer::new(store.readable(), Epoch(1)), store.lock_set());
+    everything.add_everything();
+    let write = |names: std::ops::Range<u32>| {
+        let mut transaction =
+            store.begin(&sequencer, everything.clone(), 0, IoMode::Blocking).unwrap();
+        names.for_each(|name| transaction.put(&name.to_be_bytes(), HEADER, b"v"));
+        transaction
+    };
+    write(0..100).commit().unwrap();
+    let (mut transaction, mut keys, mut cursor) = (write(50..1000), Vec::new(), None);
+    while cursor != Some(0) {
+        let before = keys.len();
+        cursor = transaction.keys(cursor.unwrap_or(0), 10, &mut keys).unwrap().into();
+        assert!(keys.len() - before <= 20);
+    }
+    keys.sort_unstable();
+    assert!(keys.into_iter().eq((0..1000_u32).map(u32::to_be_bytes)));
+}

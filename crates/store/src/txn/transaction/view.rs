@@ -246,13 +246,24 @@ impl View for Transaction<'_> {
             }
         }
         let (cursor, mut stored) = (Cursor::of(cursor), Vec::new());
-        let next =
+        let mut next =
             if self.writes.wiped { 0 } else { self.reader.keys(cursor, count, &mut stored)? };
-        let untouched = |key: &Vec<u8>| self.writes.get(self.reader.key(key), HEADER).is_none();
-        keys.extend(stored.into_iter().filter(untouched));
-        let own = self.writes.live_keys_from(cursor.hashes().start)?;
-        let own = own.take_while(|key| next == 0 || key.hash < next);
-        keys.extend(own.map(|key| key.bytes.to_vec()));
+        let mut page_end = u64::MAX;
+        for (nth, key) in (1..).zip(self.writes.live_keys_from(cursor.hashes().start)?) {
+            if next != 0 && key.hash >= next {
+                break;
+            } else if key.hash >= page_end {
+                next = page_end;
+                break;
+            } else if nth == count.max(1) {
+                page_end = Cursor::of(key.hash).hashes().end;
+            }
+            keys.push(key.bytes.to_vec());
+        }
+        keys.extend(stored.into_iter().filter(|key| {
+            let key = self.reader.key(key);
+            (next == 0 || key.hash < next) && self.writes.get(key, HEADER).is_none()
+        }));
         Ok(next)
     }
 
