@@ -62,6 +62,8 @@ impl Space {
 
     /// How many [marks](Self::mark) there are.
     pub const MARKS: u32 = 256;
+    /// A flush takes no space that shares one of so many first marks with another. They include the homes'.
+    pub const UNSHARED_MARKS: u32 = 32;
 
     /// What a cursor of `SCAN` has room to say of its space. No two databases' spaces share one.
     pub fn mark(self) -> u32 {
@@ -165,8 +167,9 @@ impl Catalog {
         let first = Database::COUNT as u32;
         let highest = self.spaces.iter().fold(first, |highest, space| highest.max(space.0));
         let others = (highest..=u32::MAX).chain(first..highest);
-        // Those that their marks tell apart come first, and none may have the mark of a home.
-        let others = (first..Space::MARKS).chain(others).map(Space).filter(|it| it.mark() >= first);
+        // Those that their marks tell apart come first.
+        let others = others.filter(|number| Space(*number).mark() >= Space::UNSHARED_MARKS);
+        let others = (first..Space::MARKS).chain(others).map(Space);
         let is_spare = |space: &Space| {
             self.spaces.iter().all(|used| used.mark() != space.mark()) && !has_keys(*space)
         };

@@ -9,15 +9,18 @@
 //! | --- | --- |
 //! | plain | a place, whose last 8 bits are the mark, and whose 6 before those are not all set |
 //! | of a pair | the place less one (7), the other place (6), the other mark (5), all set (6), the mark (8) |
+//! | in a space that shares its mark | the place less one (12), the next 6 bits of the space's number, all set (6), the mark (8) |
 //!
-//! Version 0.3 reads either as a place, which is no later than the true one.
+//! Version 0.3 reads each as a place, which is no later than the true one.
 
 use abreast_view::Space;
 use rand::{Rng, rng};
 
-const PAIR_FLAG: u32 = 0x3f << 8;
+const NOT_PLAIN: u32 = 0x3f << 8;
 /// Only marks below this are kept in pairs. A flush takes the lowest that is free.
-const PAIRED_MARKS: u32 = 32;
+const PAIRED_MARKS: u32 = Space::UNSHARED_MARKS;
+/// How many spaces the last form tells apart.
+const LONG_MARKS: u32 = Space::MARKS << 6;
 /// How many of the low bits of a pair's two places are dropped.
 const COARSENESS: [u32; 2] = [57, 58];
 /// How many places a pair can keep for the other space.
@@ -39,7 +42,7 @@ pub(super) struct Cursor {
 impl Cursor {
     /// At the view's cursor `next`.
     pub(super) fn at(next: u64, space: Space) -> Self {
-        Self { current: Place { mark: space.mark(), next }, other: None }
+        Self { current: Place { mark: long_mark(space), next }, other: None }
     }
 
     /// Reads a client's cursor for a database that is in `space`, and says whether it has lost its place.
@@ -48,12 +51,12 @@ impl Cursor {
         if bits == 0 {
             return (start, false);
         }
-        if current.mark == space.mark() && (keeps_pairs || other.is_none()) {
+        if current.mark == long_mark(space) && (keeps_pairs || other.is_none()) {
             return (Self { current, other }, false);
         }
         let cursor = match other {
-            _ if !keeps_pairs || current.mark.max(space.mark()) >= PAIRED_MARKS => start,
-            Some(other) if other.mark == space.mark() => {
+            _ if !keeps_pairs || current.mark.max(long_mark(space)) >= PAIRED_MARKS => start,
+            Some(other) if other.mark == long_mark(space) => {
                 Self { current: other, other: Some(current) }
             }
             Some(other) => Self { other: Some(worth_keeping([current, other])), ..start },
@@ -65,8 +68,12 @@ impl Cursor {
 
     fn decode(bits: u32) -> Self {
         let (mark, wide) = (bits % Space::MARKS, u64::from(bits));
-        if bits & PAIR_FLAG != PAIR_FLAG || mark >= PAIRED_MARKS {
+        if bits & NOT_PLAIN != NOT_PLAIN {
             return Self { current: Place { mark, next: wide << u32::BITS }, other: None };
+        }
+        if mark >= PAIRED_MARKS {
+            let (mark, next) = (((bits >> 14 << 8) | mark) % LONG_MARKS, ((wide >> 20) + 1) << 52);
+            return Self { current: Place { mark, next }, other: None };
         }
         let other = Place { mark: (bits >> 14) % PAIRED_MARKS, next: wide >> 19 << COARSENESS[1] };
         let next = ((wide >> 25) + 1) << COARSENESS[0];
@@ -85,16 +92,25 @@ impl Cursor {
             Some(other) => {
                 let place = ((reached >> COARSENESS[0]) as u32).checked_sub(1)?;
                 let other_place = (other.next >> COARSENESS[1]) as u32;
-                place << 25 | other_place << 19 | other.mark << 14 | PAIR_FLAG | mark
+                place << 25 | other_place << 19 | other.mark << 14 | NOT_PLAIN | mark
+            }
+            None if mark >= Space::MARKS => {
+                let place = ((reached >> 52) as u32).checked_sub(1)?;
+                place << 20 | mark >> 8 << 14 | NOT_PLAIN | (mark % Space::MARKS)
             }
             None => {
                 let reached = (reached >> u32::BITS) as u32;
                 let bits = reached - reached.checked_sub(mark)? % Space::MARKS;
-                if bits & PAIR_FLAG == PAIR_FLAG { bits - Space::MARKS } else { bits }
+                if bits & NOT_PLAIN == NOT_PLAIN { bits - Space::MARKS } else { bits }
             }
         };
         Some((Self::decode(bits).start(), bits)).filter(|(stop, _)| *stop > self.start())
     }
+}
+
+/// All that a cursor says of `space`.
+fn long_mark(space: Space) -> u32 {
+    if space.mark() < Space::UNSHARED_MARKS { space.mark() } else { space.0 % LONG_MARKS }
 }
 
 /// Usually the further. Not always, since the database may never come back to that space.
@@ -126,6 +142,16 @@ mod tests {
                 false
             });
             assert!(has_ended, "{round:?}");
+        }
+    }
+
+    #[test]
+    fn a_cursor_resumes_only_in_its_own_space_of_those_that_share_its_mark() {
+        let spaces = [40, 40 + 256, 40 + 63 * 256].map(Space);
+        for (from, to) in spaces.into_iter().flat_map(|from| spaces.map(|to| (from, to))) {
+            let (stop, bits) = Cursor::at(0, from).last_stop(u64::MAX / 3).unwrap();
+            assert!(u64::from(bits) << u32::BITS <= stop && stop <= u64::MAX / 3);
+            assert_eq!(Cursor::resume(bits, to, true).0.start(), if from == to { stop } else { 0 });
         }
     }
 

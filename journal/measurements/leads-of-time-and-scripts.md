@@ -1,0 +1,21 @@
+# Leads about time, streams and scripts
+
+These came from the testers' list, and from rereading the manual's caveats. Those that showed are B502, B523, B524, B546 and B547, and `cmsgpack` is in B522.
+
+| lead | outcome |
+| --- | --- |
+| `MAXLEN ~ n LIMIT 50` never trims full chunks of 100. | No bug. Redis 7.0 also trims nothing from 300 entries with that limit. |
+| With two clocks 0.09 s apart, `XCLAIM … IDLE 5000` leaves an idle time of 4,926 ms. | No bug. The entry is dated by the later clock and aged by the earlier. Otherwise it could be claimed early once the clocks agree. |
+| Many appends to a long Lua string take 30 times as long as on 0.3.0. | No bug: Redis takes as long. |
+| A 0.3.0 primary's `SCRIPT FLUSH` puts the generation back to 0. | True, by reading. A cached script can then outlive that flush on a later primary, as it does on 0.3.0 and on Redis. The next flush goes past every cached generation. |
+| A library in a newly accepted spelling does not run on 0.3.0. | True, by reading. It gets an error there, and nothing is lost. |
+| A `reset-clock` that does nothing logs a record. | Mended with B490. |
+| Two `FCALL`s in one block may run two versions. | Not since B294, by reading: both read at the block's position, and a change before the commit runs it again. |
+| `SCAN` after each `SET` in a script is quadratic. | It showed, and is B548. |
+| A user who may not `PING` never renews a blocking pop's patience. | No bug. Every role may. |
+| A delivery takes no round trip to check the clock. | Left. After a pause that both of the primary's clocks miss, deliveries are dated early until the next heartbeat. They commit only if no failover came of the pause, so with etcd up the error is under the 2 s that holds for idle times anyway. |
+| For 2 s after such a pause, a node may show keys that expired during it. | It is B199: nothing tells the node of the pause until a message comes. |
+| `EXEC` may give nil with no real change. | No wrong answer: nothing is written, and nil asks for a retry. |
+| `ONCE` forgets a client after ten minutes. | That is its contract. Remembering for ever has no bound. |
+
+What remains of B428, B430 and B481 is not about time or transactions.
