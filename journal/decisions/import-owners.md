@@ -14,7 +14,7 @@ A key belongs to whoever wrote it last. The primary keeps that true in the recor
 - A key that goes from an import to anybody else is listed as that import's *loss*.
 - A library is an import's for as long as it has the digest that the import loaded. So clients' `FUNCTION` commands need no hook at all.
 - A command that names somebody else's key ends its whole block. Nothing is torn, and the run can be resumed, and be exact, once the key is deleted or with `--replace`.
-- A followed block is refused if its claim has gone. "Unknown" is never taken for "nothing".
+- A block is refused if its claim has gone. A load with `--replace` goes on, and exits with 1. "Unknown" is never taken for "nothing".
 
 This removed the shared watch, the list's sizes, `IMPORT WRITERS`, `UNLIST` and `CLAIM … REPLACE`, the importer's three lists of keys, its note of libraries, its copy of `SORT`'s patterns, and its translation of `FUNCTION`. None of those commands had been released.
 
@@ -40,6 +40,7 @@ It lets the imports catch up before each client's write, and its loads are too s
 ## Costs
 
 - A key that is loaded into a database with another usual owner writes one more object, until the last claim ends. That goes for all shards of a Redis Cluster but the first.
+  Three million strings took 25 and 27 s there, and 11 and 13 s before. Into an empty cluster both builds took 8 and 11 s. Two nodes of 256 MiB and the importer shared three cores of a busy machine.
 - A follower stops at a key that a client made during the follow, where it used to go on and exit with 1.
 - Nine more system tables, which 0.3.0 carries and ignores.
 - With no import under way, nothing changes on the paths of reads and writes.

@@ -44,3 +44,23 @@ Clients' pipelined `SET`s on 1,000 keys ran at 300,000 to 360,000 a second durin
 
 `follow::a_busy_source…` pauses for 1 ms between its writes, and stays so: a source that never pauses can outrun the import for good on a starved machine, which is no promise's fault.
 `follow::a_source_that_writes_at_its_full_rate_is_caught_up_with` has four clients make a million writes with no pause, and requires an exact copy after the cut-over. It sets no limit on the lag.
+
+## With owners
+
+These checked [the second redesign](../decisions/import-owners.md), against the same three servers. Only the model's script is in the project.
+
+| check | outcome |
+| --- | --- |
+| The random model, seeds 0 to 439 | It held. |
+| 40 follows from each server, each of 1,600 commands of about 85 shapes, killed once, beside a client's own keys | Exit code 0. Values, deadlines and pending entries were the same. |
+| 150 races of two followers and a client for 60 names | Each key had one writer's value, and no confirmed `SET NX` was lost. |
+| 686 keys with lengths, counts and numbers where encodings change, with usual and with raised limits on listpacks. The two streams of B330 were left out. | Each import was exact, and so was each export that was loaded back. |
+| An import of 300,000 keys from 0.2.0, killed in its load and run again | Exit code 0, and all the keys. |
+| 0.3.0's importer into new nodes, killed once, through a `FLUSHALL` | Exit code 0, and the right key. |
+| A load that fails over to a node of 0.3.0 | Exit code 0, and all the keys. |
+
+Three of the testers' leads are no bugs of the import:
+
+- A followed `RENAME` of a hash of 70 MiB stops the import, which names it and exits with 1. `RENAME` must fit in one record, as the manual says.
+- A followed `SORT … BY` can fail here. Of 32 spellings of numbers in seven commands, only hexadecimal ones are taken by a source and refused here. That difference is documented, and the command is named. We lack the tester's data, so this is only its likely cause.
+- A group's `lag` is not stored or copied. Abreast works it out as Redis 7.0 does, from counters that the tester found equal (by reading).

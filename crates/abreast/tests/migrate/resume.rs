@@ -173,6 +173,22 @@ fn no_command_is_applied_once_the_hold_of_a_paused_import_has_been_broken() {
 }
 
 #[test]
+fn no_guarded_block_runs_once_a_clients_write_has_ended_the_claim() {
+    let cluster = Cluster::start(2);
+    let mut primary = cluster.connect_primary();
+    for opening in ["IMPORT ADD", "IMPORT FOLLOW", "IMPORT FOLLOW REPLACE"] {
+        // The renewal stands for ten minutes.
+        write(
+            &mut primary,
+            ["IMPORT CLAIM name", "IMPORT HOLD name 600000", "IMPORT RENEW name 0"],
+        );
+        write(&mut primary, ["SET key ours"]);
+        primary.pipeline(&["MULTI", "IMPORT BEGIN name 0  0", opening, "SET key theirs", "EXEC"]);
+        assert_eq!(primary.ask("GET key"), "ours", "{opening}");
+    }
+}
+
+#[test]
 fn a_load_goes_on_only_if_no_client_has_touched_its_keys() {
     let cluster = Cluster::start(2);
     let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());

@@ -267,7 +267,7 @@ impl<'a> Import<'a> {
             for thing in claim.changed {
                 self.to.omissions.add(thing, "a client wrote it during the load");
             }
-        } else if before.claim.is_some() && after.is_recorded {
+        } else if before.is_recorded && after.is_recorded {
             let why = "the import was paused for too long, and clients may have changed them";
             self.to.omissions.add("some keys", why);
         }

@@ -9,7 +9,7 @@
 //! So a write to the copy that the source never builds on is as if it had come after the import.
 
 use abreast_resp::{Reply, parse_integer};
-use abreast_view::{Abort, ByName, Database, ImportBlock, Interrupted, View};
+use abreast_view::{Abort, ByName, Claim, Database, ImportBlock, Interrupted, View};
 
 use super::owners::{self, Change, LOSSES, Loss, own_claim};
 use crate::args::keyword;
@@ -46,10 +46,10 @@ pub fn is_blind(words: &[&[u8]]) -> bool {
     }
 }
 
-/// The import's block that this is, if it may meet anything that others have written.
-fn guarded_block(view: &mut dyn View) -> Result<Option<ImportBlock>, Interrupted> {
-    let is_alone = own_claim(view)?.is_some_and(|claim| claim.is_sole && !claim.has_losses);
-    Ok(view.import_block().filter(|_| !is_alone))
+/// The import's block that this is, and its claim, if it may meet anything that others have written.
+fn guarded_block(view: &mut dyn View) -> Result<Option<(ImportBlock, Claim)>, Interrupted> {
+    let claim = own_claim(view)?.filter(|claim| !claim.is_sole || claim.has_losses);
+    Ok(view.import_block().zip(claim))
 }
 
 /// Calls `run` for any command. If that is an import's, it goes by the table above.
@@ -74,19 +74,12 @@ pub(crate) fn guarding_keys(
 /// Makes a key ready for a command, or ends the block. Says whether the result can be relied on.
 fn make_way(
     view: &mut dyn View,
-    block: ImportBlock,
+    (block, claim): (ImportBlock, Claim),
     key: &Key<'_>,
     is_blind: bool,
 ) -> Outcome<bool> {
-    let (head, claim) = (Head::load(view, key.clone())?, own_claim(view)?);
-    let (is_others, loss) = match claim {
-        Some(claim) => (
-            head.exists() && !owners::owns(view, claim, key.hashed())?,
-            owners::loss(view, claim, key.hashed())?,
-        ),
-        // A load that began on a primary of release 0.3 has no claim.
-        None => (head.exists() && is_blind && !block.replaces, None),
-    };
+    let (head, loss) = (Head::load(view, key.clone())?, owners::loss(view, claim, key.hashed())?);
+    let is_others = head.exists() && !owners::owns(view, claim, key.hashed())?;
     let is_in_use = is_others && is_live(view, &head);
     let is_of_copy = block.follows && loss == Some(Loss::Changed);
     if is_in_use && !block.replaces && !is_of_copy {
@@ -100,9 +93,9 @@ fn make_way(
         owners::note_changes(view, &names, [change].into_iter())?;
     }
     // What a load has lost is named when it ends.
-    let Some(claim) = claim.filter(|_| loss.is_some() && (is_blind || block.follows)) else {
+    if loss.is_none() || !(is_blind || block.follows) {
         return Ok(true);
-    };
+    }
     view.delete(&LOSSES, &owners::loss_field(claim, key.hashed().bytes()));
     Ok(is_blind && (block.replaces || !is_in_use))
 }
@@ -114,16 +107,17 @@ pub(super) fn is_live(view: &dyn View, head: &Head<'_>) -> bool {
 
 /// Whether a key that a command reads without naming it is as it was at the source, if this is an import's block.
 pub(crate) fn is_as_at_source(view: &mut dyn View, key: &Key<'_>) -> Outcome<bool> {
-    let Some((block, claim)) = guarded_block(view)?.zip(own_claim(view)?) else { return Ok(true) };
+    let Some((block, claim)) = guarded_block(view)? else { return Ok(true) };
     let head = Head::load(view, key.clone())?;
     let is_in_use = is_live(view, &head) && !owners::owns(view, claim, key.hashed())?;
     let is_lost = owners::loss(view, claim, key.hashed())?.is_some();
-    Ok(!is_in_use && !is_lost && make_way(view, block, key, false)?)
+    Ok(!is_in_use && !is_lost && make_way(view, (block, claim), key, false)?)
 }
 
-/// Says what the rest of a block is.
+/// Says what the rest of a block is, or ends the block if its import has no claim.
 fn set_rules(view: &mut dyn View, follows: bool, replaces: bool, reply: &mut Reply) -> Outcome {
     let block = view.import_block().ok_or(error("ERR this is not an import's block"))?;
+    own_claim(view)?.ok_or(Interrupted::Aborted(Abort::NoClaim))?;
     view.set_import_block(ImportBlock { follows, replaces, ..block });
     reply.ok();
     Ok(())
@@ -134,15 +128,14 @@ pub(crate) fn add(view: &mut dyn View, _: &Args, reply: &mut Reply) -> Outcome {
     set_rules(view, false, false, reply)
 }
 
-/// `IMPORT FOLLOW [REPLACE]` comes before a source's own commands. It ends its block if the import has no claim.
+/// `IMPORT FOLLOW [REPLACE]` comes before a source's own commands.
 pub(crate) fn follow(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let replaces = match &args[2..] {
         [] => false,
         [word] if word.eq_ignore_ascii_case(b"replace") => true,
         _ => return Err(SYNTAX),
     };
-    set_rules(view, true, replaces, reply)?;
-    Ok(own_claim(view)?.map(drop).ok_or(Interrupted::Aborted(Abort::NoClaim))?)
+    set_rules(view, true, replaces, reply)
 }
 
 /// `IMPORT EXPECT key` comes before a command that may need a key which was swept. One that exists was not.
