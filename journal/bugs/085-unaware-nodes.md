@@ -27,3 +27,7 @@ The recipe for a lost value does keep those writes ([B139](139-short-history-cut
 ## Narrowed
 An etcd that is restored from a snapshot is now noticed, and so is a `file://` coordinator that is put back from a file copy: [the decision](../decisions/coordinator-recovery.md).
 `etcd_is_restored.py stale` and the `files` cases of both scripts pass, and failed on `c0f0f06`. Without `files` they stage a block-level rollback, for which the argument above still holds.
+
+## Mended
+An election now [shows that its value is the latest](../decisions/latest-value.md), or waits for the members that could know better. Both scripts pass without `files`, and showed the bug without that rule.
+"None is possible" above was a choice of availability. The decision has its cost. What is left needs a later member or a second rollback, and is kept with [B460](460-frozen-node-hides-restored-etcd.md).

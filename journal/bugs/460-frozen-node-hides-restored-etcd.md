@@ -1,6 +1,6 @@
 # B460: a hidden restore of etcd still loses writes, with a frozen node or a later member
 
-Found by a tester of the fix for [B350](350-leases-hide-restored-etcd.md). 0.3.0 has it too. It is open.
+Found by a tester of the fix for [B350](350-leases-hide-restored-etcd.md). 0.3.0 has it too. The frozen node is mended, and the later member is open.
 
 ## How it shows
 
@@ -15,7 +15,10 @@ A node that never restarted is trusted, and is a quorum by itself in a set of tw
 
 ## Fix
 
-None was built, for lack of time. By reasoning:
+A node that has been paused, or without the coordinator, no longer vouches for the value: [the decision](../decisions/latest-value.md), which also has the cost.
+It shows that the later member's scene is the very state of a power cut that costs one disk, so no rule can stop the one and not the other. The same holds if the primary's disk is rolled back with etcd.
+
+The first thoughts were these:
 
 - For the frozen node, the election could also wait for every member if a disk is lost, and each trusted node has been out of touch with etcd since it was last fresh.
   But then a cluster that is down to two nodes would need `accept-loss` after losing a machine that also ran etcd's leader.
@@ -24,4 +27,4 @@ None was built, for lack of time. By reasoning:
 
 ## Test
 
-`frozen_node_hides_restored_etcd.py`, plain and with `added`. Both are expected to fail.
+`frozen_node_hides_restored_etcd.py`, plain and with `added`. The first passes, and failed without the fix. The second is expected to fail.

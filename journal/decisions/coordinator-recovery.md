@@ -72,6 +72,8 @@ One client added numbers to a set, one at a time, on three nodes and a real etcd
 
 ## Not built: waiting for every member whenever a disk is lost
 
+[A later decision](latest-value.md) reversed this.
+
 That would also catch a rollback of etcd's own disks, if the lost disk is noticed. A prototype passed B85's `stale` case with it.
 But that state is the same, bit for bit, as this one: a member died long ago, the power fails, and one of the other two disks is lost. Nothing is missing there, and the cluster promises to restart unattended (P39, P59).
 The rule would trade that likelier case for a rollback that the manual now warns against, and `abreast recover --force` gives the same wait to an operator who has done one.

@@ -63,11 +63,6 @@ impl FromStr for Url {
 }
 
 impl Url {
-    /// Whether a restore can leave no sign, as it can in etcd: see [`Stamp`](crate::Stamp).
-    pub fn may_hide_a_restore(&self) -> bool {
-        matches!(self, Self::Etcd { .. })
-    }
-
     /// What the cluster is called there: its name in etcd, or its folder.
     pub fn cluster_name(&self) -> String {
         match self {

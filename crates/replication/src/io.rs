@@ -118,8 +118,6 @@ pub struct Start {
     pub seen: Seen,
     /// The last [`Output::Configured`] that reached the disk.
     pub config_copy: Option<Config>,
-    /// The coordinator may be restored from a snapshot with no [`Input::ConfigRestored`].
-    pub restores_may_hide: bool,
     /// Drawn at random. It becomes the id of every epoch that this process raises.
     pub epoch_id: EpochId,
     /// Normally the default.

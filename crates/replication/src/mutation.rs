@@ -171,8 +171,12 @@ pub enum Mutation {
     BlameBystanders,
     /// Never do so, though a lost disk may have had a later sync set.
     ExcuseAnyBystander,
-    /// Let restarted nodes go on with a lost disk, though a member that is away may know of a later value.
+    /// Elect though the members that are away, or have lost their disks, may have seen a later value.
     ElectWithoutWitnesses,
+    /// Take a node's word that the value is the latest, however long it has been out of touch.
+    BelieveSleeper,
+    /// Pass over a longer log outside the sync set, though the value may be old.
+    IgnoreOutsidersLog,
     /// Commit what is on two disks, with no third record of it.
     CommitUnwitnessed,
     /// Never have the coordinator stand in for a second backup.
@@ -268,6 +272,8 @@ impl Mutation {
         Self::BlameBystanders,
         Self::ExcuseAnyBystander,
         Self::ElectWithoutWitnesses,
+        Self::BelieveSleeper,
+        Self::IgnoreOutsidersLog,
         Self::CommitUnwitnessed,
         Self::WitnessOnlyOnBackups,
         Self::DropLastWitness,

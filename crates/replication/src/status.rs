@@ -184,6 +184,10 @@ pub struct Report {
     /// It is the primary, and commits writes of which there is no third record.
     #[serde(default)]
     pub unwitnessed: bool,
+    /// It has started, paused or lost the coordinator since it last knew of a serving primary. So
+    /// the coordinator may have had later values meanwhile, and have gone back.
+    #[serde(default)]
+    pub out_of_touch: bool,
     /// The end of the log that survives a power cut.
     pub durable: LogId,
     /// What it knows to be committed, and holds.
@@ -284,6 +288,17 @@ pub enum Trouble {
         witnesses: Vec<Name>,
         /// See [`Trouble::loss_after`]. None unless it has stopped the cluster.
         after: Option<Position>,
+    },
+    /// Nobody can show that the coordinator has not gone back.
+    #[error(
+        "there is no primary: {unheard:?} are away or have lost data, and only they would know if \
+         the coordinator has been rolled back: start those nodes on the disks that they had. If \
+         they are gone for good, accept the loss. That is nothing if the coordinator was not rolled \
+         back or restored, and otherwise may be any write after position 0"
+    )]
+    CoordinatorUnproven {
+        /// The members that may have gone on without the others.
+        unheard: Vec<Name>,
     },
     /// See [`Recovery`](crate::Recovery).
     #[error(
@@ -425,6 +440,7 @@ impl Trouble {
             | Self::DisksOld { after, .. }
             | Self::Forked { after, .. } => Some(*after),
             Self::CoordinatorOld { after, .. } => *after,
+            Self::CoordinatorUnproven { .. } => Some(Position::ZERO),
             _ => None,
         }
     }

@@ -26,7 +26,8 @@ pub(crate) struct Coordinator {
     /// An earlier copy of both.
     snapshot: (Config, LogId),
     pub(crate) has_gone_back: bool,
-    pub(crate) may_hide_restores: bool,
+    /// See [`Fault::BelieveValue`](crate::Fault::BelieveValue).
+    pub(crate) is_believed: bool,
     /// It has gone back in a way that shows, and the value has not been replaced since.
     pub(crate) is_restored: bool,
 }
@@ -53,7 +54,7 @@ impl Coordinator {
             refuses_watermarks: false,
             delay,
             has_gone_back,
-            may_hide_restores: false,
+            is_believed: false,
             is_restored: false,
         }
     }

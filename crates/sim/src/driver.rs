@@ -113,7 +113,6 @@ impl World {
             store: machine.disk.health,
             seen: machine.disk.seen.clone(),
             config_copy: machine.disk.config.clone(),
-            restores_may_hide: self.coordinator.may_hide_restores,
             epoch_id: EpochId((index as u64) << 32 | u64::from(machine.run)),
             timing: Timing::default(),
         };
@@ -122,6 +121,9 @@ impl World {
         let machine = &mut self.machines[index];
         if let Some(weakening) = self.settings.weakening {
             node.weaken(weakening, machine.disk.config.clone());
+        }
+        if self.coordinator.is_believed {
+            node.weaken(Mutation::ElectWithoutWitnesses, None);
         }
         machine.process = Some(Process {
             node,

@@ -91,8 +91,8 @@ pub enum Fault {
     DelaySwaps(Option<Duration>),
     /// The machine has this defect from now on, or none.
     Impair(usize, Option<Defect>),
-    /// Nodes that start from now on know that a restore of the coordinator may not show.
-    HideRestores,
+    /// Whether nodes that start from now on take the value for the latest, as release 0.3 does.
+    BelieveValue(bool),
     /// Copies what the coordinator holds.
     CopyValue,
     /// The coordinator goes back to that copy, with no sign of it.
@@ -261,7 +261,7 @@ impl World {
                     self.step(machine, self.machines[machine].run, Step::Replay);
                 }
             }
-            Fault::HideRestores => self.coordinator.may_hide_restores = true,
+            Fault::BelieveValue(is_believed) => self.coordinator.is_believed = is_believed,
             Fault::CopyValue => self.coordinator.take_snapshot(),
             Fault::RestoreValue => self.coordinator.restore(),
             Fault::RestoreSnapshot => {

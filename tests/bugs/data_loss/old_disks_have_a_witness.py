@@ -5,8 +5,9 @@ Nothing else had a record of it, so the cluster served without it.
   down     It has three, of which one is down.
   frozen   It has four, of which two froze just before the write.
   late     It has three, of which one is 0.2 s late, and the coordinator is down. That one must give the write back.
+With `recover` the coordinator loses its value too.
 Should: the write is there, or the cluster stops and says why. With `control` the disks stay as they are.
-usage: old_disks_have_a_witness.py ABREAST pair|down|frozen|late [control]   (exit 1: the bug shows)"""
+usage: old_disks_have_a_witness.py ABREAST pair|down|frozen|late [recover] [control]   (exit 1: the bug shows)"""
 
 import os
 import signal
@@ -15,7 +16,7 @@ import threading
 import time
 
 from cluster import Cluster
-from rewind import copy, freeze, judge, save, served, start, stop, wait_for_sync_set
+from rewind import copy, freeze, judge, remake_value, save, served, start, stop, wait_for_sync_set
 
 
 def shows() -> bool:
@@ -29,25 +30,27 @@ def shows() -> bool:
         wait_for_sync_set(cl, 0, 1)
     # The folders come to rest.
     time.sleep(2.5)
+    # The first write after a rest raises the watermark at once, so the snapshots must have it.
+    save(cl, "old")
+    time.sleep(0.2)
     for i in 0, 1:
+        freeze(cl, i)
         copy(cl, f"n{i}", f"old{i}")
+        cl.p[i].send_signal(signal.SIGCONT)
     if mode == "late":
         os.rename(f"{cl.dir}/coord", f"{cl.dir}/away")
         freeze(cl, 2)
         threading.Timer(0.2, cl.p[2].send_signal, [signal.SIGCONT]).start()
     else:
-        # The first write after a rest raises the watermark at once, so the snapshots must have it.
-        save(cl, "old")
-        time.sleep(0.2)
-        for i in 0, 1:
-            copy(cl, f"n{i}", f"old{i}")
         freeze(cl, *([2, 3] if mode == "frozen" else []))
-    assert cl.conn(0)("SET", "balance", "new") == "OK"
+    save(cl, "new")
     stop(cl, *range(cl.n))
     if mode == "late":
         os.rename(f"{cl.dir}/away", f"{cl.dir}/coord")
     for i in [] if "control" in sys.argv else [0, 1]:
         copy(cl, f"old{i}", f"n{i}")
+    if "recover" in sys.argv:
+        remake_value(cl)
     start(cl, *range(cl.n))
     end = time.time() + 30
     while (value := served(cl, 1)) is None:

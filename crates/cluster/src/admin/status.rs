@@ -219,7 +219,12 @@ impl Status {
             let mut seen = driver.machine.status();
             // Those members may be serving, and no loss is accepted while they run.
             if !driver.peers.incompatible().is_empty() {
-                seen.troubles.retain(|trouble| !matches!(trouble, Trouble::Waiting { .. }));
+                seen.troubles.retain(|trouble| {
+                    !matches!(
+                        trouble,
+                        Trouble::Waiting { .. } | Trouble::CoordinatorUnproven { .. }
+                    )
+                });
             }
             let members = seen.config.iter().flat_map(|config| &config.members);
             let members: Vec<_> =

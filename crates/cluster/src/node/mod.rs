@@ -111,7 +111,6 @@ impl Node {
             store: folder.health()?,
             seen,
             config_copy,
-            restores_may_hide: options.coordinator.may_hide_a_restore(),
             epoch_id: EpochId(rand::random()),
             timing: options.tuning.timing,
         };

@@ -106,6 +106,9 @@ impl Node {
 
     fn take_request(&mut self, failed: bool) -> Request {
         let pause = if failed { self.timing.heartbeat * 2 } else { self.timing.poll };
+        if !failed {
+            self.keep_in_touch();
+        }
         self.coordinator.doubts.clear();
         self.coordinator.failing = failed;
         self.coordinator.restored_since = None;
@@ -176,6 +179,8 @@ impl Node {
             // The versions that follow its own may have been used, by swaps that are lost.
             let config = Config { version: self.config.version + GAP, ..self.config.clone() };
             self.request_replacement(restored.version, config);
+            // The watermark has gone back too, and may have been the only witness of a write.
+            self.outbox.push_back(Output::RaiseWatermark(self.evidence.watermark));
         } else {
             self.request_replacement(restored.version, restored.recovered(Some(&self.config)));
         }
@@ -337,6 +342,9 @@ impl Node {
         }
         if config.floor.epoch >= self.config.epoch {
             self.watch.failures = 0;
+        }
+        if !raised && config.floor > self.config.floor {
+            self.note_config_was_latest(self.watch.entered);
         }
         self.coordinator.refused.0 = 0;
         self.config = config;

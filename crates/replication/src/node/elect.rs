@@ -292,6 +292,20 @@ impl Node {
 
     /// The best log among `voices` and who has it, if it is sure to hold every committed record.
     pub(super) fn quorum(&self, voices: &[Voice]) -> Result<(Name, LogId), Trouble> {
+        let unheard = self.unheard(voices);
+        let best = self.quorum_by_config(voices, &unheard)?;
+        match self.proven_placement().domains(unheard.iter().copied()) {
+            0 | 1 => Ok(best),
+            _ => Err(Trouble::CoordinatorUnproven { unheard }),
+        }
+    }
+
+    /// The same, if the `unheard` members have not gone on by themselves.
+    fn quorum_by_config(
+        &self,
+        voices: &[Voice],
+        unheard: &[Name],
+    ) -> Result<(Name, LogId), Trouble> {
         let (stuck, voices): (Vec<_>, Vec<_>) = voices.iter().partition(|(_, it)| it.stalled);
         let voices = voices.as_slice();
         let holders = self.holders(voices);
@@ -303,7 +317,7 @@ impl Node {
         let trust_all = self.is_weakened(Mutation::TrustRestarted);
         let trusted = || present().filter(|(_, report)| report.trusted || trust_all);
         let may_miss = if self.is_weakened(Mutation::ElectWithTwoMissing) { 2 } else { 1 };
-        let best = self.best(trusted());
+        let best = self.continued(self.best(trusted()), voices, unheard);
         let matched = stuck.iter().filter(|voice| self.adds_promise(voice, best.1));
         let promised = trusted().chain(matched).map(|(name, _)| *name).collect();
         if trusted().next().is_some()
@@ -322,7 +336,7 @@ impl Node {
             return Err(Trouble::Waiting { away, after });
         }
         // Every disk has been seen, so what is committed is here unless two of them lost it.
-        let best = self.best(present());
+        let best = self.continued(self.best(present()), voices, unheard);
         let lost = present().filter(|(name, report)| self.has_lost_data(*name, report));
         let mut lost: Vec<Name> = lost.map(|(name, _)| *name).collect();
         let is_bystander = |name: &Name| self.config.bystanders.contains(name);
@@ -356,12 +370,7 @@ impl Node {
                 present().filter(|(_, it)| !it.trusted).map(|(name, _)| *name).collect();
             return Err(Trouble::DisksOld { restarted, saved: saved.position, after });
         }
-        let away = self.absent_witnesses(voices);
-        if lost.is_empty() || away.is_empty() {
-            Ok(best)
-        } else {
-            Err(Trouble::Waiting { away, after })
-        }
+        Ok(best)
     }
 
     /// Whether a node whose disk is stuck counts in a quorum whose other logs reach `best`. Its promise

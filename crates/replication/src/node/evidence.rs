@@ -2,7 +2,7 @@
 //!
 //! An old copy of a disk looks sound to its own node, and so does an old value of the coordinator
 //! to nodes that have all restarted. So each keeps a record of the other. Both are written about
-//! once a second while the log grows, and no write or election waits for either.
+//! once a second while the log grows, and only a write that has no other [witness](super::witness) waits for that.
 //!
 //! - The coordinator has the *watermark*, a record that is committed. Nodes that have restarted
 //!   elect no log below it. They read it as they start, after which no earlier process of theirs can
@@ -37,13 +37,11 @@ pub(super) struct Evidence {
     seen: Seen,
     /// It is not given another before this, unless the config changes.
     remember_at: Time,
-    /// See [`Start::restores_may_hide`](crate::Start::restores_may_hide).
-    restores_may_hide: bool,
 }
 
 impl Evidence {
-    pub(super) fn new(seen: Seen, restores_may_hide: bool) -> Self {
-        Self { seen, restores_may_hide, ..Self::default() }
+    pub(super) fn new(seen: Seen) -> Self {
+        Self { seen, ..Self::default() }
     }
 }
 
@@ -228,17 +226,6 @@ impl Node {
         }
         let has_said_so = config.outdated_by.get(&self.name) == Some(&written);
         (written > config.edition() || has_said_so).then_some(written)
-    }
-
-    /// The members that must be heard because a disk of the sync set is lost, and are not among `voices`.
-    ///
-    /// That disk may have been the only one of the set to show that the config is old. The members
-    /// that it went on with would then be outside the set.
-    pub(super) fn absent_witnesses(&self, voices: &[Voice]) -> Vec<Name> {
-        let is_needed =
-            self.evidence.restores_may_hide && !self.is_weakened(Mutation::ElectWithoutWitnesses);
-        let names = self.config.members.iter().map(|member| member.name);
-        names.filter(|name| is_needed && voices.iter().all(|(heard, _)| heard != name)).collect()
     }
 
     /// Whether a member has said that the config is old. Then nobody leads, trusted or not.

@@ -318,6 +318,7 @@ impl Node {
         }
         let Some(committed) = pong.vouched else { return };
         follow.vouched = Some(now);
+        self.note_config_was_latest(pong.pinged);
         if matched {
             self.freshness.expect(pong.pinged, committed);
         }

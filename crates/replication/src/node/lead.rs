@@ -218,6 +218,7 @@ impl Node {
         if until > self.leader_mut().lease && self.is_lease_valid(until) {
             self.leader_mut().lease = until;
             self.outbox.push_back(Output::Lease(until));
+            self.note_config_was_latest(self.now);
         }
     }
 

@@ -12,6 +12,7 @@
 //! | `log` | this node's own log and positions |
 //! | `elect` | when to raise the epoch, the quorum, the campaign |
 //! | `evidence` | what shows that disks or the coordinator have gone back |
+//! | `touch` | what shows that the coordinator has not |
 //! | `loss` | what an operator is told may be lost, and going on without it |
 //! | `search` | when to look for what damage has cost the log |
 //! | `lead` | taking office, commit, the lease, stepping down |
@@ -45,6 +46,7 @@ mod progress;
 mod reception;
 mod search;
 mod sync_set;
+mod touch;
 mod trail;
 mod witness;
 
@@ -67,6 +69,7 @@ use self::operate::Operation;
 use self::peers::Peer;
 use self::progress::Progress;
 use self::search::Searched;
+use self::touch::Touch;
 use self::trail::Trail;
 use crate::message::{Holdings, Message};
 use crate::mutation::Mutation;
@@ -101,6 +104,7 @@ pub struct Node {
     peers: Vec<Peer>,
     holdings: Holdings,
     evidence: Evidence,
+    touch: Touch,
 
     state: State,
     /// The last epoch that this process led and has stopped leading.
@@ -154,7 +158,7 @@ pub struct Node {
     /// Bounded by what one input causes, since the driver empties it after each.
     outbox: VecDeque<Output>,
     #[cfg(feature = "weakenings")]
-    weakening: Option<Mutation>,
+    weakenings: Vec<Mutation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -201,7 +205,8 @@ impl Node {
             coordinator: Coordinator::default(),
             peers: Vec::new(),
             holdings: Holdings::new(),
-            evidence: Evidence::new(start.seen, start.restores_may_hide),
+            evidence: Evidence::new(start.seen),
+            touch: Touch::default(),
             state: State::Backup,
             resigned: Epoch::default(),
             last_primary: None,
@@ -234,7 +239,7 @@ impl Node {
             reported: None,
             outbox: VecDeque::new(),
             #[cfg(feature = "weakenings")]
-            weakening: None,
+            weakenings: Vec::new(),
         };
         node.read_config();
         node
@@ -334,6 +339,7 @@ impl Node {
         self.now += gap;
         if gap > self.timing.silence {
             self.stirred = self.now;
+            self.lose_touch();
         }
     }
 
@@ -344,6 +350,7 @@ impl Node {
                 self.lapse.first_jump = self.now;
             }
             self.woke = self.now;
+            self.lose_touch();
         }
     }
 
@@ -403,9 +410,9 @@ impl Node {
 
 #[cfg(feature = "weakenings")]
 impl Node {
-    /// Makes a new node break one rule. `on_disk` is the config that an earlier process left there.
+    /// Makes a new node break a rule. `on_disk` is the config that an earlier process left there.
     pub fn weaken(&mut self, weakening: Mutation, on_disk: Option<Config>) {
-        self.weakening = Some(weakening);
+        self.weakenings.push(weakening);
         if (weakening, self.footing) == (Mutation::BelieveUnproven, Footing::Unproven) {
             self.footing = Footing::Whole;
         }
@@ -419,6 +426,6 @@ impl Node {
     }
 
     fn is_weakened(&self, weakening: Mutation) -> bool {
-        self.weakening == Some(weakening)
+        self.weakenings.contains(&weakening)
     }
 }

@@ -3,7 +3,7 @@
 use abreast_log::Epoch;
 use abreast_replication::{Command, Mutation, Trouble};
 use abreast_sim::Fault::*;
-use abreast_sim::{Loss, Promise, World, name_of};
+use abreast_sim::{Fault, Loss, Promise, World, name_of};
 
 use crate::defects::{Outcome, expect, inject, ms, needs, recovers_within, says, story};
 use crate::handovers::longest_gap;
@@ -141,7 +141,7 @@ fn so_may_any_if_the_only_disk_that_knew_better_is_lost_too() {
 #[test]
 fn a_restore_that_does_not_show_and_a_lost_disk_cost_no_write() {
     needs((Mutation::ElectWithoutWitnesses, Promise::Saved), 3, |world| {
-        inject(world, [HideRestores, Kill(2)]);
+        world.inject(Kill(2));
         world.run_for(ms(2000))?;
         inject(world, [CopyValue, Kill(1), Start(2)]);
         world.run_for(ms(4000))?;
@@ -158,10 +158,57 @@ fn a_restore_that_does_not_show_and_a_lost_disk_cost_no_write() {
 #[test]
 fn a_member_that_knows_no_better_ends_that_wait() {
     story(3, |world| {
-        inject(world, [HideRestores, Kill(2)]);
+        world.inject(Kill(2));
         world.run_for(ms(2000))?;
         inject(world, [LoseDisk(0, Loss::Empty), PowerCut(1)]);
         inject(world, (0..3).map(Start));
         world.run_until_whole().map(drop)
+    });
+}
+
+/// Machines 0 and 2 go on without 1, which has these `faults`. Then 0 loses its disk, 2 its power, and
+/// the coordinator all that it has had since.
+fn go_on_and_back(world: &mut World, faults: &[Fault]) -> Outcome {
+    world.inject(Kill(2));
+    world.run_for(ms(2000))?;
+    inject(world, [&[CopyValue], faults, &[Start(2)]].concat());
+    world.run_for(ms(6000))?;
+    inject(world, [LoseDisk(0, Loss::Empty), PowerCut(2), RestoreValue]);
+    Ok(())
+}
+
+#[test]
+fn a_node_that_was_out_of_touch_does_not_vouch_for_the_value() {
+    let cut = [Isolate(0b10), HideCoordinator(0b10)];
+    for faults in [&cut[..], &[Isolate(0b10), Pause(1)], &[Isolate(0b10), Freeze(1)]] {
+        needs((Mutation::BelieveSleeper, Promise::Saved), 3, |world| {
+            go_on_and_back(world, faults)?;
+            inject(world, [BreakConnections(1), Heal, Resume(1), Start(0)]);
+            world.run_for(ms(8000))?;
+            let unheard = vec![name_of(0), name_of(2)];
+            expect(says(world, 1, &Trouble::CoordinatorUnproven { unheard }), "it does not say why")
+        });
+    }
+}
+
+#[test]
+fn a_member_that_has_not_noted_the_later_value_still_gives_its_writes_back() {
+    needs((Mutation::IgnoreOutsidersLog, Promise::Recovers), 3, |world| {
+        go_on_and_back(world, &[Kill(1)])?;
+        world.inject(LoseDisk(2, Loss::Seen));
+        inject(world, (0..3).map(Start));
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn a_failover_rides_out_an_election_in_the_coordinator_though_a_member_is_long_gone() {
+    story(4, |world| {
+        world.inject(Kill(3));
+        world.run_for(ms(20_000))?;
+        inject(world, [CoordinatorDown(true), PowerCut(0)]);
+        world.run_for(ms(3000))?;
+        world.inject(CoordinatorDown(false));
+        recovers_within(world, 3000)
     });
 }

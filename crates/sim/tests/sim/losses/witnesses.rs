@@ -166,3 +166,16 @@ fn no_two_disks_that_go_back_among_random_faults_lose_a_write_without_a_word() {
     };
     assert!((0..100).any(is_lost));
 }
+
+#[test]
+fn a_primary_that_writes_its_value_back_restores_the_watermark_too() {
+    story(2, None, |world| {
+        inject(world, [CopyValue, CopyDisk(0), CopyDisk(1)]);
+        world.run_for(ms(500))?;
+        world.idle = true;
+        world.run_for(ms(2000))?;
+        world.inject(RestoreSnapshot);
+        world.run_for(ms(3000))?;
+        roll_back(world, [0, 1])
+    });
+}

@@ -1,0 +1,94 @@
+//! Whether the config is the latest, or the coordinator may have gone back with no sign of it.
+//!
+//! Any later history has saved its writes in two failure domains, and the nodes that took part
+//! [object](super::evidence) to the older config. So an election may go on if either of these holds:
+//!
+//! - The members that could not object, being away or having lost data, are all in one domain.
+//! - Some node has been *in touch*: since a primary last showed it a lease, it has heard the coordinator
+//!   without a break. It would have seen any later config.
+
+use super::Node;
+use super::elect::Voice;
+use crate::mutation::Mutation;
+use crate::{Footing, LogId, Name, Time};
+
+#[derive(Debug, Default)]
+pub(super) struct Touch {
+    /// When the node last heard the coordinator, or a primary with a lease.
+    heard: Time,
+    /// The end of the last break in that.
+    since: Time,
+    /// A leader has shown since then that the config was the latest.
+    is_shown: bool,
+}
+
+impl Node {
+    /// A break must be longer than an election in etcd, which the loss of one machine may cause.
+    fn has_lately_heard(&self) -> bool {
+        self.is_within(self.timing.patience / 2, self.touch.heard)
+    }
+
+    /// See [`Report::out_of_touch`](crate::Report::out_of_touch).
+    pub(super) fn is_out_of_touch(&self) -> bool {
+        !(self.touch.is_shown && self.has_lately_heard()
+            || self.is_weakened(Mutation::BelieveSleeper)
+            || self.is_weakened(Mutation::VouchForRestoredValue))
+    }
+
+    /// The process has not been running, for who knows how long.
+    pub(super) fn lose_touch(&mut self) {
+        (self.touch.since, self.touch.is_shown) = (self.now, false);
+    }
+
+    pub(super) fn keep_in_touch(&mut self) {
+        if !self.has_lately_heard() {
+            self.lose_touch();
+        }
+        self.touch.heard = self.now;
+    }
+
+    /// At some time after `then`, a primary had a lease or a leader was elected.
+    pub(super) fn note_config_was_latest(&mut self, then: Time) {
+        self.keep_in_touch();
+        self.touch.is_shown |= then > self.touch.since;
+    }
+
+    /// The members that may have seen a later config, and could not tell `voices`. There are none if
+    /// one of those would have seen it too.
+    pub(super) fn unheard(&self, voices: &[Voice]) -> Vec<Name> {
+        if voices.iter().any(|(_, report)| report.trusted && !report.out_of_touch)
+            // Nobody has taken office yet, and the members need not all be there for that.
+            || self.config.sync_set.len() < 2
+            || self.is_weakened(Mutation::ElectWithoutWitnesses)
+        {
+            return Vec::new();
+        }
+        let remembers = |(name, report): &Voice| {
+            // Outside the sync set a log may be too old to be of use, on a disk that is sound.
+            let is_empty = (report.footing, report.durable) == (Footing::Whole, LogId::default());
+            let has_forgotten = self.has_lost_data(*name, report)
+                && (is_empty || self.config.sync_set.contains(name));
+            !has_forgotten || self.config.bystanders.contains(name)
+        };
+        let names = self.config.members.iter().map(|member| member.name);
+        names.filter(|name| !voices.iter().any(|it| it.0 == *name && remembers(it))).collect()
+    }
+
+    /// The `best` log of the sync set, or one outside it that goes on in the same epoch. An `unheard`
+    /// primary may have saved writes on that node before its disk had noted the later config.
+    pub(super) fn continued(
+        &self,
+        best: (Name, LogId),
+        voices: &[Voice],
+        unheard: &[Name],
+    ) -> (Name, LogId) {
+        let is_in = |name: &Name| self.config.sync_set.contains(name);
+        if !unheard.iter().any(is_in) || self.is_weakened(Mutation::IgnoreOutsidersLog) {
+            return best;
+        }
+        let ends = voices.iter().map(|(name, report)| (*name, report.durable));
+        ends.filter(|(name, end)| !is_in(name) && end.epoch == best.1.epoch && *end > best.1)
+            .max_by_key(|(_, end)| *end)
+            .unwrap_or(best)
+    }
+}
