@@ -34,9 +34,8 @@ def shows():
     stop(cl, 0, 2, 3)
     shutil.rmtree(f"{cl.dir}/n0")
     copy(cl, "snapshot", "coord")
-    start(cl, 0, 1)
-    if cl.primary() is not None:
-        write(cl, "second", 1000)
+    serve_old_value(cl)
+    write(cl, "second", 1000)
     start(cl, 2, 3)
     end = time.time() + 30
     while not (shown := re.search(r"Trouble: .*after position (\d+)", cl.cli("status", 1)[1])):

@@ -38,7 +38,7 @@ def shows():
     stop(cl, 0, 2, 3)
     shutil.rmtree(f"{cl.dir}/n0")
     copy(cl, "snapshot", "coord")
-    start(cl, 0, 1)
+    serve_old_value(cl)
     saved |= write(cl, "second", 300)
     for i in 1, 0:
         cl.p[i].terminate()

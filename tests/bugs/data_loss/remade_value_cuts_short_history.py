@@ -41,9 +41,11 @@ def shows():
                 os.pwrite(log.fileno(), bytes([mark[0] ^ 1]), at)
     shutil.rmtree(f"{cl.dir}/n0")
     copy(cl, "snapshot", "coord")
-    start(cl, 0, 1)
-    assert cl.primary() is not None or "files" in sys.argv
-    if "restored" not in sys.argv:
+    if "restored" in sys.argv:
+        start(cl, 0, 1)
+        cl.primary(8)
+    else:
+        serve_old_value(cl)
         stop(cl, 0, 1)
         remake_value(cl)
         start(cl, 0, 1)

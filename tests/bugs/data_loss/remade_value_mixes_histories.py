@@ -48,11 +48,10 @@ def shows():
     shutil.rmtree(f"{cl.dir}/n0")
     copy(cl, "snapshot", "coord")
     if mode != "control":
-        start(cl, 0, 1)
-        if cl.primary() is not None:
-            write(cl, "other", {"mixed": 50, "crash": 300, "lost": 0}[mode])
-            if mode != "crash":
-                assert cl.cli("switchover", cl.ready())[0] == 0
+        serve_old_value(cl)
+        write(cl, "other", {"mixed": 50, "crash": 300, "lost": 0}[mode])
+        if mode != "crash":
+            assert cl.cli("switchover", cl.ready())[0] == 0
         stop(cl, 0, 1)
     else:
         copy(cl, "n1/node.json", "node.json")

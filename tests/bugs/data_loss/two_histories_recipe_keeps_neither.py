@@ -25,7 +25,7 @@ def shows():
     save(cl, "A"), time.sleep(2.5), stop(cl, 0, 1)
     for name in "coord", "n2", "n3":
         copy(cl, f"old-{name}", name)
-    start(cl, 2, 3), save(cl, "B"), start(cl, 0, 1)
+    serve_old_value(cl, (2, 3)), save(cl, "B"), start(cl, 0, 1)
     cl.p[0].wait(30), cl.p[1].wait(30), stop(cl, 2, 3)
     shutil.rmtree(f"{cl.dir}/n2"), shutil.rmtree(f"{cl.dir}/n3")
     if "abreast recover" in RECIPE:

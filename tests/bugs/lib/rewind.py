@@ -74,6 +74,42 @@ def wait_for_sync_set(cl, *nodes):
         time.sleep(0.1)
 
 
+def edit_value(cl, change):
+    """Swaps the coordinator's value for one to whose config `change` has been applied."""
+    while True:
+        newest = max(int(name) for name in os.listdir(f"{cl.dir}/coord") if name.isdigit())
+        value = json.load(open(f"{cl.dir}/coord/{newest}"))
+        value["config"]["version"] += 1
+        result = change(value["config"])
+        with tempfile.NamedTemporaryFile("w", dir=cl.dir) as draft:
+            json.dump(value, draft)
+            draft.flush()
+            try:
+                os.link(draft.name, f"{cl.dir}/coord/{newest + 1}")
+                return result
+            except FileExistsError:
+                pass
+
+
+def serve_old_value(cl, nodes=(0, 1)):
+    """Has the nodes begin a second history, as release 0.3 does on an old value. They would wait for the other members,
+    so those are left out of the value until there is a primary."""
+
+    def hide(config):
+        members = config["members"]
+        config["members"] = [members[i] for i in nodes]
+        return [member for member in members if member not in config["members"]]
+
+    others = edit_value(cl, hide)
+    start(cl, *nodes)
+    assert cl.primary() is not None
+    edit_value(cl, lambda config: config["members"].extend(others))
+    end = time.time() + 30
+    while not all(others[0]["peer_address"] in open(f"{cl.dir}/n{i}/coordinator.json").read() for i in nodes):
+        assert time.time() < end
+        time.sleep(0.1)
+
+
 def recover(cl, node=0):
     """Runs `abreast recover` on that node's folder, as docs/runbooks.md says."""
     members = ",".join(f"n{i}=127.0.0.1:{cl.base + 10 + i}" for i in range(cl.n))

@@ -445,6 +445,8 @@ fn restore_value_from_before(world: &mut World, knows: bool, successors: &[usize
     each(world, 0..4, PowerCut);
     world.inject(LoseDisk(0, Loss::Empty));
     world.inject(RestoreValue);
+    // Or there could be no second history.
+    world.inject(BelieveValue(true));
     Ok(())
 }
 

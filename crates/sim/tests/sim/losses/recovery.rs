@@ -163,18 +163,35 @@ fn a_recovered_value_knows_which_members_have_started() {
     });
 }
 
-/// This is why an election does not wait for every member whenever a disk is lost: the state is
-/// the same as after a rollback of the coordinator that nobody can notice.
+/// The state is the same as after a rollback of the coordinator that nobody can notice.
 #[test]
-fn a_power_cut_and_a_lost_disk_need_no_operator_though_a_member_is_long_gone() {
+fn a_power_cut_and_a_lost_disk_need_an_operator_but_lose_nothing_if_a_member_is_long_gone() {
     story(3, None, |world| {
         world.inject(Kill(2));
         world.run_for(ms(3000))?;
         world.inject(PowerCut(1));
         world.inject(LoseDisk(0, Loss::Empty));
         each(world, 0..2, Start);
-        world.run_until(|world| world.primary().is_some()).map(drop)
+        world.run_for(ms(6000))?;
+        assert!(matches!(trouble(world, 1), Trouble::CoordinatorUnproven { .. }));
+        world.inject(Command(1, Command::AcceptLoss { after: shown(world, 1) }));
+        assert_eq!(outcome(world)?, Ok(()));
+        world.inject(Start(2));
+        world.run_until_whole().map(drop)
     });
+}
+
+#[test]
+fn a_power_cut_alone_needs_none() {
+    for members in 3..=4 {
+        story(members, None, |world| {
+            world.inject(Kill(members - 1));
+            world.run_for(ms(3000))?;
+            each(world, 0..members - 1, PowerCut);
+            each(world, 0..members - 1, Start);
+            world.run_until(|world| world.primary().is_some()).map(drop)
+        });
+    }
 }
 
 #[test]
