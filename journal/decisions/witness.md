@@ -11,7 +11,7 @@ The watermark and the nodes' notes lagged by a second. Earlier entries rejected 
 Take either. A record that is on the primary and on a backup that counts is *paired*, and it commits once a *witness* has it (`replication/src/node/witness.rs`).
 
 - **A second backup of the sync set.** It syncs the log and confirms it anyway, so this needs no new message, file or format. It may be in any zone.
-- **The coordinator's watermark,** raised to the paired record at once. It is asked if there is no second healthy backup, or for 250 ms after that one has trailed by 10 to 20 ms. The first of the two to answer counts.
+- **The coordinator's watermark,** raised to the paired record at once. It is asked if there is no second healthy backup, or for 250 ms after that one has trailed by 15 ms. The first of the two to answer counts.
 - **Nobody,** once neither has kept up for 500 ms, and until one has caught up. `status` says so on every node.
 
 Elections needed no change. Two disks that went back belong to restarted nodes, so the election hears the whole sync set, takes its best log, and compares that with the watermark.

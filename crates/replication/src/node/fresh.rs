@@ -36,7 +36,11 @@ impl Freshness {
 
     pub(super) fn expect(&mut self, as_of: Time, position: Position) {
         if self.expected.len() == Self::MAX_EXPECTED {
-            self.expected.pop_front();
+            // The lag of a node that has served goes by the older answers, so those are thinned out evenly.
+            let gap =
+                |index: &usize| self.expected[index + 1].0.abs_diff(self.expected[index - 1].0);
+            let densest = (1..Self::MAX_EXPECTED / 2).min_by_key(gap);
+            self.expected.remove(densest.filter(|_| self.as_of.is_some()).unwrap_or(0));
         }
         self.expected.push_back((as_of, position));
     }

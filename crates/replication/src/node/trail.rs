@@ -2,6 +2,7 @@
 //!
 //! Closeness is a time, since a count of records says nothing of how long they take to arrive.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use abreast_log::Position;
@@ -14,32 +15,41 @@ use crate::mutation::Mutation;
 /// A log is close if it has all that was committed this long ago.
 const CLOSE: Duration = Duration::from_secs(1);
 
+/// Records that come within this time of each other are timed together.
+const GRAIN: Duration = Duration::from_millis(5);
+/// More goals than fit in [`CLOSE`].
+const MAX_GOALS: usize = 256;
+
 #[derive(Debug, Default)]
 pub(super) struct Trail {
-    /// What the log has yet to reach, and when that was all that was committed.
-    goal: Option<(Position, Time)>,
-    /// The latest time as of which the log is known to have all that was committed.
-    level: Option<Time>,
+    /// What the log has yet to reach, each with the time at which the first record of that stretch came.
+    goals: VecDeque<(Position, Time)>,
+    /// It has reached a goal. Until then the first may be of any age.
+    has_been_level: bool,
 }
 
 impl Trail {
     pub(super) fn note(&mut self, now: Time, held: Position, committed: Position) {
-        if held >= committed {
-            (self.goal, self.level) = (None, Some(now));
-        } else {
-            let reached = self.goal.take_if(|(goal, _)| held >= *goal);
-            self.level = reached.map(|(_, as_of)| as_of).or(self.level);
-            self.goal.get_or_insert((committed, now));
+        let reached = self.goals.partition_point(|(goal, _)| held >= committed.min(*goal));
+        self.goals.drain(..reached);
+        self.has_been_level |= reached > 0 || held >= committed;
+        let is_full = self.goals.len() == MAX_GOALS;
+        match self.goals.back_mut() {
+            _ if held >= committed => {}
+            Some((goal, since)) if committed <= *goal || now < *since + GRAIN || is_full => {
+                *goal = committed.max(*goal);
+            }
+            _ => self.goals.push_back((committed, now)),
         }
     }
 
     pub(super) fn is_close(&self, now: Time) -> bool {
-        self.level.is_some() && !self.is_longer_than(CLOSE, now)
+        self.has_been_level && !self.is_longer_than(CLOSE, now)
     }
 
-    /// Whether the log is behind, and is not known to have been level within `span`.
+    /// Whether the log lacks a record that came `span` ago.
     pub(super) fn is_longer_than(&self, span: Duration, now: Time) -> bool {
-        self.goal.is_some() && self.level.is_none_or(|level| now >= level + span)
+        self.goals.front().is_some_and(|(_, since)| now >= *since + span)
     }
 }
 

@@ -15,10 +15,10 @@ use super::Node;
 use super::peers::Peer;
 use super::trail::Trail;
 use crate::mutation::Mutation;
-use crate::{LogId, Output, Time, Timing};
+use crate::{LogId, Output, Time};
 
 /// A second backup whose trail is longer than this holds writes up, so the coordinator is asked too.
-const SLOW: Time = Timing::TICK.saturating_mul(2);
+const SLOW: Time = Time::from_millis(15);
 
 /// How a leader's witnesses are doing.
 #[derive(Debug, Default)]

@@ -108,3 +108,49 @@ fn the_last_member_of_a_zone_saves_no_write_once_the_swap_that_drops_it_is_sent(
     assert_eq!(failures(None), 0);
     assert!(failures(Some(Mutation::CountUntilTick)) > 0);
 }
+
+#[test]
+fn a_backup_that_is_a_steady_half_second_behind_is_close_all_the_time() {
+    crate::zones::story("123", |world| {
+        for _ in 0..10 {
+            world.inject(StickDisk(2, ms(400)));
+            for _ in 0..39 {
+                world.run_for(ms(10))?;
+                expect(risk(world, 0).is_none(), "its zone is said to be of no use")?;
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_switchover_passes_over_a_nominee_that_is_ready_but_far_behind() {
+    crate::zones::story("---", |world| {
+        // It is nominated while level, and falls behind before it reaches the coordinator.
+        world.idle = true;
+        world.run_for(ms(200))?;
+        inject(world, [HideCoordinator(0b110), Command(0, Command::Switchover { to: None })]);
+        world.idle = false;
+        world.inject(Trickle(1, ms(50)));
+        world.run_for(ms(2000))?;
+        inject(world, [Heal, HideCoordinator(0b100)]);
+        world.run_for(ms(3000))?;
+        world.inject(Heal);
+        world.run_until(|world| world.outcome.is_some())?;
+        expect(world.primary() == Some(2), "the switchover failed")
+    });
+}
+
+#[test]
+fn the_lag_of_a_backup_that_is_far_behind_falls_as_it_catches_up() {
+    crate::zones::story("---", |world| {
+        let lag = |world: &World| world.status(2).unwrap().members[2].report.unwrap().lag;
+        world.inject(Trickle(2, ms(500)));
+        world.run_for(ms(20_000))?;
+        world.inject(Trickle(2, ms(2)));
+        world.inject(BreakConnections(2));
+        let before = lag(world);
+        world.run_until(|world| lag(world) < before)?;
+        expect(lag(world) > Some(ms(10_000)), "it fell only once the backup had nearly caught up")
+    });
+}

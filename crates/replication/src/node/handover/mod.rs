@@ -163,7 +163,9 @@ impl Node {
         able.retain(|(name, _)| handover.candidates.contains_key(name));
         let asked_at = |name: &Name| handover.candidates[name];
         let ready = able.iter().find(|(name, report)| {
-            asked_at(name).is_some() && report.ready_for == Some(handover.version)
+            asked_at(name).is_some()
+                && report.ready_for == Some(handover.version)
+                && self.peer(*name).is_some_and(|peer| self.is_close(peer))
         });
         let has_turn = |name: &Name| {
             let turn = self.timing.heartbeat * 10 + self.delay(*name);
@@ -171,7 +173,6 @@ impl Node {
         };
         if let Some(&(name, report)) = ready {
             if report.readable >= handover.committed
-                && self.peer(name).is_some_and(|peer| self.is_close(peer))
                 && (self.has_lease() || self.is_waking())
                 && self.log.work == Work::Appending
             {
