@@ -50,7 +50,7 @@ fn breaks(weakening: Mutation, promise: Promise, from: u64) {
 
 #[test]
 fn trusting_a_restarted_node_loses_a_write() {
-    breaks(Mutation::TrustRestarted, Promise::Saved, 168);
+    breaks(Mutation::TrustRestarted, Promise::Saved, 200);
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn taking_the_promise_from_disk_loses_a_write() {
 
 #[test]
 fn trusting_at_the_committed_position_loses_a_write() {
-    breaks(Mutation::TrustAtCommitted, Promise::Saved, 17212);
+    breaks(Mutation::TrustAtCommitted, Promise::Saved, 22134);
 }
 
 #[test]
