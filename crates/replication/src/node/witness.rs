@@ -64,11 +64,17 @@ impl Node {
             || self.ignores_witnesses()
     }
 
-    /// The wait for a witness would hide what the last two cost, but for a cluster that has none.
+    /// The wait for a witness would all but hide what the later ones cost a cluster that has none.
     fn ignores_witnesses(&self) -> bool {
-        [Mutation::CommitUnwitnessed, Mutation::CommitInOwnZone, Mutation::CountUntilTick]
-            .into_iter()
-            .any(|mutation| self.is_weakened(mutation))
+        [
+            Mutation::CommitUnwitnessed,
+            Mutation::CommitInOwnZone,
+            Mutation::CountUntilTick,
+            Mutation::ElectLongest,
+            Mutation::PromiseFromDisk,
+        ]
+        .into_iter()
+        .any(|mutation| self.is_weakened(mutation))
     }
 
     /// Seeks a witness for the records that are `paired`, and gives how far they may commit.

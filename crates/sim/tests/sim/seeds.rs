@@ -50,12 +50,12 @@ fn breaks(weakening: Mutation, promise: Promise, from: u64) {
 
 #[test]
 fn trusting_a_restarted_node_loses_a_write() {
-    breaks(Mutation::TrustRestarted, Promise::Saved, 200);
+    breaks(Mutation::TrustRestarted, Promise::Saved, 726);
 }
 
 #[test]
 fn electing_the_longest_log_loses_a_write() {
-    breaks(Mutation::ElectLongest, Promise::Saved, 52079);
+    breaks(Mutation::ElectLongest, Promise::Saved, 51412);
 }
 
 #[test]
@@ -65,7 +65,7 @@ fn electing_with_two_missing_loses_a_write() {
 
 #[test]
 fn taking_the_promise_from_disk_loses_a_write() {
-    breaks(Mutation::PromiseFromDisk, Promise::Saved, 92330);
+    breaks(Mutation::PromiseFromDisk, Promise::Saved, 60118);
 }
 
 #[test]
