@@ -73,4 +73,5 @@ Three nodes were rolled from the real 0.3.0 and back under load, with the primar
 | `tests/bugs/data_loss/old_disks_have_a_witness.py` | Four scenes on real processes. All four served the old value without the fix. |
 
 The witness hid three older things, so those tests had to keep it out. Stories about two last copies now refuse the watermark, and one waits for the primary to give up on a witness.
-The weakenings `CommitInOwnZone` and `CountUntilTick` skip the witness too. Every random run changed, so each weakening's search went on to a new seed.
+The weakenings `CommitInOwnZone`, `CountUntilTick`, `ElectLongest` and `PromiseFromDisk` skip the witness too.
+The last two were caught with it (seeds 52,079 and 92,330), but after the next small change a search of twelve minutes found neither. Every random run changed, so each other weakening's search went on to a new seed.

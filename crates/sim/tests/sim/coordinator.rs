@@ -61,6 +61,8 @@ fn it_does_not_if_an_earlier_swap_may_still_drop_it() {
         world.inject(Isolate(0b100));
         world.run_for(ms(1000))?;
         inject(world, [LoseDisk(0, Loss::Empty), PowerCut(1), BreakConnections(2)]);
+        // A later swap that is on its way must be refused too, or the earlier one could not land.
+        world.run_for(ms(5))?;
         world.inject(CoordinatorFull(false));
         world.run_for(ms(2000))?;
         inject(world, [Heal, Start(0)]);
