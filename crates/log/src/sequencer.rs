@@ -263,18 +263,19 @@ impl Sequencer {
 
     /// Takes every record appended so far, in batches, the last of which ends in `point`.
     pub fn seal(&self, point: Point) -> Vec<Batch> {
-        self.seal_with(point, usize::MAX, || 0..=u64::MAX)
+        self.seal_with(point, usize::MAX, || (0..=u64::MAX, 0))
     }
 
     /// The same, and each batch of `huge_bytes` or more ends in a checkpoint, if in nothing more.
     ///
     /// `true_times_ms` is asked once the batches are closed. One whose time lies outside that range is
-    /// given the nearest in it as its [true time](Batch::true_time_ms).
+    /// given the nearest in it as its [true time](Batch::true_time_ms). With the range comes the latest
+    /// time that a peer has borne out, which a log that has been stopped does not show.
     pub fn seal_with(
         &self,
         point: Point,
         huge_bytes: usize,
-        true_times_ms: impl FnOnce() -> RangeInclusive<u64>,
+        true_times_ms: impl FnOnce() -> (RangeInclusive<u64>, u64),
     ) -> Vec<Batch> {
         let mut sealer = lock(&self.sealer);
         let ends = {
@@ -357,7 +358,7 @@ impl Sealer {
         ends: &[Mark],
         point: Point,
         huge_bytes: usize,
-        true_times_ms: &RangeInclusive<u64>,
+        true_times_ms: &(RangeInclusive<u64>, u64),
     ) -> Vec<Batch> {
         let Some(last) = ends.last() else { return Vec::new() };
         let first = self.sealed.next().0;

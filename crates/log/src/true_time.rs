@@ -12,7 +12,7 @@ use crate::{Batch, Event, RecordBuilder};
 
 /// The kind of that event. Its payload is the time, on the log's scale, in eight bytes.
 const TRUE_TIME_EVENT: u8 = 7;
-/// No write is further than this from the log's time, which a peer has borne out: the lease ends first.
+/// No write is further than this from a time that a peer has borne out: the lease ends first.
 /// So a clock that says otherwise has jumped.
 const MAX_SHIFT_MS: u64 = 500;
 
@@ -20,11 +20,12 @@ const MAX_SHIFT_MS: u64 = 500;
 /// It takes 11 bytes, for which even [`Batch::MAX_SIZE`] has room.
 pub(crate) fn stamp(
     log_time_ms: u64,
-    true_times_ms: &RangeInclusive<u64>,
+    (true_times_ms, confirmed_ms): &(RangeInclusive<u64>, u64),
 ) -> Option<RecordBuilder> {
+    let latest_ms = log_time_ms.max(*confirmed_ms).saturating_add(MAX_SHIFT_MS);
     let time_ms = log_time_ms
         .clamp(*true_times_ms.start(), *true_times_ms.end())
-        .clamp(log_time_ms.saturating_sub(MAX_SHIFT_MS), log_time_ms.saturating_add(MAX_SHIFT_MS));
+        .clamp(log_time_ms.saturating_sub(MAX_SHIFT_MS), latest_ms);
     (time_ms != log_time_ms).then(|| {
         let mut record = RecordBuilder::default();
         record.push_event(Event { kind: TRUE_TIME_EVENT, payload: &time_ms.to_le_bytes() });
@@ -61,7 +62,7 @@ mod tests {
             }
             sequencer.append(Draft { record: record.record(), ..Draft::tick(100) }).unwrap();
         }
-        let batch = sequencer.seal_with(point, usize::MAX, || true_times_ms).pop().unwrap();
+        let batch = sequencer.seal_with(point, usize::MAX, || (true_times_ms, 0)).pop().unwrap();
         Batch::decode(batch.bytes().clone()).unwrap()
     }
 
@@ -78,6 +79,14 @@ mod tests {
     fn it_follows_a_clock_that_is_behind_the_log_and_no_clock_far() {
         assert_eq!(seal(&[9], Point::Plain, 0..=40).true_time_ms(), 40);
         assert_eq!(seal(&[9], Point::Plain, 9000..=9000).true_time_ms(), 100 + MAX_SHIFT_MS);
+    }
+
+    #[test]
+    fn it_follows_as_far_as_a_peer_has_borne_the_clock_out() {
+        let sequencer = Sequencer::new(Mark::default(), Epoch(1));
+        sequencer.append(Draft::tick(100)).unwrap();
+        let batches = sequencer.seal_with(Point::Verify, usize::MAX, || (9000..=9000, 8900));
+        assert_eq!(batches[0].true_time_ms(), 9000);
     }
 
     #[test]

@@ -107,13 +107,15 @@ impl ClusterClock {
 
     /// The earliest and the latest time that a batch can truly have if it is closed now. The earliest is the
     /// last at which [`Self::now_ms`] was behind [`Self::estimate_ms`], and the latest is the present.
-    pub(crate) fn true_times_ms(&self) -> RangeInclusive<u64> {
+    /// With them comes what the log's time would be, if it were not stopped.
+    pub(crate) fn true_times_ms(&self) -> (RangeInclusive<u64>, u64) {
         let agreement = self.agreement.lock();
         let (estimate, now) = (agreement.estimate(), monotonic());
         self.note_hold(estimate, now);
         let present = estimate.best(now);
         // The clock may have been corrected since.
-        to_ms(self.held_until.load(Ordering::Relaxed).min(present))..=to_ms(present)
+        let earliest = self.held_until.load(Ordering::Relaxed).min(present);
+        (to_ms(earliest)..=to_ms(present), to_ms(estimate.confirmed(now)))
     }
 
     fn note_hold(&self, estimate: Estimate, now: Micros) {

@@ -247,7 +247,7 @@ fn a_time_leaves_out_a_later_write_that_has_a_held_back_time() {
     ];
     let seal = |(record, time_ms, held_until_ms)| {
         sequencer.append(Draft { record, ..Draft::tick(time_ms) }).unwrap();
-        sequencer.seal_with(Point::Plain, usize::MAX, || held_until_ms..=u64::MAX)
+        sequencer.seal_with(Point::Plain, usize::MAX, || (held_until_ms..=u64::MAX, 0))
     };
     writer.append(&piece(COPY, steps.into_iter().flat_map(seal).collect())).unwrap();
     writer.commit().unwrap();
