@@ -16,7 +16,7 @@ A space's order depends only on the space and the names. So a place in it stays 
 After a move, a cursor keeps a place in two spaces, with 7 and 6 bits (`handlers/scan_cursor.rs`). Back in either, the scan goes on with B423's large page, which always reaches the next such place.
 In a third space it usually keeps the further of the two, and now and then the other, since the database may never come back to one.
 
-**What remains.** That page must cover a 64th of the store, so this holds up to 15 million keys, or 245,000 for a scan in a script. It also needs spaces below 32, which a flush takes unless 16 flushed ones await deletion.
+**What remains.** That page must cover a 40th of the store, so this holds up to 10 million keys, or 160,000 for a scan in a script. It also needs spaces below 32, which a flush takes unless 16 flushed ones await deletion.
 Beyond that a scan starts again at each move, as before.
 
 **Why no cursor of 32 bits mends it all.** Spaces' orders are independent, so a page of bounded work can only extend a prefix of the present order. If the database moves after every page, the scan ends only if some space's prefix outlives the pages in the other.
@@ -37,4 +37,4 @@ With pages of 4,000 among 2 billion keys that place takes 19 bits, the present o
 ## Cost
 
 After a move, each page has at least a 128th of the database, whatever `COUNT` says. A plain cursor has a 64th fewer places to stop at.
-One cursor of 0.3 in 512 has the form of a pair, and one in 8,000 also names its database's space. If a scan holds such a one just as the last node of 0.3 is upgraded, it can skip keys.
+The first form misread one cursor of 0.3 in 8,000: [B549](549-old-cursor-read-as-pair.md).

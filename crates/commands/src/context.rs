@@ -72,6 +72,9 @@ pub struct Context {
     pub full_disk: Option<FullDisk>,
     /// What `SCAN` does with a cursor that lacks its space's mark.
     pub scan_restart: ScanRestart,
+    /// Whether this process has seen its database move. If not, a cursor that seems to keep a place from
+    /// before a move may be one of version 0.3.
+    pub has_seen_move: bool,
     /// The node's other clients. None outside a node.
     pub audience: Option<&'static dyn Audience>,
 }
@@ -87,6 +90,7 @@ impl Context {
         tracked: None,
         full_disk: None,
         scan_restart: ScanRestart::LargePage,
+        has_seen_move: false,
         audience: None,
     };
 

@@ -44,7 +44,7 @@ These commands take Redis 7's arguments and give its replies and errors, in RESP
 
 A cursor of `SCAN`, `HSCAN`, `SSCAN` or `ZSCAN` is valid on any node, and never expires. It is below 2^32, so a signed 64-bit integer or a double holds it.
 If its database is swapped or flushed meanwhile, `SCAN` may start again, with a page of up to about 250,000 keys, or 4,000 in a script, and so list keys twice. Its later pages may be large too.
-In a cluster of over 15 million keys, or 245,000 for a scan in a script, it needs time to end between two such moves.
+In a cluster of over 10 million keys, or 160,000 for a scan in a script, it needs time to end between two such moves.
 
 ## Costs
 

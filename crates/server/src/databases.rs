@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use abreast_cluster::Service;
 use abreast_commands::delete_stored;
 use abreast_store::{IoMode, Versioned};
-use abreast_view::{Database, Interrupted, Space, View};
+use abreast_view::{Catalog, Database, Interrupted, Space, View};
 
 use crate::Server;
 use crate::exec::expiry::{commit_deletions, wait_for_admission};
@@ -24,23 +24,40 @@ const KEYS_A_STEP: usize = 1024;
 const KEYS_A_RECORD: usize = 64;
 
 /// Each database's space, as it was a moment ago. A wrong guess costs a request only time.
-pub(crate) struct SpaceGuesses([AtomicU32; Database::COUNT]);
+pub(crate) struct SpaceGuesses {
+    spaces: [AtomicU32; Database::COUNT],
+    /// A bit for each database that has moved since the first catalog.
+    moved: AtomicU32,
+}
 
 impl SpaceGuesses {
     pub(crate) fn new() -> Self {
-        Self(std::array::from_fn(|number| AtomicU32::new(number as u32)))
+        Self {
+            spaces: std::array::from_fn(|number| AtomicU32::new(number as u32)),
+            moved: 0.into(),
+        }
     }
 
     #[inline]
     pub(crate) fn get(&self, database: Database) -> Space {
-        Space(self.0[usize::from(database.number())].load(Relaxed))
+        Space(self.spaces[usize::from(database.number())].load(Relaxed))
     }
 
-    fn refresh(&self, service: &Service) {
+    #[inline]
+    pub(crate) fn has_seen_move(&self, database: Database) -> bool {
+        self.moved.load(Relaxed) >> database.number() & 1 == 1
+    }
+
+    /// `first` keeps the first catalog that it has seen.
+    fn refresh(&self, service: &Service, first: &mut Option<Catalog>) {
         if let Ok(catalog) = service.store.snapshot(IoMode::Blocking).catalog() {
             for database in Database::all().filter(|it| self.get(*it) != catalog.space(*it)) {
-                self.0[usize::from(database.number())].store(catalog.space(database).0, Relaxed);
+                self.spaces[usize::from(database.number())]
+                    .store(catalog.space(database).0, Relaxed);
             }
+            let first = first.get_or_insert_with(|| catalog.clone());
+            let moved = Database::all().filter(|it| catalog.moves(*it) != first.moves(*it));
+            self.moved.store(moved.map(|database| 1 << database.number()).sum(), Relaxed);
         }
     }
 }
@@ -48,9 +65,11 @@ impl SpaceGuesses {
 /// Runs on every node, for as long as the process.
 pub(crate) fn run(server: &Arc<Server>) {
     let (mut next_count, mut flushed, mut cursor) = (Instant::now(), Vec::new(), 0);
+    let mut first_catalog = None;
     loop {
         if let Some(service) = server.node.service() {
-            server.spaces.refresh(&service);
+            first_catalog.take_if(|_| server.node.has_member_without_marks());
+            server.spaces.refresh(&service, &mut first_catalog);
             server.has_member_without_marks.store(server.node.has_member_without_marks(), Relaxed);
             if Instant::now() >= next_count {
                 flushed = flushed_spaces(&service).unwrap_or_default();

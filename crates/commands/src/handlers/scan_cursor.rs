@@ -5,13 +5,13 @@
 //! for its own space, however that has been refilled, and a database that is reloaded again and again
 //! goes round a few spaces. So a scan that has met a move keeps its place in two, more coarsely.
 //!
-//! | cursor | its bits, from the highest |
-//! | --- | --- |
-//! | plain | a place, whose last 8 bits are the mark, and whose 6 before those are not all set |
-//! | of a pair | the place less one (7), the other place (6), the other mark (5), all set (6), the mark (8) |
-//! | in a space that shares its mark | the place less one (12), the next 6 bits of the space's number, all set (6), the mark (8) |
+//! Every cursor is its own place, as version 0.3 reads it. A scan stops only where the low bits say the rest:
 //!
-//! Version 0.3 reads each as a place, which is no later than the true one.
+//! | cursor | its low bits, from the highest |
+//! | --- | --- |
+//! | plain | not all set (6), the mark (8) |
+//! | of a pair | the other place (6), the other mark (5), all set (6), the mark (8) |
+//! | in a space that shares its mark | more of the space's number (6), all set (6), the mark (8) |
 
 use abreast_view::Space;
 use rand::{Rng, rng};
@@ -21,10 +21,10 @@ const NOT_PLAIN: u32 = 0x3f << 8;
 const PAIRED_MARKS: u32 = Space::UNSHARED_MARKS;
 /// How many spaces the last form tells apart.
 const LONG_MARKS: u32 = Space::MARKS << 6;
-/// How many of the low bits of a pair's two places are dropped.
-const COARSENESS: [u32; 2] = [57, 58];
+/// How many of the low bits of a pair's other place are dropped.
+const COARSENESS: u32 = 58;
 /// How many places a pair can keep for the other space.
-pub(super) const KEPT_PLACES: usize = 1 << (u64::BITS - COARSENESS[1]);
+pub(super) const KEPT_PLACES: usize = 1 << (u64::BITS - COARSENESS);
 
 /// All names before `next`, in the order of the space with that `mark`, have been listed.
 #[derive(Clone, Copy, Debug)]
@@ -51,8 +51,8 @@ impl Cursor {
         if bits == 0 {
             return (start, false);
         }
-        if current.mark == long_mark(space) && (keeps_pairs || other.is_none()) {
-            return (Self { current, other }, false);
+        if current.mark == long_mark(space) {
+            return (Self { current, other: other.filter(|_| keeps_pairs) }, false);
         }
         let cursor = match other {
             _ if !keeps_pairs || current.mark.max(long_mark(space)) >= PAIRED_MARKS => start,
@@ -68,16 +68,15 @@ impl Cursor {
 
     fn decode(bits: u32) -> Self {
         let (mark, wide) = (bits % Space::MARKS, u64::from(bits));
-        if bits & NOT_PLAIN != NOT_PLAIN {
-            return Self { current: Place { mark, next: wide << u32::BITS }, other: None };
-        }
-        if mark >= PAIRED_MARKS {
-            let (mark, next) = (((bits >> 14 << 8) | mark) % LONG_MARKS, ((wide >> 20) + 1) << 52);
-            return Self { current: Place { mark, next }, other: None };
-        }
-        let other = Place { mark: (bits >> 14) % PAIRED_MARKS, next: wide >> 19 << COARSENESS[1] };
-        let next = ((wide >> 25) + 1) << COARSENESS[0];
-        Self { current: Place { mark, next }, other: Some(other) }
+        let (mark, other) = match mark {
+            _ if bits & NOT_PLAIN != NOT_PLAIN => (mark, None),
+            PAIRED_MARKS.. => (((bits >> 14 << 8) | mark) % LONG_MARKS, None),
+            _ => (
+                mark,
+                Some(Place { mark: (bits >> 14) % PAIRED_MARKS, next: wide >> 19 << COARSENESS }),
+            ),
+        };
+        Self { current: Place { mark, next: wide << u32::BITS }, other }
     }
 
     /// The view's cursor.
@@ -87,24 +86,23 @@ impl Cursor {
 
     /// The last place after this one, and up to `reached`, that a client's cursor can name, with that cursor.
     pub(super) fn last_stop(self, reached: u64) -> Option<(u64, u32)> {
-        let mark = self.current.mark;
+        let (mark, reached) = (self.current.mark, (reached >> u32::BITS) as u32);
+        let ending_in =
+            |low: u32, width: u32| Some(reached - reached.checked_sub(low)? % (1 << width));
         let bits = match self.other {
             Some(other) => {
-                let place = ((reached >> COARSENESS[0]) as u32).checked_sub(1)?;
-                let other_place = (other.next >> COARSENESS[1]) as u32;
-                place << 25 | other_place << 19 | other.mark << 14 | NOT_PLAIN | mark
+                let other_place = (other.next >> COARSENESS) as u32;
+                ending_in(other_place << 19 | other.mark << 14 | NOT_PLAIN | mark, 25)?
             }
             None if mark >= Space::MARKS => {
-                let place = ((reached >> 52) as u32).checked_sub(1)?;
-                place << 20 | mark >> 8 << 14 | NOT_PLAIN | (mark % Space::MARKS)
+                ending_in(mark >> 8 << 14 | NOT_PLAIN | (mark % Space::MARKS), 20)?
             }
-            None => {
-                let reached = (reached >> u32::BITS) as u32;
-                let bits = reached - reached.checked_sub(mark)? % Space::MARKS;
-                if bits & NOT_PLAIN == NOT_PLAIN { bits - Space::MARKS } else { bits }
-            }
+            None => match ending_in(mark, 8)? {
+                bits if bits & NOT_PLAIN == NOT_PLAIN => bits - Space::MARKS,
+                bits => bits,
+            },
         };
-        Some((Self::decode(bits).start(), bits)).filter(|(stop, _)| *stop > self.start())
+        Some((u64::from(bits) << u32::BITS, bits)).filter(|(stop, _)| *stop > self.start())
     }
 }
 
@@ -152,6 +150,17 @@ mod tests {
             let (stop, bits) = Cursor::at(0, from).last_stop(u64::MAX / 3).unwrap();
             assert!(u64::from(bits) << u32::BITS <= stop && stop <= u64::MAX / 3);
             assert_eq!(Cursor::resume(bits, to, true).0.start(), if from == to { stop } else { 0 });
+        }
+    }
+
+    #[test]
+    fn until_a_move_no_cursor_resumes_later_than_version_0_3_meant() {
+        for bits in (0..1 << 22).map(|it: u32| it.wrapping_mul(0x9e37_79b9)) {
+            for space in [0, 40, 296].map(Space) {
+                assert!(
+                    Cursor::resume(bits, space, false).0.start() <= u64::from(bits) << u32::BITS
+                );
+            }
         }
     }
 

@@ -141,10 +141,11 @@ pub(crate) fn scan(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outco
         ScanRestart::LargePage => RESTART_KEYS,
     };
     // Pairs are of use if one such page may not end the scan, but reaches a place that they can keep.
-    let paired = KEYS_STEP..restart_keys * (KEPT_PLACES - 4);
+    let paired = KEYS_STEP..restart_keys * KEPT_PLACES * 5 / 8;
+    let keeps_pairs = context.has_seen_move && paired.contains(&(view.totals().keys as usize));
     let (cursor, restarts) = match context.scan_restart {
         ScanRestart::Never => (Cursor::at(u64::from(bits) << u32::BITS, context.space), false),
-        _ => Cursor::resume(bits, context.space, paired.contains(&(view.totals().keys as usize))),
+        _ => Cursor::resume(bits, context.space, keeps_pairs),
     };
     // The page ends a little before the step does, which usually costs it one key.
     options.count = if restarts { KEYS_STEP } else { options.count + 1 };

@@ -162,6 +162,7 @@ impl Client {
                 true => ScanRestart::Never,
                 false => ScanRestart::LargePage,
             },
+            has_seen_move: self.server.spaces.has_seen_move(self.settings.database),
             audience: Some(self.server.audience),
         }
     }
