@@ -8,7 +8,7 @@ Nobody listed another import's keys, and the importer asked first and wrote late
 
 A key belongs to whoever wrote it last. The primary keeps that true in the record of every write, and decides in an import's own transaction whether a command may use a key.
 
-- Each import has a *claim* in the catalog, with a new serial. So it inherits nothing from a dead run, and no other import disturbs it.
+- Each run that starts a copy has a *claim* in the catalog, with a new serial. So it inherits nothing from a dead run but the right to delete its keys, and no other import disturbs it.
 - Each database has a *usual owner*: the first to write to it while it is empty. Only the other owners' keys are listed. An import into an empty database lists nothing, and neither does an application in a database of its own.
 - The lists have no limit, since they have about one entry for each key that was written. So they are never given up while an import runs.
 - A key that goes from an import to anybody else is listed as that import's *loss*.

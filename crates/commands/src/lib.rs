@@ -45,7 +45,7 @@ pub use glob::{Glob, KeptGlob};
 pub use handlers::import::guard::{is_blind, placed_keys};
 pub use handlers::import::holds::ImportHolds;
 pub use handlers::import::libraries::{
-    forget_imported_libraries, is_imported_library, note_imported_library,
+    SHARED_LIBRARY, forget_imported_libraries, is_imported_library, note_imported_library,
 };
 pub use handlers::import::{IMPORT_LANES, import_lane};
 pub use layout::{

@@ -6,13 +6,23 @@ use abreast_log::varint;
 
 use crate::Database;
 
-/// Who last wrote a key: an import, by the serial of one of its claims, or else the clients.
+/// Who last wrote a key: one claim of an import, or else the clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Owner(pub u32);
+pub struct Owner(pub u64);
 
 impl Owner {
     /// All writers that have no claim.
     pub const CLIENTS: Self = Self(0);
+
+    /// For the claim with this serial, which may take the place of an `earlier` one that was not finished.
+    pub fn new(serial: u32, earlier: Option<Self>) -> Self {
+        Self(earlier.map_or(serial.into(), Self::first_serial) << 32 | u64::from(serial))
+    }
+
+    /// What a claim has in common with those whose place it has taken.
+    pub fn first_serial(self) -> u64 {
+        self.0 >> 32
+    }
 }
 
 /// What is known of one import's copy.
@@ -20,9 +30,7 @@ impl Owner {
 pub struct Claim {
     /// The hash of the import's name.
     pub import: u64,
-    /// Tells it from all earlier claims.
-    pub serial: u32,
-    /// What its keys are listed under.
+    /// What its keys are listed under. No other claim has had it.
     pub owner: Owner,
     /// The [bit](Database::bit) of each database that it has written.
     pub databases: u16,
@@ -69,11 +77,11 @@ impl Claims {
     /// of that release, which does not keep the owners up to date, drops all of this at its first write.
     pub(crate) fn encode(&self, bytes: &mut Vec<u8>) {
         let head = [0, self.last_serial.into(), self.has_exceptions.into()];
-        let owners = self.usual_owners.map(|owner| owner.map_or(0, |it| u64::from(it.0) + 1));
+        let owners = self.usual_owners.map(|owner| owner.map_or(0, |it| it.0 + 1));
         let claims = self.all.iter().flat_map(|it| {
             let flags = u64::from(it.is_sole) | u64::from(it.has_losses) << 1;
             let (databases, flushed) = (it.databases.into(), it.flushed.into());
-            [it.import, it.serial.into(), it.owner.0.into(), databases, flushed, flags]
+            [it.import, it.owner.0, databases, flushed, flags]
         });
         head.into_iter().chain(owners).chain(claims).for_each(|number| varint::put(bytes, number));
     }
@@ -84,12 +92,12 @@ impl Claims {
         next()?;
         let Some(last_serial) = next() else { return Some(Self::default()) };
         let has_exceptions = next()? != 0;
-        let usual_owners = std::array::from_fn(|_| Some(Owner(next()?.checked_sub(1)? as u32)));
+        let usual_owners = std::array::from_fn(|_| Some(Owner(next()?.checked_sub(1)?)));
         let claims = std::iter::from_fn(|| {
-            let (import, serial, owner) = (next()?, next()? as u32, Owner(next()? as u32));
+            let (import, owner) = (next()?, Owner(next()?));
             let (databases, flushed, flags) = (next()? as u16, next()? as u16, next()?);
             let (is_sole, has_losses) = (flags & 1 != 0, flags & 2 != 0);
-            Some(Claim { import, serial, owner, databases, flushed, is_sole, has_losses })
+            Some(Claim { import, owner, databases, flushed, is_sole, has_losses })
         });
         let (all, last_serial) = (claims.collect(), last_serial as u32);
         Some(Self { all, last_serial, usual_owners, has_exceptions })
@@ -116,8 +124,7 @@ mod tests {
     fn claims_are_read_as_they_were_stored_and_one_of_release_0_3_proves_nothing() {
         let claim = |serial| Claim {
             import: u64::MAX - u64::from(serial),
-            serial,
-            owner: Owner(serial - 1),
+            owner: Owner::new(serial, None),
             databases: 0x8001,
             flushed: 1,
             is_sole: serial == 2,

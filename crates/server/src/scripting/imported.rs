@@ -1,7 +1,9 @@
 //! How an import's `FUNCTION` commands differ. A followed source's reach only the libraries that came from it.
 
 use abreast_budget::Charge;
-use abreast_commands::{forget_imported_libraries, is_imported_library, note_imported_library};
+use abreast_commands::{
+    SHARED_LIBRARY, forget_imported_libraries, is_imported_library, note_imported_library,
+};
 use abreast_store::Versioned;
 
 use super::Outcome;
@@ -31,10 +33,14 @@ pub(super) fn add<'s>(
     flushes: bool,
 ) -> Outcome {
     let (mut old, mut new, mut sources) = (Vec::new(), Vec::<Library>::new(), Vec::new());
+    let mut shared = Vec::new();
     for (library, source) in libraries {
         match libraries::named(view, &library.name)? {
             Some(found) if may_replace(view, &found)? => old.push(found),
-            Some(found) if found.sha == library.sha => continue,
+            Some(found) if found.sha == library.sha => {
+                shared.push(library);
+                continue;
+            }
             Some(_) => return Err(NOT_ITS_OWN.into()),
             None => {}
         }
@@ -51,6 +57,9 @@ pub(super) fn add<'s>(
     libraries::replace(view, &old, (&new, &sources), "")?;
     if flushes {
         forget_imported_libraries(view)?;
+    }
+    for Library { name, sha, .. } in shared {
+        note_imported_library(view, &name, Some(&[&sha.0, SHARED_LIBRARY].concat()))?;
     }
     note_loaded(view, &new)
 }

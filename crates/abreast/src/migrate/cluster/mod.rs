@@ -220,21 +220,24 @@ impl Primary<'_> {
     }
 
     /// Loads libraries as those of the `import` whose lane 0 has this `mark`. With `replaces`, they replace
-    /// others of their names.
+    /// others of their names. Unless the import `has_claim`, those that are there already are not noted.
     pub(super) fn add_libraries(
         &mut self,
         (import, mark): (&str, &str),
         sources: &[Vec<u8>],
-        replaces: bool,
+        (replaces, has_claim): (bool, bool),
         omissions: &Omissions,
     ) -> anyhow::Result<()> {
         let mut missing = Vec::from_iter(sources);
         self.retry(|node| {
             ensure!(lane::read_lanes(node, import)?[0].mark == mark, lane::SHUT_OUT);
             let loaded = libraries(node)?;
-            missing.retain(|source| replaces || !loaded.contains(source));
+            missing.retain(|source| has_claim || !loaded.contains(source));
             while let Some(source) = missing.last() {
                 let mut load = lane::open_block(node, import, mark)?;
+                if has_claim && !replaces {
+                    load.cmd("IMPORT").arg("FOLLOW");
+                }
                 load.cmd("FUNCTION").arg(("LOAD", replaces.then_some("REPLACE"), source));
                 match load.exec(node).map_err(anyhow::Error::from) {
                     Ok(()) => {}

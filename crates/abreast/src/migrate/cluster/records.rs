@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
-use abreast_commands::Database;
+use abreast_commands::{Database, SHARED_LIBRARY};
 use abreast_script::Sha;
 use anyhow::bail;
 use redis::{Cmd, FromRedisValue, ToRedisArgs};
@@ -136,8 +136,11 @@ impl Records<'_> {
         let (loaded, claim) = reply.unwrap_or_default();
         let sources = if loaded.is_empty() { Vec::new() } else { self.primary.libraries()? };
         let present = HashSet::<_>::from_iter(sources.iter().map(|it| Sha::of(it).0.to_vec()));
-        let (same, gone): (BTreeMap<_, _>, BTreeMap<_, _>) =
-            loaded.into_iter().partition(|(_, digest)| present.contains(digest));
+        let (mut same, gone): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            loaded.into_iter().partition(|(_, digest)| {
+                present.contains(digest.strip_suffix(SHARED_LIBRARY).unwrap_or(digest))
+            });
+        same.retain(|_, digest| !digest.ends_with(SHARED_LIBRARY));
         let claim = claim.map(|(is_sole, databases, flushed, keys)| {
             let flushed = Database::all().filter(|database| flushed & database.bit() != 0);
             let keys = keys.iter().map(|(database, name)| key_in(*database, name));

@@ -175,7 +175,7 @@ impl<'a> Import<'a> {
             if let Some(claim) = self.to.records().standing()?.claim {
                 self.name_flushed(&claim);
                 for thing in claim.changed {
-                    report::note(format!("A client has written {thing} since it was copied."));
+                    report::note(format!("Somebody else has written {thing} since it was copied."));
                 }
             }
             let keys_at_stop = Some(self.to.cluster.primary().count_keys()?);
@@ -257,7 +257,7 @@ impl<'a> Import<'a> {
         self.to.cluster.primary().add_libraries(
             lane,
             &survey.libraries,
-            replaces,
+            (replaces, before.claim.is_some()),
             self.to.omissions,
         )?;
         load::load(file, wanted, self.to, lanes, !replaces && before.is_recorded)?;

@@ -28,8 +28,8 @@ fn named_claim(view: &mut dyn View, args: &Args) -> Outcome<Option<Claim>> {
     Ok(owners::claims(view)?.and_then(|claims| claims.of(import)))
 }
 
-/// `IMPORT CLAIM name [AGAIN]` answers whether there are no keys. With `AGAIN`, what was the import's under
-/// its last claim is still its own.
+/// `IMPORT CLAIM name [AGAIN]` answers whether there are no keys. With `AGAIN`, the import may still
+/// delete what it wrote under its last claim.
 pub(crate) fn claim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let earlier = match &args[3..] {
         [] => None,
@@ -58,8 +58,7 @@ pub(crate) fn claim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
     claims.last_serial += 1;
     claims.all.push(Claim {
         import,
-        serial: claims.last_serial,
-        owner: earlier.map_or(Owner(claims.last_serial), |it| it.owner),
+        owner: Owner::new(claims.last_serial, earlier.map(|it| it.owner)),
         databases: earlier.map_or(0, |it| it.databases),
         flushed: 0,
         is_sole: is_empty,
@@ -87,7 +86,7 @@ pub(crate) fn guard(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
     Ok(())
 }
 
-/// `IMPORT STATUS name` answers with the name and digest of each library that the import has loaded, and with
+/// `IMPORT STATUS name` answers with the name and the [entry](libraries) of each library of the copy, and with
 /// its claim or else a null. That has whether it is the sole writer, the bits of its databases, those of the
 /// flushed ones, and the database and name of the first keys that others have changed.
 pub(crate) fn status(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
@@ -118,7 +117,7 @@ pub(crate) fn status(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Out
 
 fn changed_keys(view: &mut dyn View, claim: Claim) -> Outcome<Vec<(Database, Vec<u8>)>> {
     let (catalog, secret, mut changed) = (view.catalog()?.clone(), *view.hash_secret(), Vec::new());
-    let [first, end] = [claim.serial, claim.serial + 1].map(u32::to_be_bytes);
+    let [first, end] = [claim.owner.0, claim.owner.0 + 1].map(u64::to_be_bytes);
     view.declare_name(&LOSSES)?;
     let range = (Included(&first[..]), Excluded(&end[..]));
     view.scan(&LOSSES, range, Direction::Forward, &mut |field, value| {
@@ -141,10 +140,11 @@ pub(crate) fn owner(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
     view.hold_deadlines();
     let (claim, key) = (named_claim(view, args)?, args.key(3));
     let head = Head::load(view, key.clone())?;
+    let owner = owners::owner_of(view, key.hashed())?;
     reply.bulk(match claim {
         _ if !super::guard::is_live(view, &head) => "none",
         None => "unknown",
-        Some(claim) if owners::owns(view, claim, key.hashed())? => "import",
+        Some(claim) if owner.first_serial() == claim.owner.first_serial() => "import",
         Some(claim) if owners::loss(view, claim, key.hashed())? == Some(Loss::Changed) => "taken",
         Some(_) => "others",
     });

@@ -79,8 +79,10 @@ fn make_way(
     is_blind: bool,
 ) -> Outcome<bool> {
     let (head, loss) = (Head::load(view, key.clone())?, owners::loss(view, claim, key.hashed())?);
-    let is_others = head.exists() && !owners::owns(view, claim, key.hashed())?;
-    let is_in_use = is_others && is_live(view, &head);
+    let owner = if head.exists() { owners::owner_of(view, key.hashed())? } else { claim.owner };
+    // What an unfinished run has left is no part of this copy, but nobody needs it.
+    let is_others = owner != claim.owner;
+    let is_in_use = owner.first_serial() != claim.owner.first_serial() && is_live(view, &head);
     let is_of_copy = block.follows && loss == Some(Loss::Changed);
     if is_in_use && !block.replaces && !is_of_copy {
         return Err(Interrupted::Aborted(Abort::KeyExists).into());
@@ -109,7 +111,7 @@ pub(super) fn is_live(view: &dyn View, head: &Head<'_>) -> bool {
 pub(crate) fn is_as_at_source(view: &mut dyn View, key: &Key<'_>) -> Outcome<bool> {
     let Some((block, claim)) = guarded_block(view)? else { return Ok(true) };
     let head = Head::load(view, key.clone())?;
-    let is_in_use = is_live(view, &head) && !owners::owns(view, claim, key.hashed())?;
+    let is_in_use = is_live(view, &head) && owners::owner_of(view, key.hashed())? != claim.owner;
     let is_lost = owners::loss(view, claim, key.hashed())?.is_some();
     Ok(!is_in_use && !is_lost && make_way(view, (block, claim), key, false)?)
 }

@@ -1,6 +1,7 @@
 //! Which libraries are an import's: those that it has loaded, for as long as they have the same source.
 //!
-//! A field of the table is the hash of an import's name, and a library's name. Its value is the source's digest.
+//! A field of the table is the hash of an import's name, and a library's name. Its value is the source's digest,
+//! and then [`SHARED_LIBRARY`] if the cluster had that very library already.
 
 use std::ops::Bound::{Included, Unbounded};
 use std::ops::ControlFlow;
@@ -8,6 +9,9 @@ use std::ops::ControlFlow;
 use abreast_view::{ByName, Direction, IMPORT_LIBRARIES, Interrupted, View};
 
 use super::owners::own_claim;
+
+/// Marks a library that is a part of a copy, but that the import may not change.
+pub const SHARED_LIBRARY: &[u8] = b"shared";
 
 fn field(import: u64, name: &[u8]) -> Vec<u8> {
     [&import.to_be_bytes(), name].concat()

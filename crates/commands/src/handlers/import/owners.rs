@@ -17,11 +17,11 @@ use crate::command::{Command, clipped};
 use crate::layout::Key;
 use crate::request::Args;
 
-/// A field is a claim's serial and a stored key. Its value is a [`Loss`], and the start of the key's name.
+/// A field is a claim's owner and a stored key. Its value is a [`Loss`], and the start of the key's name.
 pub(super) const LOSSES: [u8; 3] = table_of(IMPORT_LANES + 1);
 const KEPT_NAME_BYTES: usize = 512;
 
-/// The keys that are not their database's usual owner's. A field is a stored key, and its value the owner.
+/// The keys that are not their database's usual owner's. A [field](exception_field)'s value is the owner.
 /// That of an absent key means nothing. Each lane's keys have a table, so that lanes share no lock.
 const fn exceptions(lane: u8) -> [u8; 3] {
     table_of(IMPORT_LANES + 1 + lane)
@@ -29,6 +29,11 @@ const fn exceptions(lane: u8) -> [u8; 3] {
 
 fn exceptions_for(view: &dyn View, key: HashedKey<'_>) -> [u8; 3] {
     exceptions(import_lane(Space::of(view.hash_secret(), key.bytes()).1))
+}
+
+/// The key alone would not do, since it may be empty, and that field is a header.
+fn exception_field(key: HashedKey<'_>) -> Vec<u8> {
+    [b"k", key.bytes()].concat()
 }
 
 /// How an import has lost a key.
@@ -104,8 +109,8 @@ fn listed_owner(view: &mut dyn View, key: HashedKey<'_>) -> Result<Option<Owner>
     }
     let (table, mut stored) = (exceptions_for(view, key), Vec::new());
     view.declare_name(&table)?;
-    view.get(&table, key.bytes(), &mut stored)?;
-    Ok(stored.try_into().ok().map(|bytes| Owner(u32::from_le_bytes(bytes))))
+    view.get(&table, &exception_field(key), &mut stored)?;
+    Ok(stored.try_into().ok().map(|bytes| Owner(u64::from_le_bytes(bytes))))
 }
 
 pub(super) fn database_of(
@@ -116,19 +121,15 @@ pub(super) fn database_of(
     Ok(view.catalog()?.database_of(space))
 }
 
-/// Whether a key that exists is the claim's.
-pub(super) fn owns(
-    view: &mut dyn View,
-    claim: Claim,
-    key: HashedKey<'_>,
-) -> Result<bool, Interrupted> {
+/// The owner of a key that exists.
+pub(super) fn owner_of(view: &mut dyn View, key: HashedKey<'_>) -> Result<Owner, Interrupted> {
     let usual = claims(view)?.zip(database_of(view, key.bytes())?);
     let usual = usual.and_then(|(claims, database)| claims.usual_owner(database));
-    Ok(listed_owner(view, key)?.or(usual) == Some(claim.owner))
+    Ok(listed_owner(view, key)?.or(usual).unwrap_or(Owner::CLIENTS))
 }
 
 pub(super) fn loss_field(claim: Claim, key: &[u8]) -> Vec<u8> {
-    [&claim.serial.to_be_bytes(), key].concat()
+    [&claim.owner.0.to_be_bytes(), key].concat()
 }
 
 /// How the claim has lost this key, if it has.
@@ -209,8 +210,8 @@ fn note_change(
         let table = exceptions_for(view, key);
         view.declare_name(&table)?;
         match wanted {
-            Some(owner) => view.put(&table, key.bytes(), &owner.0.to_le_bytes()),
-            None => view.delete(&table, key.bytes()),
+            Some(owner) => view.put(&table, &exception_field(key), &owner.0.to_le_bytes()),
+            None => view.delete(&table, &exception_field(key)),
         }
         claims.has_exceptions = true;
     }
@@ -238,12 +239,11 @@ pub(crate) fn note_flush(view: &mut dyn View, flushed: u16) -> Result<(), Interr
             claims.usual_owners[usize::from(database.number())] = None;
         }
         for claim in &mut claims.all {
-            match claim.owner == writer {
-                true => {
-                    (claim.databases, claim.flushed) =
-                        (claim.databases & !flushed, claim.flushed & !flushed)
-                }
-                false => claim.flushed |= claim.databases & flushed,
+            if claim.owner == writer {
+                claim.databases &= !flushed;
+            } else if claim.databases & flushed != 0 {
+                claim.flushed |= claim.databases & flushed;
+                claim.is_sole = false;
             }
         }
         Ok(())
