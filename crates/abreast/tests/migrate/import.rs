@@ -203,6 +203,32 @@ fn a_block_runs_only_in_its_turn_and_in_its_database() {
     }
 }
 
+/// Release 0.3's importer sends a source's commands so.
+#[test]
+fn a_block_that_does_not_say_that_it_follows_deletes_nothing_by_itself() {
+    let cluster = Cluster::start(2);
+    let mut primary = cluster.connect_primary();
+    write(
+        &mut primary,
+        ["IMPORT CLAIM name", "IMPORT HOLD name 600000", "HSET h ours 1", "SET t ours"],
+    );
+    write(
+        &mut primary,
+        ["MULTI", "IMPORT BEGIN name 0  0", "HSET h theirs 1", "SETNX t theirs", "EXEC"],
+    );
+    assert_eq!(primary.pipeline(&["HLEN h", "GET t"]), "[2 ours]");
+}
+
+#[test]
+fn a_library_whose_name_the_cluster_has_is_named_and_left_out() {
+    let cluster = Cluster::start(2);
+    let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());
+    crate::resume::load_library(&mut primary, "price", 1);
+    crate::resume::load_library(&mut redis.connect(), "price", 2);
+    assert_has(&import(redis.url(), &cluster, &[]).failure(), &["name=price", "own libraries"]);
+    assert_eq!(primary.ask("FCALL price 0"), "1");
+}
+
 #[test]
 fn an_unfinished_copy_of_a_server_is_replaced_only_if_nobody_else_has_written() {
     let cluster = Cluster::start(2);

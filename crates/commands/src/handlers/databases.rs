@@ -1,7 +1,7 @@
 //! Commands on whole databases. The [catalog](abreast_view::Catalog) says where their keys are.
 
 use abreast_resp::{Reply, parse_integer};
-use abreast_view::{Annotation, Database, Space, View};
+use abreast_view::{Annotation, Claim, Database, Space, View};
 
 use super::import::owners;
 use super::wipe::delete_all_keys;
@@ -60,13 +60,17 @@ fn empty_database(view: &mut dyn View, args: &Args) -> Outcome {
         catalog.assign(database, spare);
         return Ok(view.set_catalog(catalog)?);
     }
-    if space == Space::ZERO && !catalog.has_prefixed_keys {
+    // Deleting everything takes the imports' marks too, which ends them.
+    let is_of_copy = |it: &Claim| it.databases & database.bit() != 0;
+    let may_wipe = args.context().full_disk.is_some()
+        || catalog.claims.as_ref().is_none_or(|claims| claims.all.iter().all(is_of_copy));
+    if may_wipe && space == Space::ZERO && !catalog.has_prefixed_keys {
         return delete_all_keys(view, args.context());
     }
     let totals = view.space_totals()?;
     let mut owners = totals.keys().filter_map(|space| catalog.database_of(*space));
     // Deleting everything would drop from the record what has emptied another database.
-    if owners.all(|owner| owner == database) && !view.has_written_outside(space) {
+    if may_wipe && owners.all(|owner| owner == database) && !view.has_written_outside(space) {
         return delete_all_keys(view, args.context());
     }
     if totals.contains_key(&space) {

@@ -41,15 +41,27 @@ pub(super) fn open_block(
 ) -> anyhow::Result<redis::Pipeline> {
     redis::cmd("SELECT").arg(0).exec(node)?;
     let mut block = redis::pipe();
-    block.atomic().cmd("IMPORT").arg(("BEGIN", import, 0, mark, 0)).ignore();
+    block.cmd("MULTI").cmd("IMPORT").arg(("BEGIN", import, 0, mark, 0));
     Ok(block)
+}
+
+/// Runs an [open](open_block) block, and returns its commands' replies. The client library's own
+/// transactions would hide why `EXEC` was refused.
+pub(super) fn run_block(
+    node: &mut Connection,
+    mut block: redis::Pipeline,
+) -> anyhow::Result<Vec<Value>> {
+    match block.cmd("EXEC").query::<Vec<Value>>(node)?.pop() {
+        Some(Value::Array(replies)) => Ok(replies.into_iter().skip(1).collect()),
+        reply => bail!("EXEC was answered with {reply:?}"),
+    }
 }
 
 /// Reads all the lanes of an import, in a block that only the primary takes, since it might write.
 pub(super) fn read_lanes(node: &mut Connection, import: &str) -> anyhow::Result<Vec<Stored>> {
     let mut block = open_block(node, "no import has this name", "")?;
     (0..IMPORT_LANES).for_each(|lane| _ = block.cmd("IMPORT").arg(("MARK", import, lane)));
-    let lanes: Vec<Value> = block.query(node)?;
+    let lanes = run_block(node, block)?;
     let stored = |lane| {
         redis::from_owned_redis_value(lane)
             .map(|(mark, faulty_blocks)| Stored { mark, faulty_blocks })

@@ -239,8 +239,8 @@ impl Primary<'_> {
                     load.cmd("IMPORT").arg("FOLLOW");
                 }
                 load.cmd("FUNCTION").arg(("LOAD", replaces.then_some("REPLACE"), source));
-                match load.exec(node).map_err(anyhow::Error::from) {
-                    Ok(()) => {}
+                match lane::run_block(node, load) {
+                    Ok(_) => {}
                     Err(error) if is_transient(&error) => return Err(error),
                     Err(error) => {
                         let first_line =

@@ -87,7 +87,8 @@ fn make_way(
     if is_in_use && !block.replaces && !is_of_copy {
         return Err(Interrupted::Aborted(Abort::KeyExists).into());
     }
-    if is_others && (is_blind || !is_of_copy) {
+    // A load's own commands replace a key.
+    if block.follows && is_others && (is_blind || !is_of_copy) {
         head.delete(view);
         let change = (key.hashed(), Change { keys: -1, has_expired: !is_in_use });
         let mut names = owners::LongNames::default();

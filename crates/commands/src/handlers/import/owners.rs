@@ -19,6 +19,7 @@ use crate::request::Args;
 
 /// A field is a claim's owner and a stored key. Its value is a [`Loss`], and the start of the key's name.
 pub(super) const LOSSES: [u8; 3] = table_of(IMPORT_LANES + 1);
+const DIGEST_BYTES: usize = 16;
 const KEPT_NAME_BYTES: usize = 512;
 
 /// The keys that are not their database's usual owner's. A [field](exception_field)'s value is the owner.
@@ -31,9 +32,12 @@ fn exceptions_for(view: &dyn View, key: HashedKey<'_>) -> [u8; 3] {
     exceptions(import_lane(Space::of(view.hash_secret(), key.bytes()).1))
 }
 
-/// The key alone would not do, since it may be empty, and that field is a header.
+/// It is short, since it counts towards the size of its write. It is not empty, since that field is a header.
 fn exception_field(key: HashedKey<'_>) -> Vec<u8> {
-    [b"k", key.bytes()].concat()
+    match key.bytes() {
+        short if short.len() <= DIGEST_BYTES => [b"k", short].concat(),
+        long => [b"d", &blake3::hash(long).as_bytes()[..DIGEST_BYTES]].concat(),
+    }
 }
 
 /// How an import has lost a key.
