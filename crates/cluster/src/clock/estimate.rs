@@ -143,7 +143,9 @@ impl Estimate {
         let leaps = self.leaps.until(now, self.check);
         let shortest_sure_ttl_ms = shortest_ttl_ms(leaps.denied.max(self.logged - steady));
         // Rule 3 takes any reading since the request came, so what may be an error can be left out.
-        let without = |error: Micros| steady - error.min(at_least(now - arrival).max(0));
+        let waited = (now - arrival).max(0);
+        let waited = waited.min(leaps.length) + at_least((waited - leaps.length).max(0));
+        let without = |error: Micros| steady - error.min(waited);
         let hidden = (self.hidden_lead - gap.max(TOLERANCE)).max(0);
         let own = without(leaps.length.max(hidden));
         // Times to live count from the later clock and end by the earlier, so they last longer by the gap.
@@ -226,6 +228,11 @@ impl ClockTrust {
     #[inline]
     pub fn count_from_ms(self) -> u64 {
         self.count_from_ms
+    }
+
+    /// Whether the [delay](Self::delay_ms) is over 2 s because a script has stopped the log.
+    pub fn is_long_stopped(self) -> bool {
+        self.is_long_stopped
     }
 
     /// How much later the true time can be than the time that requests run at.

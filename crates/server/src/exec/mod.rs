@@ -281,7 +281,8 @@ fn read_from<J: Job>(
     // The log's time stands still while nothing commits, and a backup may be fresh all the same.
     let mut overdue_ms = |deadline| (time_ms() + clock.delay_ms()).saturating_sub(deadline);
     if snapshot.valid_before_ms().is_some_and(|deadline| overdue_ms(deadline) > MAX_OVERDUE_MS) {
-        return Ok(Outcome::Refused(errors::unavailable(Unavailable::Stale, false)));
+        let stale = Outcome::Refused(errors::unavailable(Unavailable::Stale, false));
+        return Ok(if clock.is_long_stopped() { Outcome::ClockHeld } else { stale });
     }
     Ok(Outcome::Read(snapshot.end().position, effect))
 }

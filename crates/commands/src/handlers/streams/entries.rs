@@ -3,14 +3,14 @@
 use abreast_budget::Charge;
 use abreast_resp::Reply;
 use abreast_view::Direction::{self, Backward, Forward};
-use abreast_view::{ClockUse, View};
+use abreast_view::View;
 
 use super::ids::{self, reply_id};
 use super::{ALL_IDS, first_entry, or_unlimited, reply_range};
 use crate::args::{Rest, integer, keyword, value};
 use crate::failure::{NO_SUCH_KEY, Outcome, SYNTAX, arity, error};
 use crate::handlers::answer;
-use crate::layout::stream::{Id, Stream, Threshold, Trim};
+use crate::layout::stream::{Id, Lead, Now, Stream, Threshold, Trim};
 use crate::layout::{Head, Kind};
 use crate::limits::sizes;
 use crate::notifications::{Classes, notify};
@@ -109,8 +109,8 @@ impl NewId {
         ))?;
         let id = match self {
             Self::Automatic => {
-                view.require_clock(ClockUse::READS_TIME);
-                least.max(Id { ms: view.now_ms().saturating_sub(view.clock_offset_ms()), seq: 0 })
+                let ms = Lead::read(view).time_of_day_ms(Now::read(view).id_ms());
+                least.max(Id { ms, seq: 0 })
             }
             Self::AtTime(ms) if ms == least.ms => least,
             Self::AtTime(ms) => Id { ms, seq: 0 },

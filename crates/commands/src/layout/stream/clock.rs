@@ -25,6 +25,11 @@ impl Now {
         Self { earliest_ms: view.now_ms(), stamp_ms: view.count_from_ms() }
     }
 
+    /// What to make an entry's ID of. IDs never come back, so no jump of a clock may take them far.
+    pub(crate) fn id_ms(self) -> u64 {
+        self.stamp_ms.min(self.earliest_ms + MOST_AHEAD_MS)
+    }
+
     /// How long ago a time was.
     pub(crate) fn idle_ms(self, time_ms: u64) -> u64 {
         self.earliest_ms.saturating_sub(time_ms)
