@@ -146,7 +146,7 @@ impl Estimate {
         let waited = (now - arrival).max(0);
         let waited = waited.min(leaps.length) + at_least((waited - leaps.length).max(0));
         let without = |error: Micros| steady - error.min(waited);
-        let hidden = (self.hidden_lead - gap.max(TOLERANCE)).max(0);
+        let hidden = (self.hidden_lead - (gap + JITTER).max(TOLERANCE)).max(0);
         let own = without(leaps.length.max(hidden));
         // Times to live count from the later clock and end by the earlier, so they last longer by the gap.
         let gain = if knows_time { gap } else { self.doubt };
