@@ -90,6 +90,9 @@ def _greet(
     identity: Identity | None,
     connection: redis.Connection,
 ) -> None:
+    # The parser outlives a socket, and logging in needs its own classes of errors.
+    if vars(connection._parser).pop("parse_error", None):
+        connection._parser.on_connect(connection)
     (log_in or type(connection).on_connect)(connection)
     if identity:
         identity.check(connection)

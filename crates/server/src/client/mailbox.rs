@@ -167,7 +167,7 @@ pub(crate) struct Mailbox {
     has_mail: AtomicBool,
     /// Changed only under the lock.
     is_closed: AtomicBool,
-    /// The client has closed its side during the session's present errand.
+    /// The session's errand has lasted long, and the client has closed its side.
     pub(crate) has_hung_up: AtomicBool,
     /// Gets the connection a visit from its worker. A new worker visits it in any case.
     waker: Mutex<Option<Waker>>,

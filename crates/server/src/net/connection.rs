@@ -42,6 +42,8 @@ use crate::stats::counters::Event;
 
 /// How long an `AT` goes on waiting for a client that has stopped sending, and has probably gone.
 const ABANDONED_WAIT: Duration = Duration::from_secs(5);
+/// A pop that takes longer than this on an errand has been waiting, and is not for such a client.
+const ABANDONED_POP_WAIT: Duration = Duration::from_millis(500);
 /// How long a reply is held while nothing commits, if the primary has lost its lease, and at most.
 const CUT_OFF_WAIT: Duration = Duration::from_secs(5);
 const COMMIT_WAIT: Duration = Duration::from_secs(30);
@@ -84,8 +86,6 @@ pub(super) struct Connection {
     errand: Option<BoxFuture<Box<State>>>,
     /// That of the errand.
     alarm: Option<Box<Alarm>>,
-    /// The client had not closed its side when the errand began.
-    was_open: bool,
     link: Link,
 }
 
@@ -122,6 +122,8 @@ struct Link {
     unread_since: Option<Instant>,
     /// Since then, if its primary has stepped down or it has logged out.
     patience: Option<Box<Patience>>,
+    /// When the client was first found to have closed its side, during the last errand.
+    hung_up_at: Option<Instant>,
     /// How many bytes of input will never be answered.
     dropped: usize,
     /// The readable position, and since when a reply has been held with it there.
@@ -146,13 +148,14 @@ impl Connection {
             failure: None,
             unread_since: None,
             patience: None,
+            hung_up_at: None,
             dropped: 0,
             held_since: None,
             tenure: EvictionTimer::new(client.server.budget),
         };
         let session = Session::new(client);
         let state = Box::new(State { input, session, pause: Pause::Turn });
-        Self { state: Some(state), errand: None, alarm: None, was_open: true, link }
+        Self { state: Some(state), errand: None, alarm: None, link }
     }
 
     pub(super) fn stream(&mut self) -> &mut Stream {
@@ -181,8 +184,6 @@ impl Connection {
             link.has_run = !matches!(state.pause, Pause::Turn);
             (self.state, self.errand) = (Some(state), None);
             link.entry.mailbox.has_hung_up.store(false, Relaxed);
-        } else if self.errand.is_some() && self.was_open && link.stream.has_seen_end() {
-            link.entry.mailbox.has_hung_up.store(true, Relaxed);
         }
         let Some(state) = self.state.as_deref_mut().filter(|_| !link.has_run) else {
             return Ok(false);
@@ -233,9 +234,11 @@ impl Connection {
     pub(super) fn finish(&mut self, visit: &Visit<'_>) -> io::Result<Next> {
         let link = &mut self.link;
         let Some(state) = self.state.as_deref_mut() else {
-            let Some(alarm) = &mut self.alarm else { return Ok(Next::Wait(None, None)) };
-            let next = alarm.ring(&mut link.stream, &link.entry.mailbox, visit.now)?;
-            return Ok(Next::Wait(None, next));
+            let ring = |alarm: &mut Box<Alarm>| {
+                alarm.ring(&mut link.stream, &link.entry.mailbox, visit.now)
+            };
+            let next = self.alarm.as_mut().map_or(Ok(None), ring)?;
+            return Ok(Next::Wait(None, earlier(next, link.note_hang_up(visit.now))));
         };
         // Whoever has seen a reply must find its command in `CLIENT LIST`.
         let blocked =
@@ -274,7 +277,7 @@ impl Connection {
     {
         let mut state = self.state.take().expect("it is on no other errand");
         self.alarm = Alarm::of(&mut state.session);
-        self.was_open = !self.link.stream.has_seen_end();
+        self.link.hung_up_at = None;
         let errand = self.errand.insert(Box::pin(errand(state)));
         let Poll::Ready(state) = self.link.poll(errand) else {
             return Next::Wait(None, self.alarm.as_ref().map(|alarm| alarm.due));
@@ -311,6 +314,14 @@ impl Link {
     /// Whether no more requests will be read.
     fn takes_no_input(&self) -> bool {
         self.input_ended || self.is_deposed || self.closing
+    }
+
+    /// Tells the session on its errand once the client has long closed its side. Says when that will be.
+    fn note_hang_up(&mut self, now: Instant) -> Option<Instant> {
+        let since = self.stream.has_seen_end().then(|| *self.hung_up_at.get_or_insert(now))?;
+        let due = since + ABANDONED_POP_WAIT;
+        self.entry.mailbox.has_hung_up.store(now >= due, Relaxed);
+        (now < due).then_some(due)
     }
 
     /// Says whether there was any input.

@@ -8,6 +8,7 @@ use abreast_cluster::{Service, Unavailable};
 use abreast_commands::{Access, Attempt, Command, Context, Wait};
 use abreast_log::Position;
 use abreast_store::{KeyId, Written};
+use abreast_view::Abort;
 
 use super::dispatch::load_of;
 use super::{Handled, MAX_WAIT, Session};
@@ -168,6 +169,10 @@ impl Session {
     /// Ends the command with the reply at `offset`. But one that has waited is not refused for want of a lease:
     /// it goes on waiting through a lapse, and is then sent elsewhere.
     fn end_attempt(&mut self, offset: usize, done: Option<Done>) -> Handled {
+        if self.output.take_back_refusal(offset, &[errors::aborted(Abort::ClientGone)]) {
+            self.parked = None;
+            return Err(Pause::Close);
+        }
         if let Some(service) = self.parked.as_ref().map(|parked| &parked.request.service)
             && service.sequencer.is_some()
             && self
