@@ -2,7 +2,7 @@
 
 Found by a review of what B37 and B38 had left.
 
-Mended for a node that has kept its log. Open for one that the primary's log no longer reaches.
+Mended first for a node that has kept its log, and [later](#a-second-fix-a-log-begun-anew) for one that the primary's log no longer reaches.
 
 ## How it showed
 
@@ -33,7 +33,7 @@ No format or protocol has changed.
 
 ## What remains
 
-A node with an empty disk, or that was away until the primary's log was trimmed past its own, saves no writes until its copy has arrived. That is the script with `emptied`, which is expected to fail: none of 147 deletions was taken.
+A node with an empty disk, or that was away until the primary's log was trimmed past its own, saves no writes until its copy has arrived. That is the script with `emptied`, which failed until the second fix: none of 147 deletions was taken.
 It takes two failures among three nodes, or one among two, and loses no write.
 
 At first no code was written for it. The node would have to begin a log after a gap. One that has a log would give up committed records for that before it has a replacement, which no node may do.
@@ -57,3 +57,24 @@ coordinator's value was made anew, or that node was restarted. Six of the faults
 A node that left the log to others for 50 s piled up neither memory nor connections, and confirmed a deletion 0.1 s after the other backup was killed.
 
 One bug was found: a copy that is interrupted on a tight disk may not fit again ([B148](148-log-crowds-out-copy.md)).
+
+## A second fix: a log begun anew
+
+A node that waits for a checkpoint, and whose leader has had no lease for 2 s, begins an empty log at a committed record of the leader's (`replication/src/node/anew.rs`, `cluster/src/backup/anew.rs`). The earlier objections, in turn:
+
+- **It gives up no record.** An old log is set aside, with the way back of [B196](196-search-strands-sound-store.md), and an old store is kept.
+- **It keeps its half of a copy,** and does not restart. The leader takes the same stream as a copy beside the log.
+- **Its log is trusted only once it has caught up,** and counts in an election only beside a whole log that reaches its start. So what it confirmed before its disk was emptied is in one of the two.
+- **It begins where the leader's log starts,** if that leaves the copy its room. The leader keeps its log for members that are away, so they can go on with the new one if the leader's disk is lost. Otherwise it begins at the checkpoint.
+
+Doing this for every copy was weighed and rejected. A new member would count before it had a store, so `member remove` or a new zone could leave one store where the operator expects two. For the same reason a restored cluster still waits for its second store.
+
+Tests: the script with `emptied`, which fails on the build before. In the simulator, `so_does_one_that_the_log_no_longer_reaches` catches `LeaveLogForCopy`, and `a_log_that_is_begun_anew_stands_for_nothing_until_it_has_caught_up` catches `TrustLogBegunAnew` losing a write.
+
+The random runs seldom wait 2 s for a copy. With that wait set to nothing, 9,000 seeds began 6,089 logs anew, and every promise held.
+The first rule counted the 2 s from the request. An older story caught it: behind a slow link the first answer alone takes that long. It now goes by answers that show no lease.
+
+On real nodes, one with an old store took deletions 2.5 s after the other backup was killed. In one run each, none was lost when the primary's disk was then emptied: with the third node 9 s late, and with that node and this one on 0.3.0.
+
+Cost: among two nodes, the writes that are taken meanwhile share the fate of all older data. If the second disk is lost too before the copy has come, they are gone with it, where before they were refused.
+Gossip has one more field. A leader of 0.3 does not give it, and then the node waits as before. No format has changed. A node whose data is too old to be checked also still waits, and so does one under recovered metadata.

@@ -1,4 +1,4 @@
-# B222: after a node has gone back to its store, there is no primary until it has a copy (open)
+# B222: after a node has gone back to its store, there is no primary until it has a copy
 
 Found by a tester of the fix for [B196](196-search-strands-sound-store.md), which caused it.
 
@@ -27,4 +27,8 @@ The fix of B196 stays, since an outage does less harm than an emptied database.
 
 ## Test
 
-`tests/bugs/log_repair/search_strands_sound_store.py late` is expected to fail. It failed 8 times in 8, and passes on a build from before that fix.
+`tests/bugs/log_repair/search_strands_sound_store.py late` failed 8 times in 8, and passes on a build from before that fix.
+
+## Fix
+
+[B102's second fix](102-no-store-no-writes.md#a-second-fix-a-log-begun-anew) mends it. n1 is elected and gets no lease, so after 2 s n0 begins its log anew, and n1 takes office. The script fails on the build before, and passes.

@@ -186,7 +186,7 @@ pub enum Input {
     /// The log is durable through this batch end. A disk that is full or hung needs no input of its
     /// own: the node notices that this one stops coming.
     Synced(Position),
-    /// Answers [`Output::Cut`].
+    /// Answers [`Output::Cut`], or [`Node::log_anew`](crate::Node::log_anew).
     CutDone,
     /// The log no longer holds this batch end or anything before it. Trim only what is both
     /// checkpointed and no later than [`Node::trim_limit`](crate::Node::trim_limit).

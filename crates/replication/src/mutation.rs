@@ -88,6 +88,8 @@ pub enum Mutation {
     ElectWithoutPause,
     /// Take no log while a wrong store is replaced.
     LeaveLogForCopy,
+    /// Trust a log that has been begun anew before it has caught up.
+    TrustLogBegunAnew,
     /// On a value that was made anew, elect the best log, whatever is committed in the others.
     ElectAmongHistories,
     /// On such a value, compare only what the logs have not trimmed.
@@ -230,6 +232,7 @@ impl Mutation {
         Self::DrainInOneLimit,
         Self::ElectWithoutPause,
         Self::LeaveLogForCopy,
+        Self::TrustLogBegunAnew,
         Self::ElectAmongHistories,
         Self::ForgetFloors,
         Self::NameVisibleLoss,

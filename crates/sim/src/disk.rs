@@ -116,6 +116,14 @@ impl Disk {
         (self.synced, self.way_back) = (self.start.position, false);
     }
 
+    /// Sets the log aside for an empty one that continues from `start`, beyond the checkpoint.
+    pub(crate) fn begin_anew(&mut self, start: Stamp) {
+        self.aside.append(&mut self.records);
+        (self.start, self.start_epoch_id, self.synced) =
+            (start.id, start.epoch_id, start.id.position);
+        self.way_back |= self.checkpoint != State::default();
+    }
+
     /// What a starting process does: sees to it that the log holds the checkpoint or starts after
     /// it, and reads it.
     pub(crate) fn recover(&mut self) -> History {

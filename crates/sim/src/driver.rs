@@ -58,6 +58,7 @@ impl Process {
 pub(crate) enum DiskJob {
     Sync(Position),
     Cut(Position),
+    BeginAnew(Stamp),
     Install(State, Install),
 }
 
@@ -172,6 +173,7 @@ impl World {
                 self.give_readings(machine);
                 self.tell(machine, Input::Tick);
                 self.see_to_loss(machine);
+                self.log_anew_if_needed(machine);
                 self.after(self.settings.tick, self.for_process(machine, Step::Tick));
             }
             Step::Input(input) => self.tell(machine, input),
@@ -207,6 +209,19 @@ impl World {
             Step::Write => self.serve_write(machine),
         }
         self.carry_out(machine);
+    }
+
+    /// A real driver hears from the leader where its log starts and where its checkpoint is.
+    fn log_anew_if_needed(&mut self, machine: usize) {
+        let (clock, node) = (self.clock(machine), &self.process(machine).node);
+        let Some(leader) = node.config().leader.filter(|_| node.should_log_anew()) else { return };
+        let Some(leader) = self.machines.iter().rfind(|it| it.name == leader) else { return };
+        let starts = [leader.disk.start_stamp(), leader.disk.checkpoint.stamp()];
+        let start = starts[self.machines[machine].run as usize % 2];
+        if self.process(machine).node.log_anew(clock, start) {
+            trace!(self, "{} begins its log anew at {:?}", self.machines[machine].name, start.id);
+            self.queue_disk_job(machine, DiskJob::BeginAnew(start));
+        }
     }
 
     fn see_to_loss(&mut self, machine: usize) {
@@ -418,6 +433,11 @@ impl World {
                 self.machines[machine].disk.cut(after);
                 self.sync(machine, after);
                 self.counts.cuts += 1;
+                self.tell(machine, Input::CutDone);
+            }
+            DiskJob::BeginAnew(start) => {
+                self.machines[machine].disk.begin_anew(start);
+                self.counts.logs_begun_anew += 1;
                 self.tell(machine, Input::CutDone);
             }
             DiskJob::Install(state, install) => self.install(machine, state, install),

@@ -327,6 +327,7 @@ impl World {
         machine.run += 1;
         match process.disk_jobs.front().filter(|_| self.rng.random()) {
             Some(&DiskJob::Cut(after)) => machine.disk.cut(after),
+            Some(&DiskJob::BeginAnew(start)) => machine.disk.begin_anew(start),
             Some(&DiskJob::Install(state, _)) => machine.disk.checkpoint = state,
             _ => {}
         }

@@ -103,6 +103,8 @@ pub struct Counts {
     pub cuts: u64,
     /// Checkpoints installed.
     pub installs: u64,
+    /// Logs begun anew, since writes were waiting for a checkpoint.
+    pub logs_begun_anew: u64,
     /// Swaps that took effect after their node was told that they had failed.
     pub unknown_swaps: u64,
     /// Writes of the coordinator's watermark.
@@ -120,6 +122,7 @@ impl std::ops::AddAssign for Counts {
         self.primaries += other.primaries;
         self.cuts += other.cuts;
         self.installs += other.installs;
+        self.logs_begun_anew += other.logs_begun_anew;
         self.unknown_swaps += other.unknown_swaps;
         self.watermarks += other.watermarks;
     }

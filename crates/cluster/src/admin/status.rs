@@ -174,6 +174,7 @@ impl Gossip {
             room,
             log_demand: shared.inspect(|driver| driver.log_demand()),
             reserved_log_bytes: Some(shared.log_reserve.bytes()),
+            log_starts: crate::backup::anew::starts(shared),
             leaves_log: log_receiver::should_leave_log_to_others(shared),
             backlogs: log_receiver::backlogs(shared),
             has_log_consumers: shared.retention.has_consumers(),

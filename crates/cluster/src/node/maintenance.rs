@@ -10,7 +10,7 @@ use abreast_replication::{Input, MemberStatus, Name, Report, Status, StoreHealth
 use abreast_vfs::Vfs;
 
 use crate::admin::hold_log::HoldLog;
-use crate::backup::log_receiver;
+use crate::backup::{anew, log_receiver};
 use crate::digests::Jury;
 use crate::peers::notes::{Gossip, Note};
 use crate::runtime::shared::Shared;
@@ -35,6 +35,7 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
     let status = shared.machine(|it| it.status());
     watch_room(shared)?;
     put_back_deleted_log(shared)?;
+    anew::begin_if_needed(shared).unwrap_or_else(|error| shared.fail(error));
     compare_digests(shared, &status)?;
     if let Some(own) = report_of(&status, shared.name).filter(|own| own.trusted) {
         shared.folder.settle()?;

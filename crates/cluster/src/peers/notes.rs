@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use abreast_log::Position;
+use abreast_log::{Mark, Position};
 use abreast_replay::Holdup;
 use abreast_replication::{Envelope, Name};
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,8 @@ pub(crate) struct Gossip {
     pub(crate) leaves_log: bool,
     /// See [`crate::backup::log_receiver::backlogs`].
     pub(crate) backlogs: BTreeMap<Name, u64>,
+    /// See [`crate::backup::anew::starts`]. 0.3 gives none.
+    pub(crate) log_starts: Vec<(Mark, u64)>,
     /// See [`crate::wal::retention`].
     pub(crate) has_log_consumers: bool,
     /// See [`crate::coordinator::endpoints`].

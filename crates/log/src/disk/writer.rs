@@ -184,6 +184,25 @@ impl Writer {
         })
     }
 
+    /// As [`Self::reset`], but the files stay as they are: `set_aside` puts an empty folder in the place of theirs.
+    pub fn begin_anew(
+        &mut self,
+        start: Mark,
+        set_aside: impl FnOnce() -> io::Result<()>,
+    ) -> Result<(), DiskError> {
+        let log = Arc::clone(&self.log);
+        let _removing = log.removing.lock();
+        self.change(|writer| {
+            let mut spares = std::iter::from_fn(|| log.spares.lock().take(Instant::now()));
+            spares.try_for_each(|spare| log.vfs.discard(&spare))?;
+            set_aside()?;
+            let segment = writer.create_segment(start, &[])?;
+            let mut segments = log.segments.lock();
+            (*segments, *log.given_up.lock()) = ([segment].into(), Mark::default());
+            Ok(())
+        })
+    }
+
     fn change(&mut self, work: impl FnOnce(&mut Self) -> io::Result<()>) -> Result<(), DiskError> {
         if self.failed {
             return Err(io::Error::other("an earlier write or sync failed").into());

@@ -69,9 +69,13 @@ impl Node {
             self.rebuild_at = self.now + self.timing.poll * 2;
             self.numbered += 1;
             let stream = StreamId { receiver: self.incarnation, number: self.numbered };
-            let (health, now) = (self.store, self.now);
-            self.copy = Some(Copying { source, stream, health, due: now, progressed: now });
+            self.take_as_copy(source, stream);
         }
+    }
+
+    pub(super) fn take_as_copy(&mut self, source: Name, stream: StreamId) {
+        let (health, now) = (self.store, self.now);
+        self.copy = Some(Copying { source, stream, health, due: now, progressed: now });
     }
 
     pub(super) fn advance_copies(&mut self) {
@@ -105,7 +109,10 @@ impl Node {
                 && self.store == StoreHealth::Sound;
             let wanted = may_send.then_some(self.now);
             self.peers[index].copy = CopyFeed { asked_for: Some(stream), wanted };
-            self.outbox.extend(may_send.then_some(Output::SendCheckpoint { to, stream }));
+            // A node that has begun its log [anew](super::anew) keeps the checkpoint that is on its way.
+            if may_send && !self.peers[index].release_checkpoint(stream) {
+                self.outbox.push_back(Output::SendCheckpoint { to, stream });
+            }
         }
         if self.peers[index].copy.carries(stream) {
             self.peers[index].copy.wanted = Some(self.now);

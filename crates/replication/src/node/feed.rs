@@ -37,6 +37,12 @@ impl Peer {
         self.feed.as_ref().map_or(Time::ZERO, |feed| feed.lease)
     }
 
+    /// Ends the feed if it is sending a checkpoint on `stream`, but lets that go on. Says whether it was.
+    pub(super) fn release_checkpoint(&mut self, stream: StreamId) -> bool {
+        let sends_it = |it: &mut Feed| (it.stream, it.plan) == (stream, Plan::Checkpoint);
+        self.feed.take_if(sends_it).is_some_and(|feed| feed.started)
+    }
+
     pub(super) fn has_caught_up(&self) -> bool {
         self.feed.as_ref().is_some_and(|feed| feed.confirmed >= feed.end)
     }

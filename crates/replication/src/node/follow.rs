@@ -41,6 +41,8 @@ pub(super) struct Follow {
     progressed: Time,
     /// When the source last showed that it has a lease.
     vouched: Option<Time>,
+    /// When it first and last showed, since then, that it has none.
+    leaseless: Option<(Time, Time)>,
 }
 
 impl Node {
@@ -185,6 +187,13 @@ impl Node {
         self.is_within(self.timing.lease, follow.vouched?).then_some(follow.source)
     }
 
+    pub(super) fn has_source_lacked_lease_for(&self, span: Time) -> bool {
+        self.follow
+            .as_ref()
+            .and_then(|it| it.leaseless)
+            .is_some_and(|(first, last)| last >= first + span)
+    }
+
     /// The stream has failed. A backup asks again; a candidate leaves it to another node.
     pub(super) fn lose_source(&mut self) {
         self.follow = None;
@@ -210,6 +219,7 @@ impl Node {
             due: self.now,
             progressed: self.now,
             vouched: None,
+            leaseless: None,
         });
     }
 
@@ -316,6 +326,8 @@ impl Node {
         } else if now > follow.progressed + patience {
             return self.lose_source();
         }
+        let since = follow.leaseless.map_or(now, |(first, _)| first);
+        follow.leaseless = pong.vouched.is_none().then_some((since, now));
         let Some(committed) = pong.vouched else { return };
         follow.vouched = Some(now);
         self.note_config_was_latest(pong.pinged);

@@ -112,6 +112,12 @@ impl Log {
         self.work = Work::Cutting;
     }
 
+    /// Like a cut, it is over at [`Self::cut_done`].
+    pub(super) fn begin_anew(&mut self, now: Time, start: Stamp) {
+        (self.history, self.durable) = (History::new(start), start.id.position);
+        (self.work, self.progressed) = (Work::Cutting, now);
+    }
+
     pub(super) fn cut_done(&mut self) {
         assert_eq!(self.work, Work::Cutting);
         self.durable = self.end().position;

@@ -24,9 +24,11 @@
 //! | `trail` | which logs are close behind what is committed |
 //! | `feed`, `follow` | the two ends of a stream; trust |
 //! | `copy` | a new store, which travels beside the log |
+//! | `anew` | a new log, for a node that is needed before its checkpoint has come |
 //! | `fresh` | when reads may be served |
 //! | `operate` | commands and status |
 
+mod anew;
 mod coordinator;
 mod copy;
 mod elect;

@@ -165,3 +165,72 @@ fn writes_that_a_backup_confirms_during_its_rebuild_outlive_the_primary() {
     }
     assert!(in_install > 40, "{in_install}");
 }
+
+/// Machine 1 is stopped, and the others trim their logs past its own. Or else its disk is emptied.
+fn fall_out_of_reach(world: &mut World, is_emptied: bool) -> Outcome {
+    if !is_emptied {
+        world.inject(Kill(1));
+    }
+    world.run_for(ms(15_000))?;
+    if is_emptied {
+        world.inject(LoseDisk(1, Loss::Empty));
+    }
+    world.inject(HoldCopies(1, ms(40_000)));
+    world.inject(Start(1));
+    world.run_for(ms(1000))
+}
+
+#[test]
+fn so_does_one_that_the_log_no_longer_reaches() {
+    for (members, is_emptied) in [(2, true), (3, true), (3, false)] {
+        story(members, |world| {
+            fall_out_of_reach(world, is_emptied)?;
+            assert_eq!(world.counts.logs_begun_anew, 0);
+            (2..members).for_each(|machine| world.inject(Kill(machine)));
+            world.run_for(ms(4000))?;
+            keep_writing(world, ms(15_000))?;
+            assert_eq!(world.counts.installs, 0);
+            (2..members).for_each(|machine| world.inject(Start(machine)));
+            world.run_for(ms(30_000))?;
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+/// Machine 1 has lost writes that only it had confirmed. The primary fails at every stage of its new log.
+#[test]
+fn a_log_that_is_begun_anew_stands_for_nothing_until_it_has_caught_up() {
+    let run = |seed: u64, weakening| {
+        let settings =
+            Settings { members: 3, checkpoint_every: 1000, weakening, ..Settings::default() };
+        let world = &mut World::new(seed, settings);
+        world.run_until_whole()?;
+        world.run_for(ms(25_000))?;
+        world.inject(HideCoordinator(1));
+        world.inject(HoldStreams(2, ms(20_000)));
+        world.inject(Pause(2));
+        world.run_for(ms(1500))?;
+        world.inject(LoseDisk(1, Loss::Empty));
+        world.inject(if seed.is_multiple_of(2) {
+            HoldStreams(1, ms(5000))
+        } else {
+            HoldCopies(1, ms(9000))
+        });
+        world.inject(Start(1));
+        world.run_until(|world| world.counts.logs_begun_anew > 0)?;
+        world.run_for(ms(seed * 10))?;
+        world.inject(PowerCut(0));
+        world.inject(Resume(2));
+        world.run_for(ms(15_000))?;
+        world.inject(Heal);
+        world.inject(Start(0));
+        world.run_until_whole().map(drop)
+    };
+    for seed in 0..40 {
+        run(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+    let loses = |seed| {
+        run(seed, Some(Mutation::TrustLogBegunAnew)).is_err_and(|it| it.promise == Promise::Saved)
+    };
+    assert!((0..40).any(loses));
+}
