@@ -91,10 +91,7 @@ fn damage_that_no_object_depends_on_stays_harmless_wherever_a_run_is_cut() {
                 true => disk.spoil(POOL.as_ref(), offset),
                 false => flip(&*disk.vfs(), POOL.as_ref(), offset, 1),
             }
-            if state_of(&*engine).is_err() {
-                assert!(is_unreadable, "a scan meets only a bad sector, by reading ahead");
-                continue;
-            }
+            assert!(state_of(&*engine).is_ok(), "a scan fails at {offset}");
             for _ in 0..10 {
                 let outcome = engine.compact(true, &mut |_| ControlFlow::Continue(()));
                 assert!(matches!(outcome, Ok(_) | Err(Error::NoSpace)), "{offset}: {outcome:?}");

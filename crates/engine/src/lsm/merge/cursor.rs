@@ -15,7 +15,7 @@ use crate::lsm::pool::OnMiss;
 use crate::lsm::record::{Entry, Offsets, Record, ValuePlace, malformed};
 use crate::lsm::run::Run;
 use crate::lsm::table::Table;
-use crate::{Hasher, Key, Result};
+use crate::{Error, Hasher, Key, Result};
 
 /// A cursor reads little at first, since most scans are short, and twice as much each time.
 const READ_BYTES: Range<u64> = 2 << 10..256 << 10;
@@ -186,8 +186,16 @@ impl<'a> Cursor<'a> {
                 (number + 2..=index.len()).take_while(fits).last().unwrap_or(number + 1);
             self.stored_from = index.offset(number);
             self.stored.resize(index.bytes_in(number..self.ahead.end) as usize, 0);
-            self.run.file.read(&mut self.stored, self.stored_from, OnMiss::Wait)?;
             self.readahead_bytes = READ_BYTES.end.min(2 * self.readahead_bytes);
+            match self.run.file.read(&mut self.stored, offset, OnMiss::Wait) {
+                // Nothing may ever need the bytes that were to be read ahead.
+                Err(Error::Corrupt(_)) if self.ahead.end > number + 1 => {
+                    (self.ahead.end, self.readahead_bytes) = (number + 1, READ_BYTES.start);
+                    self.stored.truncate(size as usize);
+                    self.run.file.read(&mut self.stored, offset, OnMiss::Wait)
+                }
+                outcome => outcome,
+            }?;
         }
         self.bytes_read.update(|bytes| bytes + size);
         let start = (offset - self.stored_from) as usize;
