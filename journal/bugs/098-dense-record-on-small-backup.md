@@ -42,3 +42,5 @@ Writing the record straight to the engine was built after all (`store/src/checkp
 Tests: the script, which fails on the build before, and `a_batch_too_dense_for_the_table_stays_out_of_it_and_leaves_the_same_state_and_digests`, which compares a small node with a large one, with clears, wipes and cached keys.
 
 Cost: such a node starts with a cold cache afterwards, and no longer knows that a new key is absent without asking its engine. It reads the batch up to about twenty times, and refuses reads once that has put it 2 s behind. The time was not measured. No format has changed.
+
+Just below the threshold, a backup of 64 MiB peaked at 249 MiB with 2.45 million keys, and at 248 with one hash of 5.5 million fields, in one run each.

@@ -91,3 +91,5 @@ Cost: a program that takes every free byte now leaves 6 MiB, and not 8. The chec
 
 Merges keep the limits that [paring](#what-remains) has. With 6 MiB, a partition of over about 100 MB gives room back only once nearly all of it is deleted. Only a reserve that no other program can take would end that:
 extents that the pool keeps allocated. That was weighed and not built, since it changes how every node on a disk counts its room.
+
+Both nodes of `large` were also killed while incomplete, and started again: once on this build, and once on 0.3.0 with room. Each time the counts were right, and `verify` agreed.

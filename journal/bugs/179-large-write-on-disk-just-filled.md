@@ -43,5 +43,5 @@ Once the disks are nearly full the primary asks only for what is really uncommit
 In `logged` the backups are stopped before they can answer, so the write is refused. `logged again` sends such a write beforehand. The primary then logs the second at once, and the backups log it from their reserves.
 `logged` fails on the build before.
 
-Cost: the first such write in a minute waits for two rounds of gossip, up to about 0.4 s by calculation. After one of 64 MiB each node holds 112 MiB more for one to two minutes, and up to 80 MiB more under full load.
+Cost: the first such write in a minute waits for two rounds of gossip, up to about 0.4 s by calculation. After one of 64 MiB each node holds 112 MiB more for one to two minutes, and 80 to 180 MiB more under full load.
 Gossip has two more fields. A backup of 0.3 reserves nothing, and is not waited for. Small writes take no further step.
