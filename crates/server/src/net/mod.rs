@@ -9,6 +9,7 @@ mod commit_watch;
 mod connection;
 pub(crate) mod handshake;
 mod inbox;
+mod link;
 mod patience;
 mod state;
 mod stream;

@@ -1,0 +1,328 @@
+//! A [connection](super::connection)'s socket, and what it waits for between two visits.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use abreast_budget::{EvictionTimer, FREE_BYTES};
+use abreast_cluster::Unavailable;
+use abreast_log::Position;
+
+use crate::client::Client;
+use crate::client::memory::KEEP_BYTES;
+use crate::client::registry::Entry;
+use crate::exec::runner::{Pause, time_for_check};
+use crate::net::closing;
+use crate::net::connection::{BoxFuture, Next, Visit};
+use crate::net::patience::Patience;
+use crate::net::state::State;
+use crate::net::stream::Stream;
+use crate::session::Session;
+use crate::stats::counters::Event;
+
+/// A pop that takes longer than this on an errand has been waiting, and is not for such a client.
+const ABANDONED_POP_WAIT: Duration = Duration::from_millis(500);
+/// How long a reply is held while nothing commits, if the primary has lost its lease, and at most.
+const CUT_OFF_WAIT: Duration = Duration::from_secs(5);
+const COMMIT_WAIT: Duration = Duration::from_secs(30);
+/// How soon to look again whether there is memory, or room for writes. Nothing announces it.
+const MEMORY_POLL: Duration = Duration::from_millis(25);
+const OVERLOAD_POLL: Duration = Duration::from_millis(5);
+/// How soon a request that waits for a check of the clock looks whether it is to be refused.
+const CHECK_POLL: Duration = Duration::from_millis(100);
+/// How long after it came a request still waits for that check, if its client has gone.
+const ORPHANED_CHECK_WAIT: Duration = Duration::from_secs(1);
+/// A write to the socket costs far more than giving way, so a deep pipeline's first replies wait for
+/// this many of its turns.
+const TURNS_A_SEND: u8 = 4;
+
+/// What the next visit does with input.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reading {
+    Nothing,
+    Requests,
+    /// It is dropped, so that the client can get as far as its replies.
+    Discard,
+}
+
+/// The socket, and what is remembered of it from one visit to the next.
+pub(super) struct Link {
+    pub(super) stream: Stream,
+    pub(super) entry: Arc<Entry>,
+    pub(super) waker: Waker,
+    pub(super) reading: Reading,
+    /// The client has closed its sending side, and all before that has been read.
+    pub(super) input_ended: bool,
+    /// The primary that it was using has stepped down. What it has sent so far is answered.
+    pub(super) is_deposed: bool,
+    /// No more requests will be answered.
+    pub(super) closing: bool,
+    /// Another thread has just done this visit's work. It may have missed whatever woke the connection
+    /// meanwhile, so another visit must follow.
+    pub(super) has_run: bool,
+    unsent_turns: u8,
+    /// What the paused request waits for. It holds the waker.
+    pub(super) event: Option<BoxFuture<()>>,
+    /// How the socket failed, while a request was waiting for a check of the clock.
+    failure: Option<io::Error>,
+    /// When the client last took a reply, if replies have been piled up since.
+    unread_since: Option<Instant>,
+    /// Since then, if its primary has stepped down or it has logged out.
+    patience: Option<Box<Patience>>,
+    /// When the client was first found to have closed its side, during the last errand.
+    pub(super) hung_up_at: Option<Instant>,
+    /// How many bytes of input will never be answered.
+    dropped: usize,
+    /// The readable position, and since when a reply has been held with it there.
+    held_since: Option<(Position, Instant)>,
+    pub(super) tenure: EvictionTimer,
+}
+
+impl Link {
+    pub(super) fn new(stream: Stream, client: &Client) -> Self {
+        Self {
+            stream,
+            entry: client.entry.clone(),
+            waker: Waker::noop().clone(),
+            reading: Reading::Nothing,
+            input_ended: false,
+            is_deposed: false,
+            closing: false,
+            has_run: false,
+            unsent_turns: 0,
+            event: None,
+            failure: None,
+            unread_since: None,
+            patience: None,
+            hung_up_at: None,
+            dropped: 0,
+            held_since: None,
+            tenure: EvictionTimer::new(client.server.budget),
+        }
+    }
+
+    pub(super) fn poll<T>(&self, future: &mut BoxFuture<T>) -> Poll<T> {
+        future.as_mut().poll(&mut Context::from_waker(&self.waker))
+    }
+
+    /// Whether no more requests will be read.
+    pub(super) fn takes_no_input(&self) -> bool {
+        self.input_ended || self.is_deposed || self.closing
+    }
+
+    /// Tells the session on its errand once the client has long closed its side. Says when that will be.
+    pub(super) fn note_hang_up(&mut self, now: Instant) -> Option<Instant> {
+        let since = self.stream.has_seen_end().then(|| *self.hung_up_at.get_or_insert(now))?;
+        let due = since + ABANDONED_POP_WAIT;
+        self.entry.mailbox.has_hung_up.store(now >= due, Relaxed);
+        (now < due).then_some(due)
+    }
+
+    /// Says whether there was any input.
+    pub(super) fn read(&mut self, State { input, session, pause }: &mut State) -> io::Result<bool> {
+        let read = match self.reading {
+            _ if !self.stream.is_readable() => None,
+            Reading::Nothing => None,
+            Reading::Discard => {
+                self.stream.read(&mut Vec::with_capacity(KEEP_BYTES), KEEP_BYTES)?
+            }
+            Reading::Requests => {
+                let sparing = session.account.holds_reserve() && matches!(pause, Pause::Input);
+                input.read_from(|buffer, limit| self.stream.read(buffer, limit), sparing)?
+            }
+        };
+        let Some(len) = read else { return Ok(false) };
+        self.input_ended = len == 0;
+        if self.input_ended {
+            session.client.give_up_tracking();
+        }
+        session.overruns = self.reading == Reading::Discard && len > 0;
+        self.dropped += usize::from(session.overruns) * len;
+        self.tenure.note_traffic(len);
+        Event::BytesIn.add(len);
+        Ok(len > 0)
+    }
+
+    /// Returns how many bytes were sent.
+    pub(super) fn send(&mut self, State { session, pause, .. }: &mut State) -> io::Result<usize> {
+        let ready = session.output.ready();
+        let may_wait = matches!(pause, Pause::Turn) && ready.len() < KEEP_BYTES;
+        self.unsent_turns = if may_wait { (self.unsent_turns + 1) % TURNS_A_SEND } else { 0 };
+        if self.unsent_turns > 0 || self.failure.is_some() {
+            return Ok(0);
+        }
+        let sent = self.stream.write(ready)?;
+        if sent > 0 {
+            session.output.advance(sent);
+            session.wait_to_read(false);
+            (self.unread_since, self.patience) = (None, None);
+            self.tenure.note_traffic(sent);
+            Event::BytesOut.add(sent);
+        }
+        Ok(sent)
+    }
+
+    /// Fails with `error`, unless a request waits for a check of the clock. A client that hangs up
+    /// without reading resets the connection at its first reply, and what it has sent would have run
+    /// before that, but for the check.
+    #[cold]
+    pub(super) fn put_off(&mut self, error: io::Error, state: &State) -> io::Result<()> {
+        if !matches!(state.pause, Pause::Check(came) if came.elapsed() < ORPHANED_CHECK_WAIT) {
+            return Err(error);
+        }
+        (self.failure, self.reading) = (Some(error), Reading::Nothing);
+        Ok(())
+    }
+
+    /// Works out all that the connection waits for. Its input `has_room` for more, and it must be
+    /// judged for eviction again by `review`.
+    pub(super) fn begin_wait(
+        &mut self,
+        state: &mut State,
+        visit: &Visit<'_>,
+        has_room: bool,
+        review: Option<Instant>,
+    ) -> io::Result<Next> {
+        let Next::Wait(position, deadline) = self.await_pause(state, visit.now) else {
+            return Ok(Next::Round);
+        };
+        let has_logged_out = state.session.client.has_logged_out();
+        // The lobby may hang up at any time, so it goes there only once its client has all its replies.
+        let is_for_lobby = has_logged_out && matches!(state.pause, Pause::Input);
+        let is_done =
+            self.closing || is_for_lobby && closing::undelivered_bytes(self.entry.fd) == 0;
+        if is_done && state.session.output.backlog() == 0 {
+            return Ok(Next::Close);
+        }
+        if visit.is_crowded {
+            state.trim();
+        }
+        self.reading = match self.takes_no_input() {
+            false if has_logged_out => Reading::Nothing,
+            // A request that waits still listens a little, so as to notice when the client goes.
+            false if has_room || state.input.backlog() < FREE_BYTES => Reading::Requests,
+            true if !self.input_ended => Reading::Discard,
+            _ => Reading::Nothing,
+        };
+        let is_gone = self.reading == Reading::Nothing && self.stream.is_reset();
+        let reset = is_gone.then(|| io::ErrorKind::ConnectionReset.into());
+        if let Some(error) = self.failure.take().or(reset) {
+            self.put_off(error, state)?;
+        }
+        if self.reading == Reading::Requests && !self.stream.is_readable() {
+            state.input.note_idle();
+        }
+        let is_leaving = self.is_deposed || has_logged_out;
+        let leave_by =
+            is_leaving.then(|| self.time_to_leave(has_logged_out, visit.now)).transpose()?;
+        let leave_by = earlier(leave_by, is_for_lobby.then(|| visit.now + closing::DELIVERY_POLL));
+        let position = earlier(position, state.session.output.waiting_for());
+        let position = earlier(position, state.session.push_awaits.take());
+        if self.has_more_to_do(state, visit, position) {
+            return Ok(Next::Round);
+        }
+        Ok(Next::Wait(position, earlier(deadline, earlier(review, leave_by))))
+    }
+
+    /// What the paused request waits for.
+    fn await_pause(&mut self, State { session, pause, .. }: &State, now: Instant) -> Next {
+        let mut deadline = None;
+        match *pause {
+            Pause::Input => self.closing = self.takes_no_input() || session.has_lost_primary(),
+            Pause::Close => self.closing = true,
+            Pause::Memory
+                if session.account.poll_room(&Context::from_waker(&self.waker)).is_ready() =>
+            {
+                return Next::Round;
+            }
+            Pause::Output | Pause::Memory => deadline = Some(now + MEMORY_POLL),
+            Pause::Overload => deadline = Some(now + OVERLOAD_POLL),
+            Pause::Lock(until) | Pause::Backups(until) => deadline = Some(until),
+            Pause::Blocked(until) => deadline = until,
+            Pause::Position(position, until) => return Next::Wait(Some(position), until),
+            Pause::Check(arrival) => {
+                deadline = Some(now + time_for_check(arrival).min(CHECK_POLL));
+                let server = session.client.server.clone();
+                self.event = Some(Box::pin(async move { server.node.check_clock(arrival).await }));
+            }
+            Pause::Election => {
+                let server = session.client.server.clone();
+                self.event = Some(Box::pin(async move { server.primary_watch.settled().await }));
+            }
+            Pause::NextService | Pause::AdminTask(_) => {}
+            Pause::Turn | Pause::Thread | Pause::WriteThread | Pause::Disk(_) => {
+                unreachable!("these are no waits")
+            }
+        }
+        let context = &mut Context::from_waker(&self.waker);
+        match self.event.as_mut().map(|event| event.as_mut().poll(context)) {
+            Some(Poll::Ready(())) => Next::Round,
+            _ => Next::Wait(None, deadline),
+        }
+    }
+
+    /// Whether something has happened that nobody will announce again.
+    fn has_more_to_do(&self, state: &State, visit: &Visit<'_>, wanted: Option<Position>) -> bool {
+        let State { session, pause, .. } = state;
+        let progress = session.service.as_ref().map(|service| visit.watch.progress_of(service));
+        let has_come = progress.is_some_and(|progress| match wanted {
+            Some(wanted) => progress.ended || wanted <= progress.readable,
+            None => progress.ended && (!self.is_deposed || matches!(pause, Pause::NextService)),
+        });
+        let can_send = self.stream.is_writable() && self.failure.is_none();
+        has_come
+            || self.has_run
+            || can_send && !session.output.ready().is_empty()
+            || self.reading != Reading::Nothing && self.stream.is_readable()
+    }
+
+    /// Gives up on the held replies if nothing has committed for too long. Their records stay in the
+    /// log and may yet commit, so the connection closes, as it does when its primary steps down.
+    #[inline]
+    pub(super) fn give_up_if_stuck(&mut self, session: &mut Session, visit: &Visit<'_>) {
+        let is_held = session.output.waiting_for().is_some();
+        let Some(service) = session.service.as_ref().filter(|_| is_held) else {
+            self.held_since = None;
+            return;
+        };
+        let readable = visit.watch.progress_of(service).readable;
+        self.held_since.take_if(|(position, _)| *position != readable);
+        let waited = visit.now - self.held_since.get_or_insert((readable, visit.now)).1;
+        let is_cut_off = || service.may_read() == Err(Unavailable::Stale);
+        if waited >= COMMIT_WAIT || waited >= CUT_OFF_WAIT && is_cut_off() {
+            session.output.give_up();
+            self.closing = true;
+        }
+    }
+
+    /// For how long the session has been paused by replies that its client does not take, if it
+    /// could read ahead.
+    #[inline]
+    pub(super) fn time_unread(&mut self, state: &State, now: Instant) -> Duration {
+        if !matches!(state.pause, Pause::Output)
+            || state.session.output.ready().is_empty()
+            || self.takes_no_input()
+        {
+            self.unread_since = None;
+            return Duration::ZERO;
+        }
+        now - *self.unread_since.get_or_insert(now)
+    }
+
+    /// When a connection whose primary has stepped down, or that has logged out, fails, unless its client takes a reply first.
+    /// Meanwhile it keeps that service's store in memory, which the node may have replaced.
+    #[cold]
+    fn time_to_leave(&mut self, has_logged_out: bool, now: Instant) -> io::Result<Instant> {
+        // The socket takes no more until a third of its megabytes have gone.
+        let undelivered = closing::undelivered_bytes(self.entry.fd);
+        let patience = self.patience.get_or_insert_with(|| Patience::new(now).into());
+        let until = patience.ends(undelivered, if has_logged_out { 0 } else { self.dropped }, now);
+        if now < until { Ok(until) } else { Err(io::ErrorKind::TimedOut.into()) }
+    }
+}
+
+pub(super) fn earlier<T: Ord>(a: Option<T>, b: Option<T>) -> Option<T> {
+    a.into_iter().chain(b).min()
+}
