@@ -14,7 +14,9 @@ import subprocess
 import time
 
 from moving_rig import IS_CONTROL, Redis, follow, new_cluster, no_scene, verdict, wait_for
+from operator_rig import own_mounts
 
+own_mounts()
 disk = os.environ.get("ABREAST_SCRATCH") or no_scene("ABREAST_SCRATCH must name a folder to mount the disk on")
 os.makedirs(disk, exist_ok=True)
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=900m", "none", disk], check=True)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
-use abreast_commands::{Database, SHARED_LIBRARY};
+use abreast_commands::{Database, MAX_NAMED_LOSSES, SHARED_LIBRARY};
 use abreast_script::Sha;
 use anyhow::bail;
 use redis::{Cmd, FromRedisValue, ToRedisArgs};
@@ -143,7 +143,9 @@ impl Records<'_> {
         same.retain(|_, digest| !digest.ends_with(SHARED_LIBRARY));
         let claim = claim.map(|(is_sole, databases, flushed, keys)| {
             let flushed = Database::all().filter(|database| flushed & database.bit() != 0);
-            let keys = keys.iter().map(|(database, name)| key_in(*database, name));
+            let more =
+                (keys.len() == MAX_NAMED_LOSSES).then(|| "perhaps more keys than those".into());
+            let keys = keys.iter().map(|(database, name)| key_in(*database, name)).chain(more);
             let libraries = gone.keys().map(|name| format!("the library {}", quoted(name)));
             Claim {
                 is_sole,

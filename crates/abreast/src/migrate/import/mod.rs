@@ -175,7 +175,9 @@ impl<'a> Import<'a> {
             if let Some(claim) = self.to.records().standing()?.claim {
                 self.name_flushed(&claim);
                 for thing in claim.changed {
-                    report::note(format!("Somebody else has written {thing} since it was copied."));
+                    report::note(format!(
+                        "Somebody else has written {thing} since the import did."
+                    ));
                 }
             }
             let keys_at_stop = Some(self.to.cluster.primary().count_keys()?);

@@ -21,7 +21,7 @@ use crate::layout::Head;
 use crate::request::Args;
 
 /// The most keys that `IMPORT STATUS` names.
-const MAX_NAMED_LOSSES: usize = 1000;
+pub const MAX_NAMED_LOSSES: usize = 1000;
 
 fn named_claim(view: &mut dyn View, args: &Args) -> Outcome<Option<Claim>> {
     let import = import_hash(args)?;

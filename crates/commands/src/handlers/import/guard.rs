@@ -16,6 +16,7 @@ use crate::args::keyword;
 use crate::command::Command;
 use crate::failure::{Outcome, SYNTAX, error};
 use crate::layout::{Head, Key};
+use crate::notifications::{Classes, EXPIRED, notify};
 use crate::request::Args;
 
 /// The database and the name of each key that a request names, if it runs in `database`.
@@ -89,6 +90,10 @@ fn make_way(
     }
     // A load's own commands replace a key.
     if block.follows && is_others && (is_blind || !is_of_copy) {
+        match is_live(view, &head) {
+            true => notify(view, Classes::GENERIC, "del", key)?,
+            false => notify(view, Classes::EXPIRED, EXPIRED, key)?,
+        }
         head.delete(view);
         let change = (key.hashed(), Change { keys: -1, has_expired: !is_in_use });
         let mut names = owners::LongNames::default();
