@@ -8,7 +8,7 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rustix::process::{Pid, Signal, kill_process};
@@ -16,6 +16,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::cluster::name;
 use super::disk;
 use super::manifest::LEAST_ENTRY_BYTES;
+use super::marked_values::MarkedValues;
 use super::scene::Scene;
 use crate::record::wait_for;
 
@@ -50,7 +51,7 @@ pub enum Fault {
     OldDisk,
     /// Restart a node with nothing
     EmptyDisk,
-    /// Restart a node with files deleted, shortened or scribbled on
+    /// Restart a node with files deleted, shortened or scribbled on, and then one with damaged values, which are read
     DamagedDisk,
     /// The same, but only to files that are too few to be met often among the store's runs
     DamagedMetadata,
@@ -104,7 +105,7 @@ impl Scene<'_> {
             Fault::LoseACopy => self.lose_a_copy(),
             Fault::OldDisk => self.old_disk(),
             Fault::EmptyDisk => self.take_down().and_then(|node| self.wipe(node)),
-            Fault::DamagedDisk => self.damaged_disk(|_| true),
+            Fault::DamagedDisk => self.damaged_disk(|_| true).and_then(|()| self.damaged_values()),
             Fault::DamagedMetadata => self.damaged_disk(|path| !disk::has_runs(path)),
             Fault::WrongClock => self.wrong_clock(),
             Fault::CoordinatorOutage => self.coordinator_outage(),
@@ -228,8 +229,33 @@ impl Scene<'_> {
         self.cluster.excuse_errors(node)?;
         let damage = disk::damage(&self.cluster.disk(node), is_target, &mut self.rng)?;
         self.say(&format!("{damage} of"), &[node]);
-        // Damage that nobody has met yet would make the next lost disk a second one. A full digest
-        // meets all of it, and may fail until the node has been repaired.
+        self.await_repair(node)
+    }
+
+    /// Random damage is seldom read by a client before it is repaired. This damage is read at once.
+    fn damaged_values(&mut self) -> Result<()> {
+        let (node, values) = (self.anyone(), MarkedValues::new(&mut self.rng));
+        let addresses = self.cluster.addresses[..self.cluster.nodes].to_vec();
+        wait_for("marked values to be saved", || {
+            addresses.iter().find_map(|at| values.write(*at))
+        })?;
+        // The digest has each node put them in its store.
+        self.await_repair(node)?;
+        self.recorder.await_health()?;
+        self.kill(&[node])?;
+        self.cluster.excuse_errors(node)?;
+        let struck = values.damage(&self.cluster.disk(node))?;
+        self.aim_at("the marked values", node, struck > 0);
+        let wrong = wait_for("a damaged node to serve", || {
+            self.cluster.restore().ok().and_then(|()| values.count_wrong(addresses[node]))
+        })?;
+        ensure!(wrong == 0, "{} served {wrong} damaged values", name(node));
+        self.await_repair(node)
+    }
+
+    /// Damage that nobody has met yet would make the next lost disk a second one. A full digest
+    /// meets all of it, and may fail until the node has been repaired.
+    fn await_repair(&mut self, node: usize) -> Result<()> {
         let address = self.cluster.addresses[node].to_string();
         wait_for("a damaged node to be repaired", || {
             self.cluster

@@ -5,6 +5,7 @@ mod crowd;
 mod disk;
 mod faults;
 mod manifest;
+mod marked_values;
 mod network;
 mod scene;
 
