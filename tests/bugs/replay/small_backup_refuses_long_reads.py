@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Under heavy writes, a backup of 64 MiB refuses most long reads, which outlast its checkpoints.
 Should: it refuses few, as 0.2 did.
-With `longer` each read takes several times as long, since the plain one seldom outlasts two checkpoints any more.
+A read is a script of eight SDIFFs, since one seldom outlasts two checkpoints. With `longer` it is a single long command.
 usage: SCRIPT ABREAST [longer]   (exit 1: over a quarter of the reads were refused, or one was wrong)"""
 
 import os
@@ -16,7 +16,10 @@ from rewind import judge
 MEMBERS = 200_000
 # The load goes on until all three are reached, so a slow machine only makes the run longer.
 LEAST_SECONDS, LEAST_READS, LEAST_WRITES = 15, 9, 101
-READ, ANSWER = (["SINTERCARD", "16", *"ab" * 8], MEMBERS) if sys.argv[2:] == ["longer"] else (["SDIFF", "a", "b"], [])
+SCRIPT = "local left = 0 for _ = 1, 8 do left = left + #redis.call('SDIFF', KEYS[1], KEYS[2]) end return left"
+READ, ANSWER = ["EVAL_RO", SCRIPT, "2", "a", "b"], 0
+if sys.argv[2:] == ["longer"]:
+    READ, ANSWER = ["SINTERCARD", "16", *"ab" * 8], MEMBERS
 
 
 def repeat(conn: Conn, replies: list[object], is_done: Callable[[], bool], *request: str | bytes) -> None:

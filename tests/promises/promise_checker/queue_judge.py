@@ -1,5 +1,6 @@
 """Judges a record of queue_clients.py. Each check yields one complaint for each thing that is wrong."""
 
+import bisect
 import collections
 import itertools
 import math
@@ -131,6 +132,27 @@ def in_order(h: History) -> Complaints:
         for job, event in sorted(delivered, key=lambda pair: h.job_index.get(pair[0], -1)):
             if job in h.job_index and event["time"] < (latest := max(latest, event["sent"])):
                 yield f"{job} overtook an earlier job: {event}"
+
+
+@check
+def woken(h: History) -> Complaints:
+    """No wait ends with nil beside a job that its node had acknowledged before the timeout, and that was still there."""
+    puts = h.answered("put")
+
+    def came_in_time(wait: Event) -> Iterator[str]:
+        timeout = wait["sent"] + 0.95 * wait["wait"]
+        start, end = (bisect.bisect(puts, at, key=lambda put: put["time"]) for at in (wait["sent"], timeout))
+        return (put["job"] for put in puts[start:end] if put["node"] == wait["node"])
+
+    for queue in QUEUES:
+        there_until = {take["got"]: take["sent"] for take in h.answered("take", queue=queue)}
+        there_until |= dict.fromkeys(h.final[queue], math.inf)
+        for take in h.of("take", queue=queue, outcome="ok", got=None):
+            missed = (job for job in came_in_time(take) if there_until.get(job, 0) > take["time"])
+            yield from (f"{job} did not wake {take}" for job in missed)
+    for follow in h.of("follow", outcome="ok", got=None):
+        seen = h.entry_index.get(follow["after"], math.inf)
+        yield from (f"{job} did not wake {follow}" for job in came_in_time(follow) if h.job_index.get(job, -1) > seen)
 
 
 @check

@@ -30,6 +30,16 @@ def reorder_pops(h: History) -> None:
     early["got"], late["got"] = late["got"], early["got"]
 
 
+def sleep_through_a_put(kind: str, **fields: object) -> Callable[[History], None]:
+    def doctor(h: History) -> None:
+        put = first(h, "put")
+        h.final["popped"].append(put["job"])
+        wait = dict(event=kind, node=put["node"], sent=put["time"] - 1, time=put["time"] + 1, wait=2)
+        h.events.append(dict(wait, outcome="ok", got=None, **fields))
+
+    return doctor
+
+
 def pending(h: History) -> Any:
     return h.final["g0"]["pending"]
 
@@ -58,6 +68,8 @@ CASES: list[tuple[str, str, Callable[[History], object]]] = [
     ("none_lost", "a list loses jobs", lose_job("popped")),
     ("none_lost", "a sorted set loses jobs", lose_job("sorted")),
     ("in_order", "a job overtakes", reorder_pops),
+    ("woken", "a pop is not woken", sleep_through_a_put("take", queue="popped")),
+    ("woken", "XREAD is not woken", sleep_through_a_put("follow", after="0-0")),
     ("groups", "an entry is delivered twice", repeat("consume")),
     ("groups", "a group goes back", lambda h: h.final["g0"].update(last=h.stream[0][0])),
     ("groups", "a pending entry is lost", lose_pending_entry),
