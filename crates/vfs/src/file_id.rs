@@ -4,40 +4,50 @@
 //! `chown` leaves it alone. The device number, the path and the other times have neither property.
 
 use std::fs;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 
-/// The magic numbers of ext4 and XFS. Both reuse inode numbers at once, and both journal the whole
-/// inode, so its birth time survives a power cut.
-const RELIABLE_BIRTH_TIMES: [u32; 2] = [0xef53, 0x5846_5342];
+/// The magic number of btrfs. It may reset birth times when it recovers from a crash, but it does not
+/// give a deleted file's inode number to the next.
+const BTRFS: u32 = 0x9123_683e;
 
 /// What a file keeps for life, and a file-level copy does not inherit. A block-level copy does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileId {
-    /// Nanoseconds since 1970.
+    /// Nanoseconds since 1970 or, if the file has no birth time, its inode's generation.
     born: u64,
-    /// A second opinion, since crash recovery may reset birth times. None where that is known not
-    /// to happen.
+    /// A second opinion, where crash recovery is known to reset birth times.
     inode: Option<u64>,
 }
 
 impl FileId {
-    /// None if there is no such file, or its file system keeps no birth times.
+    /// None if there is no such file, or its file system keeps neither birth times nor generations.
     pub(crate) fn of(path: &Path) -> Option<Self> {
         let metadata = fs::metadata(path).ok()?;
-        let born = metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64;
+        let age = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let born = age.filter(|age| !age.is_zero()).map(|age| age.as_nanos() as u64);
         let kind = rustix::fs::statfs(path).ok()?.f_type as u32;
-        let inode = (!RELIABLE_BIRTH_TIMES.contains(&kind)).then(|| metadata.ino());
-        (born > 0).then_some(Self { born, inode })
+        let inode = (kind == BTRFS).then(|| metadata.ino());
+        Some(Self { born: born.or_else(|| generation(path))?, inode })
     }
 
-    /// Whether this is certainly not the file that had the id `original`.
+    /// Whether this cannot be taken for the file that had the id `original`.
     pub fn is_copy_of(self, original: Self) -> bool {
         self.born != original.born && (original.inode.is_none() || self.inode != original.inode)
     }
+}
+
+/// A number that is drawn anew whenever an inode is given to another file.
+#[expect(unsafe_code, reason = "no library that we use wraps this call")]
+fn generation(path: &Path) -> Option<u64> {
+    let (file, mut generation) = (fs::File::open(path).ok()?, 0_u64);
+    // SAFETY: the file is open, and the call writes at most a C `long`.
+    let status = unsafe { libc::ioctl(file.as_raw_fd(), libc::FS_IOC_GETVERSION, &mut generation) };
+    (status == 0 && generation != 0).then_some(generation)
 }
 
 #[cfg(test)]

@@ -2,12 +2,13 @@
 """The power fails, and both nodes' file system comes back under another device number. Their folders must not be taken
 for copies, which would stop the cluster. Then they really are replaced by copies, which must stop it.
   ext4      The file system is recovered from its journal.
-  no-birth  It keeps no birth times, so copies go unnoticed.
+  no-birth  It keeps no birth times.
   overlay   The folders are in the upper layer of an overlay, as in a container.
 usage: remount_is_no_copy.py ABREAST ext4|no-birth|overlay   (exit 1: the bug shows; needs root and loop devices)"""
 
 import atexit
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -31,6 +32,17 @@ def mount(work: str, image: str) -> int:
     return os.stat("/dev/shm").st_dev
 
 
+def reuse_inode(original: str, copy: str) -> None:
+    """Gives the copy the original's inode number, as a restore into an emptied folder may."""
+    number = os.stat(original).st_ino
+    os.remove(original)
+    for attempt in range(1000):
+        shutil.copy2(copy, candidate := f"{original}.{attempt}")
+        if os.stat(candidate).st_ino == number:
+            return os.replace(candidate, copy)
+    raise AssertionError("the inode number was not used again")
+
+
 def shows() -> bool:
     work = tempfile.mkdtemp()
     os.environ.pop("ABREAST_SCRATCH", None)
@@ -52,10 +64,11 @@ def shows() -> bool:
     stop(cl, 0, 1)
     for name in "n0", "n1":
         copy_files(cl, name, "copy")
+        reuse_inode(f"{cl.dir}/{name}/seen.json", f"{cl.dir}/copy/seen.json")
         shell(f"rm -r {cl.dir}/{name} && mv {cl.dir}/copy {cl.dir}/{name}")
     start(cl, 0, 1)
     print("from copies:", copied := served(cl, 8))
-    return bool(remounted != b"saved" or copied != (b"saved" if sys.argv[2] == "no-birth" else None))
+    return bool(remounted != b"saved" or copied is not None)
 
 
 if "private" not in sys.argv:
