@@ -33,7 +33,8 @@ These were weighed by reasoning, except where a test is named.
 | the birth time of `seen.json` (chosen) | The file is already replaced once a second, so an old one written over it in place names another birth time. `contract/copied_folders.rs` tries that. It costs one `statx` and one `statfs` for each replacement. |
 
 A file system that replays a log of single files after a crash need not restore their birth times, and that would strike every node after the same power cut.
-So a changed birth time alone counts only on ext4 and XFS, which journal whole inodes. Elsewhere the inode number must differ too. The price is that an overlay on ext4 can miss a copy that reuses the number.
+So a changed birth time alone counts only on ext4 and XFS, which journal whole inodes. Elsewhere the inode number must differ too. The price was that an overlay on ext4 could miss a copy that reused the number.
+[B545](../bugs/545-copy-unnoticed-on-overlay.md) turned that round: only btrfs gets the second opinion. It also found an attribute for files without birth times, the inode's generation.
 A birth time of zero counts as none: files from a prepared image have that.
 
 "Stopped cleanly" alone was the first idea for letting clusters move. It is wrong: a backup is stopped, copied and restarted within one epoch, and months later the copy is put back.

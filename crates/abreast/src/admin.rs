@@ -85,6 +85,9 @@ pub(crate) enum Command {
         /// Give up no write up to this position [default: the last that this node has shown without --yes]
         #[arg(long, value_name = "POSITION", requires = "yes")]
         after: Option<u64>,
+        /// Go on with this member's data, though it cannot be told from that of a clone of the cluster
+        #[arg(long, value_name = "NAME", requires = "yes")]
+        unchecked: Option<String>,
     },
 }
 
@@ -191,14 +194,21 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             println!("Any member that is down will be compared before it serves again.");
             println!("So will any that has not lately matched {name} on all keys.");
         }
-        Command::AcceptLoss { node, yes, after } => accept_loss(&node, yes, after)?,
+        Command::AcceptLoss { node, yes, after, unchecked } => {
+            accept_loss(&node, yes, after, unchecked.as_deref())?
+        }
     }
     Ok(ExitCode::SUCCESS)
 }
 
 /// A person decides between the run without `yes` and the one with it, and meanwhile the best log may
 /// go out of reach. So the first has the node remember what it showed, and prints that for the second.
-fn accept_loss(node: &Target, yes: bool, after: Option<u64>) -> anyhow::Result<()> {
+fn accept_loss(
+    node: &Target,
+    yes: bool,
+    after: Option<u64>,
+    unchecked: Option<&str>,
+) -> anyhow::Result<()> {
     let access = node.access()?;
     let order = |words: &[&str]| access.ask::<()>(&node.address, words, Some(ORDER_LIMIT));
     let report = access.report(&node.address)?;
@@ -215,7 +225,8 @@ fn accept_loss(node: &Target, yes: bool, after: Option<u64>) -> anyhow::Result<(
         order(&["LOSS-SHOWN", &shown.to_string()]).context(advice.clone())?;
         bail!(advice);
     }
-    order(&["ACCEPT-LOSS", &after.unwrap_or(shown.0).to_string()])?;
+    let after = after.unwrap_or(shown.0).to_string();
+    order(&[&["ACCEPT-LOSS", &after], unchecked.as_slice()].concat())?;
     println!("Going on with the best log that can be reached.");
     Ok(())
 }

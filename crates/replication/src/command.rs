@@ -49,6 +49,13 @@ pub enum Command {
     /// To any node: raise the cluster's format level to the newest that any member supports. It is
     /// refused while another member, running or not, supports less.
     FinishUpgrade,
+    /// As [`Self::AcceptLoss`], after [`CommandError::Unchecked`].
+    AcceptUnchecked {
+        /// No write through this position is given up.
+        after: Position,
+        /// The member whose data the operator knows to be this cluster's.
+        name: Name,
+    },
 }
 
 /// Why a [`Command`] was not carried out.
@@ -99,4 +106,10 @@ pub enum CommandError {
     /// The successor of a switchover never became ready, so writes were not stopped.
     #[error("{0} cannot reach the coordinator or enough other nodes, so the primary stays")]
     CutOff(Name),
+    /// The best log that is left may be a clone's.
+    #[error(
+        "the cluster would go on with the data on {0}, which cannot be told from that of a clone \
+         of the cluster. If that folder is this cluster's own, add --unchecked {0}"
+    )]
+    Unchecked(Name),
 }

@@ -43,7 +43,7 @@ impl From<Mark> for Stamp {
 }
 
 impl Stamp {
-    fn shares_epoch_with(self, other: Self) -> bool {
+    pub(crate) fn shares_epoch_with(self, other: Self) -> bool {
         (self.id.epoch, self.epoch_id) == (other.id.epoch, other.epoch_id)
     }
 

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use abreast_log::Epoch;
+use abreast_log::{Epoch, EpochId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, Edition, Incarnation, LogId, Member, Name};
@@ -25,6 +25,9 @@ pub struct Recovery {
     pub basis: Edition,
     /// The highest floor of any copy. No log below it is elected, unless a loss is accepted.
     pub floor: LogId,
+    /// The id of that floor's epoch, which tells whose history the copy was of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor_id: Option<EpochId>,
 }
 
 impl Incarnation {
@@ -49,7 +52,8 @@ impl Config {
     /// The members are those of `newest`, which is one of the two.
     fn recovered_with(&self, other: &Self, newest: &Self) -> Self {
         let (basis, bases) = (newest.origin().basis, [self, other].map(|it| it.origin().basis));
-        let floor = self.origin().floor.max(other.origin().floor);
+        let Recovery { floor, floor_id, .. } =
+            std::cmp::max_by_key(self.origin(), other.origin(), |it| it.floor);
         let known = self.outdated_by.values().chain(other.outdated_by.values()).chain(&bases);
         let skipped = known.map(|edition| (edition.epoch.0 + GAP, edition.version + GAP));
         let used = [self, other].map(|config| (config.epoch.0 + 1, config.version + 1));
@@ -71,7 +75,7 @@ impl Config {
             recorded_since: None,
             inherited: Vec::new(),
             outdated_by: Default::default(),
-            recovery: Some(Recovery { basis, floor }),
+            recovery: Some(Recovery { basis, floor, floor_id }),
             bystanders: newest.uninvolved(),
             level: self.level.max(other.level),
             sync_set: members.iter().map(|member| member.name).collect(),
@@ -139,6 +143,7 @@ impl Config {
 
     /// What a recovery from this value alone would be based on.
     fn origin(&self) -> Recovery {
-        self.recovery.unwrap_or(Recovery { basis: self.edition(), floor: self.floor })
+        let floor_id = self.epoch_ids.get(&self.floor.epoch).copied();
+        self.recovery.unwrap_or(Recovery { basis: self.edition(), floor: self.floor, floor_id })
     }
 }

@@ -383,7 +383,7 @@ pub enum Trouble {
     /// See [`Footing::Unproven`].
     #[error(
         "the data on {0} is too old to be told from another cluster's, so it serves no reads until a \
-        primary has sent it a copy. If no other data is left, accepting the loss goes on with it"
+        primary has sent it a copy. If no other data is left, `accept-loss --unchecked {0}` goes on with it"
     )]
     Unproven(Name),
     /// A disk is full, hung or very slow.
@@ -428,6 +428,18 @@ pub enum Trouble {
          could lose the newest writes without a word: bring either back"
     )]
     NoWitness,
+    /// The value was made anew, a disk is lost, and no other log bears the best one out.
+    #[error(
+        "there is no primary: the newest data is only on {holder}, and cannot be told from that of \
+         a clone of the cluster. If that folder is this cluster's own, run `abreast accept-loss` \
+         with `--unchecked {holder}`. The loss may be any write after position {after}"
+    )]
+    Unchecked {
+        /// The node with the best log.
+        holder: Name,
+        /// See [`Trouble::loss_after`].
+        after: Position,
+    },
 }
 
 impl Trouble {
@@ -438,6 +450,7 @@ impl Trouble {
             Self::Waiting { after, .. }
             | Self::DisksLost { after, .. }
             | Self::DisksOld { after, .. }
+            | Self::Unchecked { after, .. }
             | Self::Forked { after, .. } => Some(*after),
             Self::CoordinatorOld { after, .. } => *after,
             Self::CoordinatorUnproven { .. } => Some(Position::ZERO),

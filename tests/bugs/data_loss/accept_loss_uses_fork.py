@@ -3,7 +3,7 @@
 after its value was made anew, it cannot be told from that of a member that was long away. If the other disks are lost,
 `accept-loss` goes on with it, and serves a value that this cluster never had. `status` says that it could not be checked.
   unused  No node has run on the new value. Nothing that is left then says which of the two histories was the fork.
-Should: the fork's value is never served.
+Should: the fork's value is not served, unless the operator names its folder.
 usage: accept_loss_uses_fork.py ABREAST [unused] [recover]   (exit 1: the bug shows)"""
 
 from rewind import *
@@ -35,6 +35,11 @@ def shows():
     if served(cl, 8) is None:
         print(cl.cli("accept-loss", 0, "--yes")[1])
     print("served:", value := served(cl))
+    if value is None and "unused" in sys.argv:
+        if cl.cli("accept-loss", 0, "--yes", "--unchecked", "n0")[0] == 0:
+            return True
+        print(cl.cli("accept-loss", 0, "--yes", "--unchecked", "n1")[1])
+        return served(cl) != b"fork"
     return value == b"fork"
 
 

@@ -332,11 +332,19 @@ impl Node {
     /// Goes on with the best log that can be reached, when [`Status::troubles`] offers that.
     /// Acknowledged writes may be lost, and the nodes that are away must really be stopped.
     /// It is refused if a write through `after` may be: see [`Status::loss_after`].
-    pub async fn accept_loss(&self, after: Position) -> Result<(), RequestError> {
+    /// Data that cannot be told from a clone's is used only if its member is named as `unchecked`.
+    pub async fn accept_loss(
+        &self,
+        after: Position,
+        unchecked: Option<String>,
+    ) -> Result<(), RequestError> {
         let floor = self.shared.machine(|it| it.config().floor);
         let shown = self.loss_shown.lock().filter(|(then, _)| *then == floor);
         let after = shown.map_or(after, |(_, shown)| shown.max(after));
-        let request = Request::Command(Command::AcceptLoss { after });
+        let request = Request::Command(match unchecked {
+            Some(name) => Command::AcceptUnchecked { after, name: parse(name)? },
+            None => Command::AcceptLoss { after },
+        });
         requests::ask(&self.shared, self.shared.name, request).await.map(drop)
     }
 

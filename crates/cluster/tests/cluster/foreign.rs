@@ -138,7 +138,7 @@ fn an_operator_can_go_on_with_such_data_if_it_is_the_last() {
         cluster.launch(index);
     }
     eventually(|| {
-        drop(cluster.runtime.block_on(cluster.node(0).accept_loss(Position::ZERO)));
+        drop(cluster.runtime.block_on(cluster.node(0).accept_loss(Position::ZERO, Some(name(3)))));
         cluster.node(0).status().primary
     });
     cluster.check();

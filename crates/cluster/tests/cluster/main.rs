@@ -94,7 +94,7 @@ fn a_primary_with_no_backup_saves_nothing_and_its_tail_is_cut() {
     // All have restarted, so none can vouch for the others, until an operator says to go on.
     backups.iter().for_each(|index| cluster.launch(*index));
     let node = cluster.node(backups[0]);
-    eventually(|| cluster.runtime.block_on(node.accept_loss(Position::ZERO)).ok());
+    eventually(|| cluster.runtime.block_on(node.accept_loss(Position::ZERO, None)).ok());
     cluster.write(100);
     cluster.launch(primary);
     cluster.check();

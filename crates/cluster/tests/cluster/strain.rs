@@ -198,7 +198,7 @@ fn a_store_with_writes_that_were_given_up_is_not_taken_back_at_the_cost_of_the_l
     eventually(|| is_in_store()?.then_some(()));
     (0..2).for_each(|index| cluster.kill(index));
     (2..4).for_each(|index| cluster.launch(index));
-    eventually(|| cluster.runtime.block_on(cluster.node(2).accept_loss(Position::ZERO)).ok());
+    eventually(|| cluster.runtime.block_on(cluster.node(2).accept_loss(Position::ZERO, None)).ok());
 
     // It sets that store aside, joins the new history, and then loses the copy that it was sent.
     flip(&cluster.dir(1).join("store"));

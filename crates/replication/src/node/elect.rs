@@ -370,6 +370,11 @@ impl Node {
                 present().filter(|(_, it)| !it.trusted).map(|(name, _)| *name).collect();
             return Err(Trouble::DisksOld { restarted, saved: saved.position, after });
         }
+        if !lost.is_empty()
+            && let Some(holder) = self.unchecked_holder(voices, None)
+        {
+            return Err(Trouble::Unchecked { holder, after });
+        }
         Ok(best)
     }
 

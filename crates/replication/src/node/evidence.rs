@@ -170,6 +170,15 @@ impl Node {
         Some(Descent { history: self.untrimmed(&history), committed })
     }
 
+    /// A peer's, or else this node's `own`.
+    pub(super) fn descent_of<'a>(
+        &'a self,
+        name: Name,
+        own: Option<&'a Descent>,
+    ) -> Option<&'a Descent> {
+        self.peer(name).map_or(own, |it| it.descent.as_deref())
+    }
+
     /// This node's `log`, with what its disk remembers of the epochs that were trimmed from it.
     pub(super) fn untrimmed(&self, log: &History) -> History {
         match self.is_weakened(Mutation::ForgetFloors) {
@@ -185,7 +194,7 @@ impl Node {
             return Vec::new();
         }
         let (own, counts) = (self.descent(), |name: &Name| self.config.sync_set.contains(name));
-        let descent_of = |name| self.peer(name).map_or(own.as_ref(), |it| it.descent.as_deref());
+        let descent_of = |name| self.descent_of(name, own.as_ref());
         let (_, best) = self.best(voices.iter().filter(|(name, _)| counts(name)));
         // Logs of two histories may end in the same numbers.
         let electable = || voices.iter().filter(|(_, report)| report.durable >= best);

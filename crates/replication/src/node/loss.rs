@@ -14,7 +14,7 @@ use super::Node;
 use super::elect::Voice;
 use super::peers::Peer;
 use crate::mutation::Mutation;
-use crate::{CommandError, Footing, LogId, Name, Reach, Report, StoreHealth};
+use crate::{CommandError, Footing, LogId, Name, Reach, Report, Stamp, StoreHealth};
 
 /// A loss that an operator has accepted in the present epoch, and that is not on record yet.
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +25,8 @@ pub(super) struct Acceptance {
     kept: LogId,
     /// Nobody else answered, so it outlasts its command.
     alone: bool,
+    /// The member whose data the operator has vouched for.
+    named: Option<Name>,
 }
 
 impl Node {
@@ -70,16 +72,55 @@ impl Node {
             && !self.is_weakened(Mutation::NameVisibleLoss)
     }
 
-    /// Takes an operator's word that any write after `shown` may be lost.
-    pub(super) fn accept_loss(&mut self, shown: Position) -> Result<(), CommandError> {
+    /// The member with the best log of `voices`, if nothing shows that to be this cluster's and not
+    /// a clone's, and the operator has not `named` it.
+    pub(super) fn unchecked_holder(&self, voices: &[Voice], named: Option<Name>) -> Option<Name> {
+        let (holder, end) = self.best(voices.iter());
+        let is_unproven = |(name, it): &Voice| *name == holder && it.footing == Footing::Unproven;
+        let is_remade = self.config.is_blank() && self.config.sync_set.len() > 1;
+        let is_unchecked = voices.iter().any(is_unproven)
+            || is_remade && self.may_miss_a_history(voices) && !self.is_borne_out(holder, voices);
+        (is_unchecked && end != LogId::default() && named != Some(holder)).then_some(holder)
+    }
+
+    /// On a blank value: whether the last epoch of `holder`'s log is that of the copy which the value
+    /// was recovered from. Failing that, another member must have it, and that copy no other.
+    fn is_borne_out(&self, holder: Name, voices: &[Voice]) -> bool {
+        let descent = self.descent();
+        let epochs = |name| {
+            self.descent_of(name, descent.as_ref()).map(|it| Vec::from_iter(it.history.points()))
+        };
+        let own = epochs(holder).unwrap_or_default();
+        let Some(&last) = own.last() else { return false };
+        let recovery = self.config.recovery;
+        let copied = recovery.and_then(|it| Some(Stamp { id: it.floor, epoch_id: it.floor_id? }));
+        let differs = |copied: Stamp| {
+            own.iter().any(|it| it.id.epoch == copied.id.epoch && it.epoch_id != copied.epoch_id)
+        };
+        let others = voices.iter().filter(|(name, _)| *name != holder);
+        let mut theirs = others.filter_map(|(name, _)| epochs(*name)).flatten();
+        copied.is_some_and(|copied| copied.shares_epoch_with(last))
+            || theirs.any(|it| it.shares_epoch_with(last)) && !copied.is_some_and(differs)
+    }
+
+    /// Takes an operator's word that any write after `shown` may be lost, and that the data of a
+    /// `named` member is this cluster's.
+    pub(super) fn accept_loss(
+        &mut self,
+        shown: Position,
+        named: Option<Name>,
+    ) -> Result<(), CommandError> {
         let after = self.blockage().and_then(|trouble| trouble.loss_after());
         let after = after.ok_or(CommandError::NotBlocked)?;
         if after < shown {
             return Err(CommandError::GreaterLoss(after));
         }
         let voices = self.usable_reports();
-        let (_, kept) = self.best(voices.iter());
-        self.acceptance = Some(Acceptance { shown, kept, alone: !self.can_save_writes(&voices) });
+        if let Some(holder) = self.unchecked_holder(&voices, named) {
+            return Err(CommandError::Unchecked(holder));
+        }
+        let ((_, kept), alone) = (self.best(voices.iter()), !self.can_save_writes(&voices));
+        self.acceptance = Some(Acceptance { shown, kept, alone, named });
         Ok(())
     }
 
@@ -124,7 +165,7 @@ impl Node {
     }
 
     pub(super) fn advance_acceptance(&mut self) {
-        let Some(Acceptance { shown, kept, alone }) = self.acceptance else { return };
+        let Some(Acceptance { shown, kept, alone, named }) = self.acceptance else { return };
         if self.primary().is_some() || !(alone || self.is_accepting_loss()) {
             self.acceptance = None;
             return;
@@ -136,7 +177,11 @@ impl Node {
         let (_, best) = self.best(voices.iter());
         // A member that has started since may have shown another history.
         let after = self.loss_after(&voices);
-        if best >= kept && (after >= shown || self.is_weakened(Mutation::ForceGreaterLoss)) {
+        let unchecked = self.unchecked_holder(&voices, named);
+        if unchecked.is_none()
+            && best >= kept
+            && (after >= shown || self.is_weakened(Mutation::ForceGreaterLoss))
+        {
             let (leader, id) = (self.forced_leader(&voices), self.epoch_id);
             self.swap(|config| {
                 config.overtake_witnesses(leader, id);
@@ -146,7 +191,9 @@ impl Node {
         } else {
             self.acceptance = None;
             if self.is_accepting_loss() {
-                self.finish_operation(Err(CommandError::GreaterLoss(after)));
+                let error =
+                    unchecked.map_or(CommandError::GreaterLoss(after), CommandError::Unchecked);
+                self.finish_operation(Err(error));
             }
         }
     }

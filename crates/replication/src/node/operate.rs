@@ -81,7 +81,12 @@ impl Node {
                 self.config.member(name).ok_or(CommandError::NotMember(name))?;
                 self.can_spare(name).then_some(Goal::Remove(name)).ok_or(CommandError::NoBackup)
             }
-            Command::AcceptLoss { after } => self.accept_loss(after).map(|()| Goal::AcceptLoss),
+            Command::AcceptLoss { after } => {
+                self.accept_loss(after, None).map(|()| Goal::AcceptLoss)
+            }
+            Command::AcceptUnchecked { after, name } => {
+                self.accept_loss(after, Some(name)).map(|()| Goal::AcceptLoss)
+            }
             Command::Doubt { names } => Ok(Goal::Doubt(names, self.config.version)),
             Command::Settle { doubt } => Ok(Goal::Settle(doubt)),
             Command::FinishUpgrade => Ok(Goal::FinishUpgrade(self.config.version)),

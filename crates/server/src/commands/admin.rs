@@ -18,7 +18,7 @@ use crate::stats::counters::count_error;
 use crate::stats::quote::{Clip, quoted, shown};
 
 const USAGE: &str = "ERR ABREAST takes STATUS, VERIFY, SWITCHOVER [name], MEMBER-ADD name address, \
-    MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS [position], RESET-CLOCK, \
+    MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS [position [name]], RESET-CLOCK, \
     LOSS-SHOWN position, FINISH-UPGRADE, BACKUP, BACKUP-READ file offset or BACKUP-LOG [mark]";
 
 /// The subcommands that leave a line in the node's log.
@@ -93,9 +93,10 @@ pub(crate) fn task(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> AdminT
             ("member-remove", [name]) => json(node.remove_member(name.clone()).await),
             ("rebuild", [name]) => json(node.rebuild(name.clone()).await),
             ("trust", [name]) => json(node.trust(name.clone()).await),
-            ("accept-loss", []) => json(node.accept_loss(Position::ZERO).await),
-            ("accept-loss", [after]) => {
-                json(node.accept_loss(Position(after.parse().map_err(|_| USAGE)?)).await)
+            ("accept-loss", []) => json(node.accept_loss(Position::ZERO, None).await),
+            ("accept-loss", [after, unchecked @ ..]) if unchecked.len() <= 1 => {
+                let after = Position(after.parse().map_err(|_| USAGE)?);
+                json(node.accept_loss(after, unchecked.first().cloned()).await)
             }
             ("loss-shown", [after]) => {
                 node.note_loss_shown(Position(after.parse().map_err(|_| USAGE)?));

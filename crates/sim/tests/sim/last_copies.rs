@@ -42,15 +42,25 @@ fn committed(world: &World, machine: usize) -> Position {
 
 /// Waits until a loss is offered, and accepts it. Says after which position it was.
 fn accept_loss(world: &mut World, machine: usize) -> Result<Position, Violation> {
+    accept_by(world, machine, |after| Command::AcceptLoss { after }, Ok(()))
+}
+
+/// The same by any `command`, which must have that `outcome`.
+fn accept_by(
+    world: &mut World,
+    machine: usize,
+    command: fn(Position) -> Command,
+    outcome: Result<(), CommandError>,
+) -> Result<Position, Violation> {
     let offer =
         |world: &World| world.status(machine)?.troubles.iter().find_map(Trouble::loss_after);
     world.run_for(ms(3000))?;
     world.run_until(|world| offer(world).is_some())?;
     let after = offer(world).unwrap();
     world.forgive_after(after);
-    world.inject(Command(machine, Command::AcceptLoss { after }));
+    world.inject(Command(machine, command(after)));
     world.run_until(|world| world.outcome.is_some())?;
-    assert_eq!(world.outcome.take(), Some(Ok(())));
+    assert_eq!(world.outcome.take(), Some(outcome));
     Ok(after)
 }
 
@@ -134,7 +144,10 @@ fn a_forced_election_takes_such_data_only_if_there_is_no_other() {
             let held = miss_an_epoch(world, Loss::Forgotten)?;
             (0..2).for_each(|machine| world.inject(LoseDisk(machine, Loss::Empty)));
             (1..3).for_each(|machine| world.inject(Start(machine)));
-            assert!(accept_loss(world, asked)? >= held);
+            let refusal = Err(CommandError::Unchecked(name_of(2)));
+            accept_by(world, asked, |after| Command::AcceptLoss { after }, refusal)?;
+            let by_name = |after| Command::AcceptUnchecked { after, name: name_of(2) };
+            assert!(accept_by(world, asked, by_name, Ok(()))? >= held);
             world.inject(Start(0));
             world.run_until_whole().map(drop)
         });
