@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Under heavy writes, a backup of 64 MiB refuses most long reads, which outlast its checkpoints.
 Should: it refuses few, as 0.2 did.
-A read is a script of eight SDIFFs, since one seldom outlasts two checkpoints. With `longer` it is a single long command.
+A read is a script of eight SDIFFs, since one seldom outlasts two checkpoints. With `longer` it is one long command.
 usage: SCRIPT ABREAST [longer]   (exit 1: over a quarter of the reads were refused, or one was wrong)"""
 
 import os

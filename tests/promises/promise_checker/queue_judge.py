@@ -136,7 +136,7 @@ def in_order(h: History) -> Complaints:
 
 @check
 def woken(h: History) -> Complaints:
-    """No wait ends with nil beside a job that its node had acknowledged before the timeout, and that was still there."""
+    """No wait ends with nil beside a job that its node had acknowledged in time, and that was still there."""
     puts = h.answered("put")
 
     def came_in_time(wait: Event) -> Iterator[str]:
