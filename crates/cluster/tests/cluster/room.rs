@@ -607,10 +607,18 @@ fn a_run_that_is_cut_between_rounds_is_sent_again_under_its_name() {
     eventually(|| cluster.export(primary).iter().any(is_stump).then_some(()));
     // The receiver cannot merge the stump away either.
     disks[backup].set_pool_end(Some(0));
+    // Even this disk could keep a last segment that has just begun. No checkpoint gets past the shard
+    // that this holds, so the next write stays in the log.
+    let service = cluster.node(primary).service().unwrap();
+    let holder = lock(&service, b"held", IoMode::Blocking).unwrap();
+    let is_free = |key: &&[u8; 4]| lock(&service, *key, IoMode::NonBlocking).is_some();
+    let key = eventually(|| [b"tick", b"tock"].into_iter().find(is_free));
+    assert!(cluster.is_saved(&service, put(&service, key, &noise(3, 64 << 10)).unwrap()));
     drop(stall);
 
     let store = cluster.dir(backup).join("store");
     let stump = eventually(|| fs::metadata(store.join(&run.name)).ok());
+    drop(holder);
     assert!(stump.len() < run.size, "there was no second round");
     let [first, installed] = [copy.metadata(), fs::metadata(store)].map(|it| it.unwrap().ino());
     assert_eq!(first, installed, "the first copy was given up");
