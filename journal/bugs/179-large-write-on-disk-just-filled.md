@@ -45,3 +45,6 @@ In `logged` the backups are stopped before they can answer, so the write is refu
 
 Cost: the first such write in a minute waits for two rounds of gossip, up to about 0.4 s by calculation. After one of 64 MiB each node holds 112 MiB more for one to two minutes, and 80 to 180 MiB more under full load.
 Gossip has two more fields. A backup of 0.3 reserves nothing, and is not waited for. Small writes take no further step.
+
+That broke `a_deposed_primary_calls_its_unconfirmed_write_uncertain`, whose backups pause just as a write of 32 MiB is complete. So a large request asks for its room once 4 MiB of it have come, and the rest stays in the socket until the nodes have answered.
+`logged` therefore has its write logged too, and the backups take it from their reserves. Only a record that is much larger than its request still waits after it has run.

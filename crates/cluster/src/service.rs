@@ -223,6 +223,13 @@ impl Service {
         bytes >= LARGE_RECORD_BYTES
     }
 
+    /// Has the reserves grow for a request of `bytes` that is arriving. Says whether that is worth waiting for.
+    pub fn prepare_for(&self, bytes: usize) -> bool {
+        // A request of many words shows its size only by degrees, and must not wait at each.
+        let bytes = (bytes + bytes / 8).min(MAX_RECORD_BYTES).next_power_of_two();
+        self.may_write().is_ok() && self.in_flight.expect(bytes.min(MAX_RECORD_BYTES) as u64)
+    }
+
     /// Waits until the reserves would hold a large record of about `bytes`, should the disks fill before
     /// it is logged. It gives up early if the write would be refused anyway.
     pub fn claim_log(&self, bytes: usize) -> Option<LogClaim<'_>> {

@@ -18,6 +18,7 @@ use crate::clock;
 const ALWAYS_RESERVED: u64 = 8 << 20;
 /// After a large write, the next need not wait for so long.
 const DEMAND_LASTS: Duration = Duration::from_secs(60);
+const ANSWERS_TAKE: Duration = Duration::from_secs(3);
 /// A node keeps its part for longer than an election takes, in which it may have to fetch that log.
 const RESERVE_LASTS: Duration = Duration::from_secs(5);
 
@@ -74,6 +75,8 @@ pub(crate) struct InFlight {
     /// What this node and a backup have reserved.
     reserved: AtomicU64,
     demand: Mutex<Peak>,
+    /// By when the nodes should have met the last rise that an arriving request has caused.
+    answers_due: Mutex<Time>,
 }
 
 /// Room in the reserves for one write, which should be held until that has a position.
@@ -100,6 +103,15 @@ impl InFlight {
 
     fn needed(&self) -> u64 {
         self.uncommitted.load(SeqCst) + self.claimed.load(SeqCst)
+    }
+
+    /// Asks for a write of `bytes` ahead of its claim. Says whether the answers are still to be expected.
+    pub(crate) fn expect(&self, bytes: u64) -> bool {
+        let (mut demand, mut due) = (self.demand.lock(), self.answers_due.lock());
+        if demand.note(0, DEMAND_LASTS) < demand.note(bytes, DEMAND_LASTS) {
+            *due = clock::now() + ANSWERS_TAKE;
+        }
+        bytes > self.reserved.load(SeqCst).max(ALWAYS_RESERVED) && clock::now() < *due
     }
 
     /// None while the reserves are too small. They then grow.

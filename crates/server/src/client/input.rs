@@ -193,6 +193,11 @@ impl Input {
         Ok(len)
     }
 
+    /// The least size of the unfinished request.
+    pub(crate) fn declared_len(&self) -> usize {
+        self.parser.declared_len()
+    }
+
     /// Notes that the socket is empty. If there is nothing to answer either, the buffers go to the
     /// thread's other connections. So they are in the cache when next used, and an idle connection has none.
     pub(crate) fn note_idle(&mut self) {

@@ -7,6 +7,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use abreast_budget::{EvictionTimer, FREE_BYTES};
+use abreast_cluster::Service;
 use abreast_cluster::Unavailable;
 use abreast_log::Position;
 
@@ -78,6 +79,15 @@ pub(super) struct Link {
     /// The readable position, and since when a reply has been held with it there.
     held_since: Option<(Position, Instant)>,
     pub(super) tenure: EvictionTimer,
+}
+
+/// Whether the rest of a large request stays in the socket, while the nodes reserve room for its record.
+/// It then need not wait for that once it has run, with its keys reserved.
+#[inline]
+fn awaits_reserve(State { input, session, pause }: &State) -> bool {
+    Service::is_large(input.backlog())
+        && matches!(pause, Pause::Input)
+        && session.service.as_ref().is_some_and(|it| it.prepare_for(input.declared_len()))
 }
 
 impl Link {
@@ -199,8 +209,10 @@ impl Link {
         if visit.is_crowded {
             state.trim();
         }
+        let awaits_reserve = awaits_reserve(state);
+        let deadline = earlier(deadline, awaits_reserve.then(|| visit.now + OVERLOAD_POLL));
         self.reading = match self.takes_no_input() {
-            false if has_logged_out => Reading::Nothing,
+            false if has_logged_out || awaits_reserve => Reading::Nothing,
             // A request that waits still listens a little, so as to notice when the client goes.
             false if has_room || state.input.backlog() < FREE_BYTES => Reading::Requests,
             true if !self.input_ended => Reading::Discard,
