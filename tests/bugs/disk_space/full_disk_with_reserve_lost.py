@@ -59,6 +59,9 @@ def main():
         for client in range(60):
             replies = cl.conn(primary).pipe([("ONCE", client, number, "INCR", "n") for number in range(1, 1000)])
             assert not isinstance(replies[-1], Err), replies[-1]
+        cl.must(("SET", "long", os.urandom(60_000)))
+        for number in range(1, 141):  # 8 MiB in all
+            assert len(cl.conn(primary)("ONCE", "reader", number, "GET", "long")) == 60_000
     for at in range(0, FIELDS, 100):
         cl.must(("HSET", "hash", *[x for i in range(at, at + 100) for x in (i, os.urandom(10_000))]))
     for at in range(0, SETS, 200):
@@ -118,6 +121,12 @@ def main():
     while not (is_freed := cl.pool_mib() < before - 50) and time.time() < end:
         time.sleep(0.2)
     print(f"the store took {before} MiB, and takes {cl.pool_mib()}\n{cl.cli('status', 0)[1]}")
+    if is_freed and sys.argv[3:] == ["once"]:
+        cl.leave(1000)
+        cl.must(("SET", "n", 0))
+        client = cl.conn(cl.primary())
+        print("repeats:", repeats := [client("ONCE", 0, number, "INCR", "n") for number in (1, 999)])
+        return 0 if repeats[1] == 999 and client("GET", "n") == b"0" else 1
     return 0 if is_freed else 1
 
 
