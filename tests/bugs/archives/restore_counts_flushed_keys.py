@@ -4,10 +4,11 @@ point-in-time.md, Undoing a FLUSHALL: "Check the number of keys that it prints",
 a point that is too late. And `verify`, "until a client writes or a key expires, prints the same digest as the restore".
 
 Writers have used ONCE, so FLUSHALL deletes in the background. The archive is restored to the flush's own position, one
-too late. With `control` the writers do not use ONCE.
+too late. With `control` the writers do not use ONCE. With `digest`, the digest is judged too.
 """
 
 import re
+import sys
 import time
 from typing import Any
 
@@ -40,7 +41,7 @@ def scene(program: str, is_control: bool) -> tuple[object, str]:
     keys = restored.connect(restored.start_all().primary())("DBSIZE")
     time.sleep(2)
     print(verified := rig.run(program, "verify", restored.address(0))[1])
-    return printed != keys, (
+    return printed != keys or ("digest" in sys.argv and digest not in verified), (
         f"the restore printed {printed} keys, and the cluster has {keys}; "
         f"verify prints {'the same' if digest in verified else 'another'} digest"
     )
