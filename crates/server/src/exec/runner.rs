@@ -213,6 +213,8 @@ impl HeldBack {
             Outcome::Read(..)
             | Outcome::Tentative(..)
             | Outcome::OverBudget(OverBudget::Request | OverBudget::Cpu) => Duration::ZERO,
+            // The node would not have needed this run if it had asked a peer beforehand.
+            Outcome::ClockUnchecked => self.cpu,
             _ => self.cpu + (thread_cpu_time() - before),
         };
         outcome
