@@ -17,6 +17,8 @@ Groups store times of day again, as 0.3.0 does. A delivery also stores the clock
 A delivery by 0.3.0 has no such number, and a consumer's object has no room for one. Those times go with the present offset, unless that puts them over 5 s in the future. Then they go with the offset before the last reset, which `reset-clock` stores.
 If such a time is still stored when the time of day reaches it again, its idle time starts again from 0. It never reads as older than it is, and on 0.3.0 it was 0 until then.
 
+For consumers that became [B571](571-reset-clock-rewinds-consumer-idle.md).
+
 A `reset-clock` that has nothing to do logs nothing.
 
 | rejected | why |

@@ -1,7 +1,7 @@
 """A script that sets a time to live gets only half of `--max-cpu-ms`, though nothing is in its way.
 
 limits.md counts every run, but says that the first "is repeated if one of its keys was written or expired meanwhile,
-or if it outlasted a checkpoint". Here there is no other client, and nothing expires. A script takes at most 85% of the limit,
+or if it outlasted a checkpoint". Here there is no other client, and nothing expires. A script takes 85% of the limit,
 and sets a key with `EX`. Its first run is thrown away, since only then does the node ask a peer for its clock. Since
 B520 that run counts, so the second passes the limit.
 

@@ -3,8 +3,8 @@
 //! A delivery is a lease, so it is dated as a time to live is: it counts from the later of two clocks,
 //! ages by the earlier, and needs them to agree. Commands work in the log's time, which never goes back.
 //!
-//! What is stored is a time of day, as release 0.3 reads it. A delivery also stores the clock offset that
-//! this goes with, which that release ignores, so that a reset of the clock does not move it.
+//! What is stored is a time of day, as release 0.3 reads it. The clock offset that this goes with is
+//! stored where that release ignores it, so that a reset of the clock does not move it.
 
 use abreast_view::{ClockUse, Interrupted, View, former_offset_ms};
 

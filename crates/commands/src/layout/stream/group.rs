@@ -153,12 +153,28 @@ pub(crate) struct Consumer<'k> {
     /// The IDs of those of the group's pending entries that are its own.
     pending: Tree<'k>,
     was_seen: bool,
+    /// What its [`Part::Offset`] has.
+    stored_lead: Lead,
 }
 
 impl Consumer<'_> {
     pub(crate) fn pending_count(&self) -> usize {
         self.pending.len()
     }
+}
+
+/// Appends a consumer's time as a varint with a needless last byte, which says that it goes with the
+/// consumer's [`Part::Offset`]. Release 0.3 reads the same number, and writes it without that byte.
+fn put_padded(bytes: &mut Vec<u8>, number: u64) {
+    // No varint has over ten bytes, and only a forged `RESTORE` has such a time.
+    varint::encode(number.min(i64::MAX as u64), |byte| bytes.push(byte | 0x80));
+    bytes.push(0);
+}
+
+/// Takes a varint, and says whether it was [padded](put_padded).
+fn take_padded(bytes: &mut &[u8]) -> (u64, bool) {
+    let (len, number) = (bytes.len(), take_number(bytes));
+    (number, len - bytes.len() > varint::size(number))
 }
 
 /// A consumer group. After a change it must be saved, but its stream need not be.
@@ -361,7 +377,11 @@ impl<'k> Group<'k> {
 
     /// Deletes the objects of a consumer that has no unsaved changes.
     fn erase_consumer(&mut self, view: &mut dyn View, id: ConsumerId) -> Outcome {
-        self.take_consumer(view, id)?.pending.clear(view)?;
+        let mut consumer = self.take_consumer(view, id)?;
+        consumer.pending.clear(view)?;
+        if consumer.stored_lead.0 > 0 {
+            view.erase(self.key.hashed(), &self.lead_field(id));
+        }
         view.erase(self.key.hashed(), &self.consumer_field(id));
         Ok(())
     }
@@ -374,9 +394,20 @@ impl<'k> Group<'k> {
         Part::Consumer.field(&[self.number, id.0])
     }
 
+    fn lead_field(&self, id: ConsumerId) -> SortKey {
+        Part::Offset.field(&[self.number, id.0])
+    }
+
     fn empty_consumer(&self, id: ConsumerId) -> Consumer<'k> {
         let pending = Tree::empty(&self.key, self.consumer_field(id));
-        Consumer { id, name: Vec::new(), seen_ms: 0, pending, was_seen: false }
+        Consumer {
+            id,
+            name: Vec::new(),
+            seen_ms: 0,
+            pending,
+            was_seen: false,
+            stored_lead: Lead(0),
+        }
     }
 
     fn open_consumer(&mut self, view: &mut dyn View, id: ConsumerId) -> Outcome<&mut Consumer<'k>> {
@@ -400,14 +431,20 @@ impl<'k> Group<'k> {
         if let Some(at) = self.open.iter().position(|consumer| consumer.id == id) {
             return Ok(self.open.remove(at));
         }
-        let mut consumer = self.empty_consumer(id);
+        let (mut consumer, mut has_lead) = (self.empty_consumer(id), false);
         let exists = view.read(self.key.hashed(), &self.consumer_field(id), &mut |mut bytes| {
             consumer.name = varint::take_bytes(&mut bytes).expect(WELL_FORMED).to_vec();
-            consumer.seen_ms = take_number(&mut bytes);
+            (consumer.seen_ms, has_lead) = take_padded(&mut bytes);
             consumer.pending.decode(bytes);
         })?;
         assert!(exists, "a consumer that has a number has an object");
-        consumer.seen_ms = Lead::of(view, consumer.seen_ms)?.log_time_ms(consumer.seen_ms);
+        if Lead::read(view).0 > 0 {
+            view.read(self.key.hashed(), &self.lead_field(id), &mut |mut bytes| {
+                consumer.stored_lead = Lead(take_number(&mut bytes));
+            })?;
+        }
+        let lead = if has_lead { consumer.stored_lead } else { Lead::of(view, consumer.seen_ms)? };
+        consumer.seen_ms = lead.log_time_ms(consumer.seen_ms);
         Ok(consumer)
     }
 
@@ -415,7 +452,15 @@ impl<'k> Group<'k> {
         if consumer.was_seen || consumer.pending.has_changed() {
             let mut bytes = Vec::with_capacity(512);
             varint::put_bytes(&mut bytes, &consumer.name);
-            varint::put(&mut bytes, Lead::read(view).time_of_day_ms(consumer.seen_ms));
+            let lead = Lead::read(view);
+            put_padded(&mut bytes, lead.time_of_day_ms(consumer.seen_ms));
+            if lead.0 != consumer.stored_lead.0 {
+                view.write(
+                    self.key.hashed(),
+                    &self.lead_field(consumer.id),
+                    &[&number_bytes(lead.0)],
+                );
+            }
             consumer.pending.encode(view, &mut bytes);
             view.write(self.key.hashed(), &self.consumer_field(consumer.id), &[&bytes]);
         }
@@ -427,6 +472,17 @@ mod tests {
     use abreast_view::MapView;
 
     use super::*;
+
+    #[test]
+    fn padding_is_noticed_and_changes_no_number() {
+        for number in [0, 127, 128, 1 << 41, i64::MAX as u64] {
+            let mut bytes = Vec::new();
+            put_padded(&mut bytes, number);
+            varint::put(&mut bytes, number);
+            let rest = &mut &bytes[..];
+            assert_eq!([take_padded(rest), take_padded(rest)], [(number, true), (number, false)]);
+        }
+    }
 
     #[test]
     fn a_delivery_begins_as_release_0_3_reads_it() {

@@ -17,6 +17,7 @@
 //! | `Group` | group | its last ID, and a tree: pending ID → consumer, time, count |
 //! | `Consumers` | group | tree: name → consumer's number |
 //! | `Consumer` | group, consumer | its name and time, and a tree of its pending IDs |
+//! | `Offset` | group, consumer | the clock offset that goes with that time, unless it is 0 |
 //!
 //! The header has the length, the IDs that Redis reports, and the tail. A stream always counts as
 //! spilled, and goes on existing when it is empty. `journal/decisions/streams.md` has the reasons.
@@ -47,6 +48,7 @@ const WELL_FORMED: &str = "a stream's objects are well formed";
 /// The first byte of a field. The numbers are stored. Slots come last, where `Hint::Back` looks.
 #[derive(Clone, Copy)]
 enum Part {
+    Offset = 0,
     Chunk = 1,
     Chunks = 2,
     Groups = 3,
