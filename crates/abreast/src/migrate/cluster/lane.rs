@@ -100,7 +100,7 @@ impl<'a> Destination<'a> {
     }
 
     /// Says which keys of others have had a block refused.
-    fn explain_clash(self, block: &mut Block) -> anyhow::Error {
+    fn explain_clash(self, block: &mut Block, is_load: bool) -> anyhow::Error {
         let mut keys = block.keys();
         keys.sort();
         keys.dedup();
@@ -108,9 +108,11 @@ impl<'a> Destination<'a> {
         let others =
             keys.iter().zip(owners).filter(|it| matches!(it.1, Owner::Others | Owner::Doubtful));
         let names = others.map(|(key, _)| format!(", {}", key_in(key.0.into(), &key.1)));
+        // A second snapshot would meet the keys of the first.
+        let other_way = if is_load { "" } else { ". Or delete that key, and run it as before" };
         anyhow!(
             "the import has stopped before a write that names one of the cluster's own keys{}. \
-            Delete that and run it again or, to let the source overwrite such keys, give --replace",
+            To let the source overwrite such keys, run it again with --replace{other_way}",
             String::from_iter(names.take(NAMED_CLASHES))
         )
     }
@@ -270,7 +272,7 @@ impl Window<'_> {
                 }
                 let commands = block.describe().join(", ");
                 if error.downcast_ref().and_then(redis::RedisError::code) == Some("BUSYKEY") {
-                    return Err(self.to.explain_clash(block));
+                    return Err(self.to.explain_clash(block, self.number != 0));
                 }
                 let why = explained(error);
                 bail!(
