@@ -15,7 +15,6 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -104,7 +103,6 @@ impl Connection {
             }
             link.has_run = !matches!(state.pause, Pause::Turn);
             (self.state, self.errand) = (Some(state), None);
-            link.entry.mailbox.has_hung_up.store(false, Relaxed);
         }
         let Some(state) = self.state.as_deref_mut().filter(|_| !link.has_run) else {
             return Ok(false);
@@ -161,6 +159,7 @@ impl Connection {
             let next = self.alarm.as_mut().map_or(Ok(None), ring)?;
             return Ok(Next::Wait(None, earlier(next, link.note_hang_up(visit.now))));
         };
+        link.note_progress(state, visit.now);
         // Whoever has seen a reply must find its command in `CLIENT LIST`.
         let blocked =
             matches!(state.pause, Pause::Position(..) | Pause::Backups(_) | Pause::Blocked(_));
@@ -198,10 +197,10 @@ impl Connection {
     {
         let mut state = self.state.take().expect("it is on no other errand");
         self.alarm = Alarm::of(&mut state.session);
-        self.link.hung_up_at = None;
         let errand = self.errand.insert(Box::pin(errand(state)));
         let Poll::Ready(state) = self.link.poll(errand) else {
-            return Next::Wait(None, self.alarm.as_ref().map(|alarm| alarm.due));
+            let due = self.alarm.as_ref().map(|alarm| alarm.due);
+            return Next::Wait(None, earlier(due, self.link.note_hang_up(Instant::now())));
         };
         *errand = Box::pin(std::future::ready(state));
         Next::Round

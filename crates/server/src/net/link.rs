@@ -23,7 +23,7 @@ use crate::net::stream::Stream;
 use crate::session::Session;
 use crate::stats::counters::Event;
 
-/// A pop that takes longer than this on an errand has been waiting, and is not for such a client.
+/// Nothing is popped for a client that has closed its side, once a request has been held up for so long since.
 const ABANDONED_POP_WAIT: Duration = Duration::from_millis(500);
 /// How long a reply is held while nothing commits, if the primary has lost its lease, and at most.
 const CUT_OFF_WAIT: Duration = Duration::from_secs(5);
@@ -72,8 +72,10 @@ pub(super) struct Link {
     unread_since: Option<Instant>,
     /// Since then, if its primary has stepped down or it has logged out.
     patience: Option<Box<Patience>>,
-    /// When the client was first found to have closed its side, during the last errand.
-    pub(super) hung_up_at: Option<Instant>,
+    /// How much input was unanswered at the last visit.
+    backlog: usize,
+    /// Since when the present request has been held up with the client's side closed.
+    hung_up_at: Option<Instant>,
     /// How many bytes of input will never be answered.
     dropped: usize,
     /// The readable position, and since when a reply has been held with it there.
@@ -106,6 +108,7 @@ impl Link {
             failure: None,
             unread_since: None,
             patience: None,
+            backlog: 0,
             hung_up_at: None,
             dropped: 0,
             held_since: None,
@@ -122,11 +125,23 @@ impl Link {
         self.input_ended || self.is_deposed || self.closing
     }
 
-    /// Tells the session on its errand once the client has long closed its side. Says when that will be.
+    /// Times the wait of a request whose client has closed its side. Each of these pauses soon has another visit.
+    #[inline]
+    pub(super) fn note_progress(&mut self, state: &State, now: Instant) {
+        let backlog = state.input.backlog();
+        if std::mem::replace(&mut self.backlog, backlog) != backlog {
+            self.hung_up_at = None;
+        }
+        if matches!(state.pause, Pause::Lock(_) | Pause::Overload | Pause::Memory) {
+            self.note_hang_up(now);
+        }
+    }
+
+    /// Tells the session once the client has long closed its side. Says when that will be.
     pub(super) fn note_hang_up(&mut self, now: Instant) -> Option<Instant> {
         let since = self.stream.has_seen_end().then(|| *self.hung_up_at.get_or_insert(now))?;
         let due = since + ABANDONED_POP_WAIT;
-        self.entry.mailbox.has_hung_up.store(now >= due, Relaxed);
+        self.entry.mailbox.has_hung_up.fetch_or(now >= due, Relaxed);
         (now < due).then_some(due)
     }
 

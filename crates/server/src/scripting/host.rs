@@ -1,7 +1,6 @@
 //! Runs the commands that a script calls.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use abreast_commands::{
     Access, Args, Command, Context, Flags, ScanRestart, ScriptKind, ServerCommand,
@@ -27,7 +26,6 @@ pub(super) struct Calls<'a> {
     context: Context,
     /// Those of the current command's keys.
     hashes: Vec<u64>,
-    began: Instant,
     /// Its place among the running scripts, once it has run for a while.
     entry: Option<Arc<Entry>>,
 }
@@ -41,17 +39,7 @@ impl<'a> Calls<'a> {
     ) -> Self {
         let (mut context, hashes) = (*request.args.context(), Vec::new());
         context.scan_restart = context.scan_restart.min(ScanRestart::SmallPage);
-        Self {
-            request,
-            view,
-            script,
-            kind,
-            is_read_only: true,
-            context,
-            hashes,
-            began: Instant::now(),
-            entry: None,
-        }
+        Self { request, view, script, kind, is_read_only: true, context, hashes, entry: None }
     }
 
     /// Lets the script write, unless its `flags` say otherwise or it was sent as `read_only`.
@@ -153,7 +141,7 @@ impl Host for Calls<'_> {
         let (caller, start) = ((Caller::Script, self.context.database), reply.mark());
         self.run(command, args, reply)?;
         note_call(caller, command, || args.iter().copied(), reply.since(start));
-        if self.began.elapsed() < POLL_INTERVAL { Ok(()) } else { self.poll() }
+        if self.request.began.elapsed() < POLL_INTERVAL { Ok(()) } else { self.poll() }
     }
 
     fn may_call(&self, args: &[&[u8]]) -> Option<bool> {
@@ -162,7 +150,10 @@ impl Host for Calls<'_> {
 
     fn poll(&mut self) -> Result<(), Interrupted> {
         let (running, args) = (&self.request.node().running, &self.request.args);
-        match self.entry.get_or_insert_with(|| running.add(self.kind, args, self.began)).is_killed()
+        match self
+            .entry
+            .get_or_insert_with(|| running.add(self.kind, args, self.request.began))
+            .is_killed()
         {
             true => Err(Interrupted::Aborted(Abort::Killed)),
             false => Ok(()),

@@ -57,6 +57,8 @@ pub(crate) struct ScriptRequest<'a> {
     args: Args<'a>,
     client: &'a Client,
     node_state: NodeState,
+    /// When its first run on this thread began.
+    began: std::time::Instant,
     /// Whether its job is being run as a write.
     writes: Cell<bool>,
 }
@@ -70,7 +72,15 @@ impl<'a> ScriptRequest<'a> {
         node_state: NodeState,
     ) -> Self {
         let id = command.script().expect("other commands have other jobs");
-        let request = Self { id, command, args, client, node_state, writes: false.into() };
+        let request = Self {
+            id,
+            began: std::time::Instant::now(),
+            command,
+            args,
+            client,
+            node_state,
+            writes: false.into(),
+        };
         // This is the usual way to run a script, so it is spared a first attempt as a read.
         if id == (ScriptCommand::EvalSha { read_only: false })
             && let Some(script) =

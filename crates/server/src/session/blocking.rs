@@ -85,11 +85,7 @@ impl Session {
                 Single { command, args: request.args(words, &context) },
                 &entry.mailbox,
             );
-            let handled = self.run_or_park(&job, load, flags);
-            if let Err(Pause::Lock(_) | Pause::Overload | Pause::Memory) = handled {
-                self.waiting_since.get_or_insert_with(Instant::now);
-            }
-            handled?;
+            self.run_or_park(&job, load, flags)?;
         }
         // The time that it has waited is no sign that the node is behind.
         let flags = RequestFlags { late: false, ..flags };
