@@ -13,6 +13,7 @@ use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tonic::transport::Endpoint;
 
+use crate::litter::Litter;
 use crate::stamp::MIN_LOG_LENGTH;
 use crate::{Failure, Final, Inspection, Stamp, Swap, Version, Versioned, Watermark};
 
@@ -27,12 +28,6 @@ const PERMISSION_DENIED: i32 = 7;
 /// The codes with which etcd keeps its status to itself: an invalid argument (no user), a denied
 /// permission, an unimplemented call and a failed authentication.
 const STATUS_WITHHELD: [i32; 4] = [3, PERMISSION_DENIED, 12, 16];
-/// Half of etcd's default quota. An etcd that does not compact keeps every watermark, so one that
-/// holds this much is given only one in [`SPARING_INTERVAL`].
-const CROWDED_BYTES: i64 = 1 << 30;
-const SPARING_INTERVAL: Duration = Duration::from_secs(1);
-/// How many watermarks an etcd with room is given between two looks at its size.
-const WATERMARKS_PER_LOOK: u64 = 1000;
 
 pub(crate) struct Etcd {
     endpoints: Vec<String>,
@@ -51,8 +46,7 @@ pub(crate) struct Etcd {
     missing_entries: AtomicU64,
     /// The id of the etcd in which the value was last found, or zero.
     home: AtomicU64,
-    /// How many more watermarks may be written before the next look at etcd's size.
-    watermark_credit: AtomicU64,
+    litter: Litter,
 }
 
 impl std::fmt::Debug for Etcd {
@@ -74,7 +68,7 @@ impl Etcd {
             read_at,
             missing_entries,
             home: AtomicU64::default(),
-            watermark_credit: WATERMARKS_PER_LOOK.into(),
+            litter: Litter::default(),
         }
     }
 
@@ -257,6 +251,9 @@ impl Etcd {
     }
 
     pub(crate) async fn raise_watermark(&self, owner: u64, to: Watermark) -> Result<(), Failure> {
+        if !self.litter.allows_more() {
+            return Err("etcd keeps too many old watermarks: have it compact its history".into());
+        }
         self.connect_if_needed().await?;
         let (key, value) = (&*self.watermark_key(owner), &*to.encode());
         // The comparison also fails if there is no such key.
@@ -264,20 +261,26 @@ impl Etcd {
             .when([Compare::value(key, CompareOp::Greater, value)])
             .or_else([TxnOp::put(key, value, None)]);
         let mut client = self.take_client().await?;
-        self.spare_if_crowded(&mut client).await;
-        client.txn(txn).await?;
-        *self.working.lock().await = Some(client);
-        Ok(())
-    }
-
-    /// Keeps watermarks from filling etcd, which would leave the cluster with no failover.
-    async fn spare_if_crowded(&self, client: &mut Client) {
-        if self.watermark_credit.load(Ordering::Relaxed) > 0 {
-            self.watermark_credit.fetch_sub(1, Ordering::Relaxed);
-        } else if client.status().await.is_ok_and(|it| it.raft_used_db_size() >= CROWDED_BYTES) {
-            tokio::time::sleep(SPARING_INTERVAL).await;
-        } else {
-            self.watermark_credit.store(WATERMARKS_PER_LOOK, Ordering::Relaxed);
+        // Writes may be waiting for it, and it does no harm twice. So it is hedged, as a read is.
+        let mut attempts = JoinSet::new();
+        loop {
+            let txn = txn.clone();
+            attempts.spawn(async move { client.txn(txn).await.map(|done| (client, done)) });
+            let patience = HEDGE_AFTER * u32::try_from(attempts.len())?;
+            let find_another = async {
+                tokio::time::sleep(patience).await;
+                self.read().await?;
+                self.take_client().await
+            };
+            client = tokio::select! {
+                            Some(outcome) = attempts.join_next() => {
+                                let (client, done) = outcome??;
+            self.litter.add(&client, key, done.header().ok_or("etcd's answer has no header")?.revision());
+            *self.working.lock().await = Some(client);
+                                return Ok(());
+                            }
+                            another = find_another => another?,
+                        };
         }
     }
 

@@ -11,6 +11,7 @@
 
 mod etcd;
 mod file;
+mod litter;
 mod stamp;
 mod url;
 

@@ -23,7 +23,13 @@ pub(crate) async fn keep_raising_watermark(shared: &Arc<Shared>) {
         let watermark = *wanted.borrow_and_update();
         let raised = raise_watermark(shared, &coordinator, watermark).await;
         match &raised {
-            Ok(()) => shared.handle(Input::Watermark(watermark)),
+            Ok(()) => {
+                // The next write would wait behind a repeat that was asked for meanwhile.
+                if *wanted.borrow_and_update() > watermark {
+                    wanted.mark_changed();
+                }
+                shared.handle(Input::Watermark(watermark));
+            }
             Err(error) if !failing => tracing::warn!("the watermark was not raised: {error}"),
             Err(_) => {}
         }

@@ -146,7 +146,9 @@ impl Driver {
                 });
                 shared.evidence.note_config(config);
             }
-            Output::RaiseWatermark(to) => _ = shared.evidence.watermark.send_replace(to),
+            Output::RaiseWatermark(to) => {
+                shared.evidence.watermark.send_modify(|it| *it = to.max(*it))
+            }
             Output::Remember(seen) => _ = shared.evidence.seen.send_replace(Some(seen)),
             Output::Ship { to, stream, after } => {
                 let (contact, outflow) = (self.peers.contact(to), Arc::<Outflow>::default());
