@@ -11,7 +11,7 @@ The watermark and the nodes' notes lagged by a second. Earlier entries rejected 
 Take either. A record that is on the primary and on a backup that counts is *paired*, and it commits once a *witness* has it (`replication/src/node/witness.rs`).
 
 - **A second backup of the sync set.** It syncs the log and confirms it anyway, so this needs no new message, file or format. It may be in any zone.
-- **The coordinator's watermark,** raised to the paired record at once. It is asked if there is no second healthy backup, or for 250 ms after that one has trailed by 15 ms. The first of the two to answer counts.
+- **The coordinator's watermark,** raised to the paired record at once. It is asked if there is no second healthy backup, while that one's mean delay is over twice the coordinator's and 2 ms more, and for 250 ms after it has trailed by 15 ms. The first of the two to answer counts.
 - **Nobody,** once neither has kept up for 500 ms, and until one has caught up. `status` says so on every node.
 
 Elections needed no change. Two disks that went back belong to restarted nodes, so the election hears the whole sync set, takes its best log, and compares that with the watermark.
@@ -57,7 +57,8 @@ One client sent one write at a time for 4 s from the fault, to real nodes with a
 | 2 | etcd freezes | 8 ms | 510 ms | 0.7 ms | 0.7 ms |
 
 So a cluster that is down to two nodes pays a write to etcd for each group of commits. An etcd that never compacts would fill up in hours with those, and a full etcd allows no failover.
-So after each thousand the node looks at etcd's size, and from 1 GiB on it sends one a second, as before. That guard was not tried on so large an etcd.
+So a node compacts an etcd that is Abreast's alone, and bounds what it leaves in any other (`coordinator/src/litter.rs`).
+etcd witnesses nothing during an election of its own. With three nodes, the loss of the machine that leads etcd can therefore leave a second or so of writes without a witness.
 
 ## Upgrades
 

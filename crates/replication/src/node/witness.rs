@@ -20,6 +20,33 @@ use crate::{LogId, Output, Time};
 /// A second backup whose trail is longer than this holds writes up, so the coordinator is asked too.
 const SLOW: Time = Time::from_millis(15);
 
+/// How long a witness has lately taken over a paired record.
+#[derive(Clone, Copy, Debug, Default)]
+struct Delay {
+    /// The record that is being timed, and since when.
+    probe: Option<(Position, Time)>,
+    /// A moving average. One stall counts for no more than [`SLOW`].
+    mean: Option<Time>,
+}
+
+impl Delay {
+    fn begin(&mut self, now: Time, record: Position) {
+        self.probe.get_or_insert((record, now));
+    }
+
+    fn note(&mut self, now: Time, held: Position) {
+        if let Some((_, since)) = self.probe.take_if(|(record, _)| held >= *record) {
+            let took = (now - since).min(SLOW);
+            self.mean = Some((self.mean.unwrap_or(took) * 7 + took) / 8);
+        }
+    }
+
+    /// Whether that is so much longer than the `other` takes that it is worth asking both.
+    fn is_far_above(self, other: Self) -> bool {
+        self.mean > Some(other.mean.unwrap_or_default() * 2 + Time::from_millis(2))
+    }
+}
+
 /// How a leader's witnesses are doing.
 #[derive(Debug, Default)]
 pub(super) struct Witnesses {
@@ -29,6 +56,8 @@ pub(super) struct Witnesses {
     backups: Trail,
     /// How closely any witness does.
     any: Trail,
+    backups_delay: Delay,
+    coordinators_delay: Delay,
     /// The coordinator is asked to witness every record until this time.
     needs_coordinator_until: Time,
     /// What it was last asked for, and when.
@@ -46,9 +75,12 @@ impl Node {
 
     /// The last record of this leader's that a witness has.
     fn witnessed(&self) -> Position {
+        self.on_two_backups().max(self.in_coordinator())
+    }
+
+    fn in_coordinator(&self) -> Position {
         let noted = Some(self.evidence.watermark.max(self.config.floor));
-        let noted = noted.filter(|it| it.epoch == self.config.epoch).unwrap_or_default();
-        self.on_two_backups().max(noted.position)
+        noted.filter(|it| it.epoch == self.config.epoch).unwrap_or_default().position
     }
 
     /// Whether this node leads, and has stopped waiting for witnesses.
@@ -80,16 +112,22 @@ impl Node {
     /// Seeks a witness for the records that are `paired`, and gives how far they may commit.
     pub(super) fn witness(&mut self, paired: Position) -> Position {
         let (now, timing) = (self.now, self.timing);
-        let (on_backups, witnessed) = (self.on_two_backups(), self.witnessed());
+        let (on_backups, in_coordinator) = (self.on_two_backups(), self.in_coordinator());
+        let witnessed = on_backups.max(in_coordinator);
         let has_two_backups = self.peers.iter().filter(|peer| peer.witnesses).count() >= 2;
         let witnesses = &mut self.leader_mut().witnesses;
-        // A trail begins when its record is paired, however long ago the last call was.
-        for goal in [witnesses.paired, witnesses.paired.max(paired)] {
-            witnesses.backups.note(now, on_backups, goal);
-            witnesses.any.note(now, witnessed, goal);
-            witnesses.paired = goal;
+        if paired > witnesses.paired {
+            witnesses.paired = paired;
+            witnesses.backups_delay.begin(now, paired);
         }
-        if !has_two_backups || witnesses.backups.is_longer_than(SLOW, now) {
+        witnesses.backups.note(now, on_backups, witnesses.paired);
+        witnesses.any.note(now, witnessed, witnesses.paired);
+        witnesses.backups_delay.note(now, on_backups);
+        witnesses.coordinators_delay.note(now, in_coordinator);
+        if !has_two_backups
+            || witnesses.backups.is_longer_than(SLOW, now)
+            || witnesses.backups_delay.is_far_above(witnesses.coordinators_delay)
+        {
             witnesses.needs_coordinator_until = now + timing.lease / 2;
         }
         if self.ignores_witnesses() {
@@ -106,7 +144,10 @@ impl Node {
             && (paired > asked.0 || !self.is_within(self.timing.heartbeat * 2, asked.1))
             && !self.is_weakened(Mutation::WitnessOnlyOnBackups)
         {
-            self.leader_mut().witnesses.asked = (paired, self.now);
+            let now = self.now;
+            let witnesses = &mut self.leader_mut().witnesses;
+            witnesses.asked = (paired, now);
+            witnesses.coordinators_delay.begin(now, paired);
             let watermark = LogId { epoch: self.config.epoch, position: paired };
             self.outbox.push_back(Output::RaiseWatermark(watermark));
         }

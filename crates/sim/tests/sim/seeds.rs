@@ -115,7 +115,7 @@ fn vouching_without_a_lease_serves_a_stale_read() {
 
 #[test]
 fn a_lease_from_the_primarys_own_zone_makes_two_writers() {
-    breaks(Mutation::LeaseFromOwnZone, Promise::OneWriter, ZONED_SEEDS + 814);
+    breaks(Mutation::LeaseFromOwnZone, Promise::OneWriter, ZONED_SEEDS + 1067);
 }
 
 #[test]

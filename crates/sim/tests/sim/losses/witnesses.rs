@@ -87,7 +87,7 @@ fn a_backup_leaves_only_once_its_writes_have_another_witness() {
         inject(world, [0, 1, 3].map(Start));
         world.run_for(ms(5000))
     };
-    story(4, Some(Mutation::DropLastWitness), tell);
+    needs((Mutation::DropLastWitness, Promise::Saved), 4, tell);
 }
 
 #[test]
@@ -178,4 +178,18 @@ fn a_primary_that_writes_its_value_back_restores_the_watermark_too() {
         world.run_for(ms(3000))?;
         roll_back(world, [0, 1])
     });
+}
+
+#[test]
+fn the_coordinator_is_asked_beside_a_third_member_that_is_only_a_little_slow() {
+    let mut world = World::new(0, Settings { members: 3, sync: ms(1), ..Settings::default() });
+    world.run_until_whole().unwrap();
+    for (delay, expected) in [(ms(8), 100..1000), (ms(0), 0..3)] {
+        world.inject(SlowLink(2, delay, ms(0)));
+        world.run_for(ms(1000)).unwrap();
+        let before = world.counts.watermarks;
+        world.run_for(ms(1000)).unwrap();
+        let asked = world.counts.watermarks - before;
+        assert!(expected.contains(&asked), "{asked} times at {delay:?}");
+    }
 }
