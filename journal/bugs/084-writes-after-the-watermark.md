@@ -23,3 +23,4 @@ Each write now waits for [a witness](../decisions/witness.md): a second backup, 
 `old_disks_have_a_witness.py` lost the write in all four scenes without that. The decision has the costs, and what was rejected.
 
 What stays open is the first script's own scene: only two nodes answer, and the coordinator does not. Such a cluster is promised to take writes, and has nowhere to put a third record. `status` says so meanwhile.
+A tester also showed that a primary which wrote its value back after a restore left the old watermark. It raises that too (`restored_coordinator_keeps_old_watermark.py`).

@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 
 use abreast_security::{Live, TlsSettings, host_of};
 use etcd_client::{Certificate, Channel, Identity, TlsOptions};
-use etcd_client::{Client, Compare, CompareOp, GetResponse, KeyValue, Txn, TxnOp, TxnOpResponse};
+use etcd_client::{
+    Client, Compare, CompareOp, GetOptions, GetResponse, KeyValue, Txn, TxnOp, TxnOpResponse,
+    TxnResponse,
+};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tonic::transport::Endpoint;
@@ -21,6 +24,7 @@ use crate::{Failure, Final, Inspection, Stamp, Swap, Version, Versioned, Waterma
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// How long a read waits for a better answer than one that may be another etcd's.
 const SECOND_OPINION: Duration = Duration::from_millis(700);
+const NOT_HOME: &str = "the etcd that answered does not hold this cluster";
 /// What etcd answers at its quota.
 const NO_SPACE: &str = "etcdserver: mvcc: database space exceeded";
 /// The code that gRPC has for it.
@@ -256,10 +260,13 @@ impl Etcd {
         }
         self.connect_if_needed().await?;
         let (key, value) = (&*self.watermark_key(owner), &*to.encode());
+        // A mistyped endpoint may be another etcd's, where no election would look.
+        let find_value = TxnOp::get(&*self.key, Some(GetOptions::new().with_count_only()));
         // The comparison also fails if there is no such key.
         let txn = Txn::new()
             .when([Compare::value(key, CompareOp::Greater, value)])
-            .or_else([TxnOp::put(key, value, None)]);
+            .and_then([find_value.clone()])
+            .or_else([find_value, TxnOp::put(key, value, None)]);
         let mut client = self.take_client().await?;
         // Writes may be waiting for it, and it does no harm twice. So it is hedged, as a read is.
         let mut attempts = JoinSet::new();
@@ -273,15 +280,26 @@ impl Etcd {
                 self.take_client().await
             };
             client = tokio::select! {
-                            Some(outcome) = attempts.join_next() => {
-                                let (client, done) = outcome??;
-            self.litter.add(&client, key, done.header().ok_or("etcd's answer has no header")?.revision());
-            *self.working.lock().await = Some(client);
-                                return Ok(());
-                            }
-                            another = find_another => another?,
-                        };
+                                                    Some(outcome) = attempts.join_next() => {
+                                                        let (client, done) = outcome??;
+                                    let revision = self.revision_at_home(&done).ok_or(NOT_HOME)?;
+            self.litter.add(&client, key, revision);
+                                    *self.working.lock().await = Some(client);
+                                                        return Ok(());
+                                                    }
+                                                    another = find_another => another?,
+                                                };
         }
+    }
+
+    /// The revision of a watermark's transaction, if it found the value where that was last read.
+    fn revision_at_home(&self, done: &TxnResponse) -> Option<i64> {
+        let TxnOpResponse::Get(value) = done.op_responses().into_iter().next()? else {
+            return None;
+        };
+        let header = done.header()?;
+        let is_home = value.count() > 0 && header.cluster_id() == self.home.load(Ordering::Relaxed);
+        is_home.then(|| header.revision())
     }
 
     /// Finds an endpoint that answers, unless the last one did.
