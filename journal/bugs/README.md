@@ -87,11 +87,11 @@
 | [B81](081-compaction-debt-wraps.md) | the compaction debt wrapped when a transfer began | mended |  |
 | [B82](082-unread-replies-hold-the-reserve.md) | a client with unread replies held up large requests, and was evicted for it | mended |  |
 | [B83](083-monotonic-jump-ends-keys-early.md) | a jump of the primary's monotonic clock ended keys early | mended | [1](../../tests/bugs/clock/monotonic_jump_ends_keys_early.py) |
-| [B84](084-writes-after-the-watermark.md) | two old disks lose the writes after the last watermark | **open** | [1](../../tests/bugs/data_loss/old_disks_lose_writes_after_watermark.py) [2](../../tests/bugs/data_loss/remount_is_no_copy.py) |
-| [B85](085-unaware-nodes.md) | nodes that know no better serve from an old value | **open** | [1](../../tests/bugs/data_loss/unaware_nodes_serve_old_value.py) [2](../../tests/bugs/data_loss/remade_value_cuts_short_history.py) [3](../../tests/bugs/data_loss/etcd_is_restored.py) |
-| [B86](086-old-disks-after-remade-value.md) | two old disks go unnoticed when the value is made anew too | **open** | [1](../../tests/bugs/data_loss/old_disks_after_remade_value.py) |
+| [B84](084-writes-after-the-watermark.md) | two old disks lose the writes after the last watermark | **open** | [1](../../tests/bugs/data_loss/old_disks_lose_writes_after_watermark.py) [2](../../tests/bugs/data_loss/old_disks_have_a_witness.py) [3](../../tests/bugs/data_loss/remount_is_no_copy.py) |
+| [B85](085-unaware-nodes.md) | nodes that know no better serve from an old value | mended | [1](../../tests/bugs/data_loss/unaware_nodes_serve_old_value.py) [2](../../tests/bugs/data_loss/remade_value_cuts_short_history.py) [3](../../tests/bugs/data_loss/etcd_is_restored.py) |
+| [B86](086-old-disks-after-remade-value.md) | two old disks go unnoticed when the value is made anew too | **open** | [1](../../tests/bugs/data_loss/old_disks_after_remade_value.py) [2](../../tests/bugs/data_loss/old_disks_have_a_witness.py) |
 | [B87](087-records-behind-damage.md) | damage costs the sound records behind it | mended | [1](../../tests/bugs/log_repair/two_damaged_logs_lose_sound_records.py) [2](../../tests/bugs/log_repair/damaged_logs_are_restored.py) [3](../../tests/bugs/log_repair/restored_logs_in_hard_cases.py) [4](../../tests/bugs/log_repair/sound_records_are_not_found.py) |
-| [B88](088-accept-loss-uses-fork.md) | `accept-loss` can go on with a fork's data | **open** | [1](../../tests/bugs/data_loss/accept_loss_uses_fork.py) |
+| [B88](088-accept-loss-uses-fork.md) | `accept-loss` can go on with a fork's data | mended | [1](../../tests/bugs/data_loss/accept_loss_uses_fork.py) |
 | [B89](089-primary-serves-during-audit.md) | a wrong primary served while the log was audited | mended | [1](../../tests/bugs/digests/wrong_primary_serves_during_audit.py) |
 | [B90](090-backlog-of-huge-records.md) | a backlog of huge records outgrew a small node's memory | mended | [1](../../tests/bugs/memory/backlog_of_huge_records_outgrows_memory.py) |
 | [B91](091-not-heard-after-restart.md) | a node that cannot open connections was not heard by nodes that restart | mended | [1](../../tests/bugs/failover/only_copy_cannot_call.py) |
@@ -101,13 +101,13 @@
 | [B95](095-reader-stays-on-old-primary.md) | a client of the master went on reading from the old primary | mended | [1](../../tests/bugs/clients/sentinel_client_stays_on_old_primary.py) |
 | [B96](096-ioredis-5-ends.md) | ioredis 5 ended for good with the settings that we advised | mended | [1](../../tests/bugs/clients/ioredis_failover.py) |
 | [B97](097-block-runs-without-its-watch.md) | with the settings that we advised, a block ran without its WATCH | mended | [1](../../tests/bugs/clients/ioredis_failover.py) [2](../../tests/bugs/clients/node_redis_writes_twice.py) |
-| [B98](098-dense-record-on-small-backup.md) | one record of millions of entries outgrows a small backup (open) | **open** | [1](../../tests/bugs/memory/dense_record_outgrows_small_backup.py) |
+| [B98](098-dense-record-on-small-backup.md) | one record of millions of entries outgrows a small backup | mended | [1](../../tests/bugs/memory/dense_record_outgrows_small_backup.py) |
 | [B99](099-used-up-quota.md) | a quota that was used up was not a full disk | mended |  |
 | [B100](100-flushall-behind-backlog.md) | `FLUSHALL` was refused once deletions had piled up on a full disk | mended | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
 | [B101](101-merged-again-for-nothing.md) | a short disk merged the same data after every checkpoint | mended |  |
-| [B102](102-no-store-no-writes.md) | a node with no store saves no writes until its copy has arrived | **open** | [1](../../tests/bugs/disk_space/node_without_store_saves_no_writes.py) |
-| [B103](103-lost-reserve.md) | once the reserve is lost, deleting part of the data may give no room back | **open** | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
-| [B104](104-block-of-millions.md) | a block of over six million commands is refused under 64 MiB (open in part) | **open** | [1](../../tests/bugs/requests/block_of_millions_refused.py) |
+| [B102](102-no-store-no-writes.md) | a node with no store saves no writes until its copy has arrived | mended | [1](../../tests/bugs/disk_space/node_without_store_saves_no_writes.py) |
+| [B103](103-lost-reserve.md) | once the reserve is lost, deleting part of the data may give no room back | mended | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
+| [B104](104-block-of-millions.md) | a block of over six million commands is refused under 64 MiB | mended | [1](../../tests/bugs/requests/block_of_millions_refused.py) |
 | [B105](105-redis-py-repeats-watched-block.md) | with the settings that we advised, redis-py applied a watched block twice | mended | [1](../../tests/bugs/clients/redis_py_transaction_applies_twice.py) |
 | [B106](106-python-package-two-promises.md) | the Python package waited twice for a frozen primary, and said that a refused block had run | mended | [1](../../tests/bugs/clients/python_package_small_promises.py) |
 | [B107](107-remade-value-mixes-histories.md) | the recipe for a lost etcd value mixed two histories | mended | [1](../../tests/bugs/data_loss/remade_value_mixes_histories.py) |
@@ -181,7 +181,7 @@
 | [B176](176-balancers-file-not-retried.md) | the file that makes a restart wait for load balancers was tried only once | mended |  |
 | [B177](177-compressed-block-outgrows-memory.md) | one block took a node of 256 MiB to 2 GiB | mended | [1](../../tests/bugs/memory/compressed_block_outgrows_memory.py) |
 | [B178](178-one-slow-backup-and-late-clock.md) | one slow backup and a late clock ended a lock over a second early | mended | [1](../../tests/bugs/clock/one_slow_backup_and_late_clock.py) |
-| [B179](179-large-write-on-disk-just-filled.md) | a large write committed on a disk that had filled since it was let in (open in part) | **open** | [1](../../tests/bugs/disk_space/slow_write_commits_on_full_disk.py) [2](../../tests/bugs/disk_space/large_write_meets_disk_just_filled.py) |
+| [B179](179-large-write-on-disk-just-filled.md) | a large write committed on a disk that had filled since it was let in | mended | [1](../../tests/bugs/disk_space/slow_write_commits_on_full_disk.py) [2](../../tests/bugs/disk_space/large_write_meets_disk_just_filled.py) |
 | [B180](180-long-keys-never-swept.md) | expired long keys could not be swept on a nearly full disk | mended |  |
 | [B181](181-second-member-starts-as-primary.md) | the second member can start as primary | mended | [1](../../tests/bugs/failover/second_member_starts_as_primary.py) |
 | [B182](182-torn-write-waits-for-outsider.md) | after a torn write, a member outside the sync set held up the election | mended | [1](../../tests/bugs/log_repair/torn_write_waits_for_outsider.py) |
@@ -224,7 +224,7 @@
 | [B219](219-shortcut-loses-join.md) | copies that only seem cut short are not joined | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
 | [B220](220-bad-line-not-joined.md) | a bad data line in one log, and a bit in the other, are not joined | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
 | [B221](221-join-depends-on-first-copy.md) | a join of three copies depends on which sorts first | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
-| [B222](222-going-back-stops-writes.md) | after a node has gone back to its store, there is no primary until it has a copy (open) | **open** | [1](../../tests/bugs/log_repair/search_strands_sound_store.py) |
+| [B222](222-going-back-stops-writes.md) | after a node has gone back to its store, there is no primary until it has a copy | mended | [1](../../tests/bugs/log_repair/search_strands_sound_store.py) |
 | [B223](223-lost-backup-refuses-deadlines.md) | with right clocks, the loss of a backup has deadlines refused for seconds | mended | [1](../../tests/bugs/clock/lost_backup_refuses_deadlines.py) |
 | [B224](224-two-distant-nodes-refuse-deadlines.md) | a primary that is elected while two nodes are very late refuses all deadlines | mended | [1](../../tests/bugs/clock/two_distant_nodes_refuse_deadlines.py) |
 | [B225](225-bad-line-and-bursts.md) | a bad line in one log and two bursts in the other were not joined | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
@@ -254,7 +254,7 @@
 | [B249](249-cursor-overflows-clients-integer.md) | SCAN's cursors did not fit a signed integer | mended | [1](../../tests/bugs/clients/cursor_overflows_clients_integer.py) |
 | [B250](250-copy-leaves-data-behind.md) | the copy script reports success and leaves data behind | mended | [1](../../tests/bugs/clients/copy_leaves_data_behind.py) |
 | [B251](251-lone-pair-refuses-deadlines.md) | two lone nodes whose clocks disagree refuse deadlines (open) | **open** | [1](../../tests/bugs/clock/lone_pair_refuses_deadlines.py) |
-| [B252](252-hidden-lead-lengthens-lock.md) | a clock's lead that a slow link hides lengthens a time to live (open) | **open** | [1](../../tests/bugs/clock/hidden_lead_lengthens_lock.py) |
+| [B252](252-hidden-lead-lengthens-lock.md) | a clock's lead that a slow link hides lengthens a time to live | mended | [1](../../tests/bugs/clock/hidden_lead_lengthens_lock.py) |
 | [B253](253-subscription-stays-silent.md) | a subscription is accepted that can never get a message | mended | [1](../../tests/bugs/clients/subscription_stays_silent.py) |
 | [B254](254-restore-of-a-short-log.md) | the restore of an etcd with a short log goes unnoticed | mended | [1](../../tests/bugs/data_loss/etcd_is_restored.py) |
 | [B255](255-up-hides-why-it-waits.md) | `abreast up` does not say that the cluster is waiting for an operator | mended |  |
@@ -455,12 +455,12 @@
 | [B450](450-source-flush-forgets-libraries.md) | after the source's `FLUSHALL`, a resumed import keeps deleted libraries | mended | [1](../../tests/bugs/migration/source_flush_forgets_libraries.py) |
 | [B451](451-refuses-released-nodes.md) | the importer refuses nodes of 0.3.0 | mended |  |
 | [B452](452-deleted-scratch-blocks-rebuilds.md) | a node whose empty `scratch/` had been removed could not be rebuilt | mended | [1](../../tests/bugs/storage/deleted_scratch_blocks_rebuilds.py) |
-| [B453](453-rebuild-ends-running-archive.md) | with a low limit on open files, a rebuild ends an archive that its node is sending (open) | **open** | [1](../../tests/bugs/storage/rebuild_ends_running_archive.py) |
+| [B453](453-rebuild-ends-running-archive.md) | with a low limit on open files, a rebuild ends an archive that its node is sending | mended | [1](../../tests/bugs/storage/rebuild_ends_running_archive.py) |
 | [B454](454-cluster-in-use-cannot-resume.md) | an import cannot be resumed after clients' writes to another database | mended | [1](../../tests/bugs/migration/cluster_in_use_cannot_resume.py) |
 | [B455](455-two-imports-overwrite-each-other.md) | two imports at once overwrite each other's keys | mended | [1](../../tests/bugs/migration/two_imports_overwrite_each_other.py) |
 | [B456](456-killed-file-import-forgets-flush.md) | a file's import that is killed during its check forgets its `--flush` | mended | [1](../../tests/bugs/migration/killed_file_import_forgets_flush.py) |
 | [B457](457-replace-after-follow-keeps-deleted-keys.md) | `--replace` after a killed follow keeps keys that the source deleted | mended | [1](../../tests/bugs/migration/replace_after_follow_keeps_deleted_keys.py) |
-| [B458](458-two-follows-share-a-name.md) | two followed sources overwrite each other's new keys | **open** | [1](../../tests/bugs/migration/two_follows_share_a_name.py) |
+| [B458](458-two-follows-share-a-name.md) | two followed sources overwrite each other's new keys | mended | [1](../../tests/bugs/migration/two_follows_share_a_name.py) [2](../../tests/bugs/migration/random_imports.py) |
 | [B459](459-shared-clock-steps-rotate-role.md) | the role goes round if every clock steps forward every 0.4 s | mended | [1](../../tests/bugs/failover/shared_clock_steps_rotate_role.py) |
 | [B460](460-frozen-node-hides-restored-etcd.md) | a hidden restore of etcd still loses writes, with a frozen node or a later member | **open** | [1](../../tests/bugs/data_loss/frozen_node_hides_restored_etcd.py) |
 | [B461](461-scan-of-flushed-database-in-mixed-cluster.md) | beside 0.3.0, a scan of a large database that was ever flushed never ends | mended |  |
@@ -469,7 +469,7 @@
 | [B464](464-old-primary-sweeps-under-hold.md) | an import that resumes after a roll-back loses a renewed key | mended |  |
 | [B465](465-listener-warned-only-once.md) | a `BCAST` listener of a stale node is warned only once | mended | [1](../../tests/bugs/messages/bcast_listener_warned_only_once.py) |
 | [B466](466-noloop-keeps-expired-key.md) | with `NOLOOP`, a client is not told of a key that its own block found expired | mended | [1](../../tests/bugs/messages/noloop_keeps_expired_key.py) |
-| [B467](467-slow-request-holds-invalidations.md) | a slow request holds its connection's invalidations up | **open** | [1](../../tests/bugs/messages/slow_request_holds_invalidations.py) |
+| [B467](467-slow-request-holds-invalidations.md) | a slow request holds its connection's invalidations up | mended | [1](../../tests/bugs/messages/slow_request_holds_invalidations.py) |
 | [B468](468-rebuild-outrun-by-trimming.md) | under load, a rebuild was sent round after round that it did not need | mended |  |
 | [B469](469-stranger-stops-healthy-cluster.md) | a node from a rehearsal copy, which was no member, stopped a healthy cluster | mended | [1](../../tests/bugs/failover/stranger_stops_healthy_cluster.py) |
 | [B470](470-deleted-pool-without-room.md) | a deleted pool that had no room for its copy blocked every checkpoint and archive | mended | [1](../../tests/bugs/storage/deleted_pool_without_room_blocks_archive.py) |
@@ -484,19 +484,95 @@
 | [B479](479-deleted-own-key-blocks-resume.md) | a key deleted while an import starts keeps it from going on | mended | [1](../../tests/bugs/migration/deleted_own_key_blocks_resume.py) |
 | [B480](480-expired-clients-key-blocks-source.md) | a client's expired key shuts out the source's writes | mended | [1](../../tests/bugs/migration/expired_clients_key_blocks_source.py) |
 | [B481](481-failover-to-released-stops-load.md) | a load stops at a failover to a node of 0.3.0 | mended |  |
-| [B482](482-library-load-ends-all-guards.md) | a client's `FUNCTION LOAD` ends a running import's guards | **open** | [1](../../tests/bugs/migration/library_load_ends_all_guards.py) |
-| [B483](483-joining-import-opens-gap.md) | a follower's first block after another import skips the check for clients' keys | **open** | [1](../../tests/bugs/migration/joining_import_opens_gap.py) |
-| [B484](484-replace-spares-clients-key.md) | `--follow --replace` leaves out writes to a client's new key | **open** | [1](../../tests/bugs/migration/replace_spares_clients_key.py) |
-| [B485](485-other-import-blocks-resume.md) | an unrelated import with `--replace` keeps a follower from going on | **open** | [1](../../tests/bugs/migration/other_import_blocks_resume.py) |
-| [B486](486-new-file-inherits-flush.md) | an import reports a flush that came before it began | **open** | [1](../../tests/bugs/migration/new_file_inherits_flush.py) |
-| [B487](487-switchover-drops-small-jobs.md) | a switchover destroys the replies of a client that reads small ones slowly | **open** | [1](../../tests/bugs/queues/switchover_drops_small_jobs.py) |
-| [B488](488-deaf-subscriber-stalls-queue.md) | a waiter that has not read a large message holds up later waiters | **open** | [1](../../tests/bugs/queues/deaf_subscriber_stalls_queue.py) |
-| [B489](489-slow-script-commits-future-time.md) | a slow script can commit a reading of `TIME` that has not come | **open** | [1](../../tests/bugs/clock/slow_script_commits_future_time.py) |
-| [B490](490-reset-clock-splits-idle-times-by-version.md) | after `reset-clock`, 0.3.0 and later releases disagree about streams' idle times | **open** | [1](../../tests/bugs/clock/reset_clock_splits_idle_times_by_version.py) |
-| [B491](491-watch-misses-write-flushed-in-block.md) | `WATCH` misses a key that one block creates and flushes | **open** | [1](../../tests/bugs/transactions/watch_misses_write_flushed_in_block.py) |
-| [B492](492-large-scan-among-swaps.md) | a scan of a large database does not end while it keeps being swapped | **open** | [1](../../tests/bugs/transactions/scan_never_ends_among_swaps.py) |
-| [B493](493-retaken-own-key-is-deleted.md) | a follower deletes a key that a client has just made again | **open** | [1](../../tests/bugs/migration/retaken_own_key_is_deleted.py) |
-| [B494](494-replace-names-own-keys.md) | `--replace` after a dead follower names the cluster's own keys | **open** | [1](../../tests/bugs/migration/replace_names_own_keys.py) |
+| [B482](482-library-load-ends-all-guards.md) | a client's `FUNCTION LOAD` ends a running import's guards | mended | [1](../../tests/bugs/migration/library_load_ends_all_guards.py) |
+| [B483](483-joining-import-opens-gap.md) | a follower's first block after another import skips the check for clients' keys | mended | [1](../../tests/bugs/migration/joining_import_opens_gap.py) |
+| [B484](484-replace-spares-clients-key.md) | `--follow --replace` leaves out writes to a client's new key | mended | [1](../../tests/bugs/migration/replace_spares_clients_key.py) |
+| [B485](485-other-import-blocks-resume.md) | an unrelated import with `--replace` keeps a follower from going on | mended | [1](../../tests/bugs/migration/other_import_blocks_resume.py) |
+| [B486](486-new-file-inherits-flush.md) | an import reports a flush that came before it began | mended | [1](../../tests/bugs/migration/new_file_inherits_flush.py) |
+| [B487](487-switchover-drops-small-jobs.md) | a switchover destroys the replies of a client that reads small ones slowly | mended | [1](../../tests/bugs/queues/switchover_drops_small_jobs.py) |
+| [B488](488-deaf-subscriber-stalls-queue.md) | a waiter that has not read a large message holds up later waiters | mended | [1](../../tests/bugs/queues/deaf_subscriber_stalls_queue.py) |
+| [B489](489-slow-script-commits-future-time.md) | a slow script can commit a reading of `TIME` that has not come | mended | [1](../../tests/bugs/clock/slow_script_commits_future_time.py) |
+| [B490](490-reset-clock-splits-idle-times-by-version.md) | after `reset-clock`, 0.3.0 and later releases disagree about streams' idle times | mended |  |
+| [B491](491-watch-misses-write-flushed-in-block.md) | `WATCH` misses a key that one block creates and flushes | mended | [1](../../tests/bugs/transactions/watch_misses_write_flushed_in_block.py) |
+| [B492](492-large-scan-among-swaps.md) | a scan of a large database does not end while it keeps being swapped | **open** | [1](../../tests/bugs/transactions/scan_never_ends_among_swaps.py) [2](../../tests/bugs/transactions/script_scan_never_ends_among_swaps.py) |
+| [B493](493-retaken-own-key-is-deleted.md) | a follower deletes a key that a client has just made again | mended | [1](../../tests/bugs/migration/retaken_own_key_is_deleted.py) |
+| [B494](494-replace-names-own-keys.md) | `--replace` after a dead follower names the cluster's own keys | mended | [1](../../tests/bugs/migration/replace_names_own_keys.py) |
 | [B495](495-scan-duplicate-stops-load.md) | a key that `SCAN` gives twice stops a load | mended | [1](../../tests/bugs/migration/scan_duplicate_stops_load.py) |
 | [B496](496-stuck-standby-stops-writes.md) | a stuck store on another zone's backup got every write refused | mended | [1](../../tests/bugs/failover/stuck_standby_stops_writes.py) |
-| [B497](497-stall-with-step-splits-two-clocks.md) | a step of the clock during a stall sets two nodes apart while they wait for `reset-clock` | **open** | [1](../../tests/bugs/clock/stall_with_step_splits_two_clocks.py) |
+| [B497](497-stall-with-step-splits-two-clocks.md) | a step of the clock during a stall sets two nodes apart while they wait for `reset-clock` | mended | [1](../../tests/bugs/clock/stall_with_step_splits_two_clocks.py) |
+| [B498](498-plain-xread-is-unblocked.md) | `XREAD` without `BLOCK` is ended like a blocked command | mended | [1](../../tests/bugs/queues/plain_xread_is_unblocked.py) |
+| [B499](499-python-feed-stops-at-binary-name.md) | one name that is not UTF-8 stops `abreast.Changes` for good | mended | [1](../../tests/bugs/clients/python_feed_stops_at_binary_name.py) |
+| [B500](500-expired-certificate-gets-wrong-advice.md) | with expired certificates, `status` advises a restart | mended | [1](../../tests/bugs/operations/expired_certificate_gets_wrong_advice.py) |
+| [B501](501-killed-up-leaves-nodes.md) | a node outlives an `abreast up` that is killed as it starts | mended | [1](../../tests/bugs/operations/killed_up_leaves_nodes.py) |
+| [B502](502-starting-node-follows-lone-peers-jump.md) | a starting node follows a lone peer whose two clocks have jumped | mended | [1](../../tests/bugs/clock/lone_peers_jump_ends_keys.py) |
+| [B503](503-pending-loss-is-not-shown.md) | an accepted loss waits unseen for a second node | mended | [1](../../tests/bugs/operations/pending_loss_is_not_shown.py) |
+| [B504](504-switchover-orphans-redirected-cache.md) | after a switchover, a cache that uses `REDIRECT` is never told of writes | mended | [1](../../tests/bugs/messages/switchover_orphans_redirected_cache.py) |
+| [B505](505-fast-node-leads-after-election.md) | a fast node that was cut off ends keys 0.14 s early once it is elected | mended |  |
+| [B506](506-round-trip-refuses-long-ttl.md) | two nodes under 2 s apart refuse a long time to live if their link is slow | mended |  |
+| [B507](507-restart-forgets-small-correction.md) | a restart forgets a step of the clock of under 0.1 s | mended |  |
+| [B508](508-slow-backup-costs-a-quarter.md) | one slow backup cost writers a quarter of their rate | mended |  |
+| [B509](509-reserved-destination-stalls-queue.md) | behind a waiter that is held up, `BLPOP` answers nil on a full list | mended | [1](../../tests/bugs/queues/reserved_destination_stalls_queue.py) |
+| [B510](510-subscribe-gets-own-earlier-message.md) | a subscription gets what its own connection had published before it | mended | [1](../../tests/bugs/messages/subscribe_gets_own_earlier_message.py) |
+| [B511](511-scan-on-lagging-backup-skips-keys.md) | a scan that goes on at a lagging backup skips keys | mended | [1](../../tests/bugs/transactions/scan_on_lagging_backup_skips_keys.py) |
+| [B512](512-waiting-writers-stop-large-writes.md) | small writers that wait for one key take every thread for writes | mended | [1](../../tests/bugs/requests/waiting_writers_stop_large_writes.py) |
+| [B513](513-python-writes-to-other-cluster.md) | the Python package moves to another cluster that has a dead member's address | mended | [1](../../tests/bugs/clients/python_writes_to_other_cluster.py) |
+| [B514](514-python-script-error-said-unwritten.md) | the Python package takes a script's own `LOADING` for a refusal | mended | [1](../../tests/bugs/clients/python_script_error_said_unwritten.py) |
+| [B515](515-turn-in-lapse-fails-all-waiters.md) | one job that comes in a lapse of the lease fails every waiter | mended | [1](../../tests/bugs/queues/turn_in_lapse_fails_all_waiters.py) |
+| [B516](516-killed-script-still-writes.md) | `SCRIPT KILL` answers OK, and the script commits | mended | [1](../../tests/bugs/scripting/killed_script_still_writes.py) |
+| [B517](517-word-store-makes-read-a-write.md) | a key or member named "store" makes a read a write | mended | [1](../../tests/bugs/requests/word_store_makes_read_a_write.py) |
+| [B518](518-config-get-is-no-read.md) | `CONFIG GET notify-keyspace-events` shows what is not committed | mended | [1](../../tests/bugs/transactions/config_get_is_no_read.py) |
+| [B519](519-signal-loses-failed-writes-name.md) | the cut-over's signal loses the name of a write that failed | mended | [1](../../tests/bugs/migration/signal_loses_failed_writes_name.py) |
+| [B520](520-script-runs-escape-cpu-limit.md) | a script that reads for long before it writes gets over twice its CPU time | mended | [1](../../tests/bugs/scripting/script_runs_escape_cpu_limit.py) |
+| [B521](521-slow-once-holds-other-clients.md) | a slow request under `ONCE` holds up other clients of its table | mended | [1](../../tests/bugs/requests/slow_once_holds_other_clients.py) |
+| [B522](522-lua-unlisted-differences.md) | a script's long status is cut short, and other differences that the manual does not list | mended | [1](../../tests/bugs/scripting/lua_unlisted_differences.py) |
+| [B523](523-xadd-of-millions-refused.md) | an `XADD` of millions of words is refused | mended | [1](../../tests/bugs/requests/xadd_of_millions_refused.py) |
+| [B524](524-claim-reads-large-entries.md) | a claim reads the bodies of large entries that it does not show | mended |  |
+| [B525](525-feed-lists-anothers-flush.md) | a database's feed listed another database's `FLUSHDB` | mended |  |
+| [B526](526-cut-off-waiter-is-told-late.md) | a waiter on a node that was cut off was told after 7 s, and not 5 | mended | [1](../../tests/bugs/queues/cut_off_waiter_is_told_late.py) |
+| [B527](527-flush-with-scripts-frees-nothing.md) | a `FLUSHALL` with megabytes of scripts used up the reserve, and freed nothing | mended | [1](../../tests/bugs/disk_space/flush_with_scripts_frees_nothing.py) |
+| [B528](528-python-feed-stuck-on-slow-page.md) | a page of `CHANGES` outlasts its client's timeout, again and again | mended | [1](../../tests/bugs/clients/python_feed_stuck_on_slow_page.py) |
+| [B529](529-python-wait-never-waits.md) | the Python package's `wait` returns at once | mended | [1](../../tests/bugs/clients/python_wait_never_waits.py) |
+| [B530](530-room-made-but-pool-stays-deleted.md) | a deleted pool stays deleted after room has been made for it | mended | [1](../../tests/bugs/storage/room_made_but_pool_stays_deleted.py) |
+| [B531](531-renamed-log-goes-unnoticed.md) | a renamed segment of the log goes on taking writes | mended | [1](../../tests/bugs/storage/renamed_log_goes_unnoticed.py) |
+| [B532](532-full-disk-leaves-log-deleted.md) | on a full disk a deleted log is not written again | mended | [1](../../tests/bugs/storage/full_disk_leaves_log_deleted.py) |
+| [B533](533-follower-writes-to-deleted-log.md) | a follower writes into a deleted segment, and exits with 0 | mended | [1](../../tests/bugs/archives/follower_writes_to_deleted_log.py) |
+| [B534](534-new-follower-on-stale-node-fails.md) | a new follower on a stale backup makes an archive that can never be followed | mended | [1](../../tests/bugs/archives/new_follower_on_stale_node_fails.py) |
+| [B535](535-bad-sector-in-dead-data-stops-restore.md) | one bad sector in an overwritten value stops a restore | mended | [1](../../tests/bugs/archives/bad_sector_in_dead_data_stops_restore.py) |
+| [B536](536-damaged-archive-refuses-named-time.md) | a damaged archive refuses the time that it names as restorable | mended | [1](../../tests/bugs/archives/damaged_archive_refuses_named_time.py) |
+| [B537](537-locked-pop-serves-closed-worker.md) | pops that wait behind a slow script take jobs for workers that have closed | mended | [1](../../tests/bugs/queues/locked_pop_serves_closed_worker.py) |
+| [B538](538-python-blocking-read-ignores-timeout.md) | a blocking command of the Python package that every node refuses never ends | mended | [1](../../tests/bugs/clients/python_blocking_read_ignores_timeout.py) |
+| [B539](539-plain-archive-not-continued-past-rebuilt-node.md) | a plain archive is not continued if the named node has been rebuilt | mended | [1](../../tests/bugs/archives/plain_archive_not_continued_past_rebuilt_node.py) |
+| [B540](540-crowded-library-stops-redis.md) | an exported library at Lua's limits stops Redis from starting | mended |  |
+| [B541](541-pause-fails-key-by-key.md) | Ctrl-Z fails an import that reads key by key | mended | [1](../../tests/bugs/migration/pause_fails_key_by_key.py) |
+| [B542](542-close-backup-flickers.md) | a backup that is under a second behind does not always count as close | mended |  |
+| [B543](543-switchover-stays-with-laggard.md) | a switchover stays with a nominee that is far behind | mended |  |
+| [B544](544-lag-rises-while-catching-up.md) | the lag of a backup that is far behind rises while it catches up | mended |  |
+| [B545](545-copy-unnoticed-on-overlay.md) | a copied folder went unnoticed on an overlay, or without birth times | mended |  |
+| [B546](546-scan-misled-by-shared-mark.md) | a scan skips keys after hundreds of quick flushes | mended | [1](../../tests/bugs/transactions/scan_misled_by_shared_mark.py) |
+| [B547](547-script-age-outlives-roll-back.md) | a script that was just loaded is dropped first, after a time under 0.3.0 | mended |  |
+| [B548](548-scan-lists-all-own-keys.md) | `SCAN` in a script lists every key that the script has written, whatever its count | mended |  |
+| [B549](549-old-cursor-read-as-pair.md) | a cursor of 0.3.0 is read as a pair, and its scan skips keys | mended |  |
+| [B550](550-stopped-time-misleads-restore.md) | a restore to a time has later writes, if a script had stopped the log's time | mended | [1](../../tests/bugs/clock/stopped_time_misleads_restore.py) |
+| [B551](551-bad-sector-in-dead-data-costs-store.md) | a bad sector in overwritten data cost a node its store | mended | [1](../../tests/bugs/storage/bad_sector_in_dead_data_costs_store.py) |
+| [B552](552-retaken-snapshot-keeps-expired-keys.md) | a second run's writes land on the first run's expired keys | mended | [1](../../tests/bugs/migration/retaken_snapshot_keeps_expired_keys.py) |
+| [B553](553-source-flush-hides-clients-flush.md) | the source's flush erases the record of a client's | mended | [1](../../tests/bugs/migration/source_flush_hides_clients_flush.py) |
+| [B554](554-empty-name-leaves-ghost-key.md) | a key with the empty name turns the table of owners into a key | mended | [1](../../tests/bugs/migration/empty_name_leaves_ghost_key.py) |
+| [B555](555-shared-library-goes-unnoticed.md) | an import does not notice the loss of a library that was there already | mended | [1](../../tests/bugs/migration/shared_library_goes_unnoticed.py) |
+| [B559](559-stopped-time-backdates-stream-ids.md) | `XADD *` gives IDs in the past while a script has stopped the log's time | mended | [1](../../tests/bugs/clock/stopped_time_backdates_stream_ids.py) |
+| [B560](560-digest-changes-after-restore.md) | `verify` differs from a restore's digest, though no client has written | **open** | [1](../../tests/bugs/archives/restore_counts_flushed_keys.py) |
+| [B562](562-released-importer-wipes-touched-keys.md) | with 0.3.0's importer, the primary deletes a key that a client has written | mended |  |
+| [B563](563-owners-push-write-over-limit.md) | the owners of long keys take a write over 64 MiB | mended | [1](../../tests/bugs/migration/owners_push_write_over_limit.py) |
+| [B564](564-full-disk-ends-import.md) | a disk that is full for a moment ends an import | mended | [1](../../tests/bugs/migration/full_disk_ends_import.py) |
+| [B565](565-unrelated-flush-ends-import.md) | a client's flush of its own database stops an import whose copy is empty | mended | [1](../../tests/bugs/migration/unrelated_flush_ends_import.py) |
+| [B566](566-half-close-refuses-ready-pop.md) | a pop that need not wait is refused if its client has closed its sending side | mended | [1](../../tests/bugs/queues/half_close_refuses_ready_pop.py) |
+| [B567](567-python-full-node-fails-requests.md) | the Python package fails requests when one node has too many clients | mended | [1](../../tests/bugs/clients/python_full_node_fails_requests.py) |
+| [B568](568-cut-over-lists-only-some-keys.md) | a cut-over does not say that its list of changed keys is cut short | mended | [1](../../tests/bugs/migration/cut_over_lists_only_some_keys.py) |
+| [B569](569-replaced-key-has-no-event.md) | a key that a follower deletes for the source has no keyspace event | mended | [1](../../tests/bugs/migration/replaced_key_has_no_event.py) |
+| [B571](571-reset-clock-rewinds-consumer-idle.md) | some time after `reset-clock`, a consumer's idle time falls back to 0 | mended | [1](../../tests/bugs/clock/reset_clock_rewinds_consumer_idle.py) |
+| [B572](572-ttl-halves-cpu-limit.md) | a slow script that sets a time to live gets half its CPU time | mended | [1](../../tests/bugs/scripting/ttl_halves_cpu_limit.py) |
+| [B573](573-stopped-load-gives-wrong-advice.md) | a stopped load gives advice that does not work | mended | [1](../../tests/bugs/migration/stopped_load_cannot_go_on.py) |
+| [B574](574-brief-lock-cuts-half-closed-pipeline.md) | a moment's lock cuts off a half-closed pipeline at a ready pop | mended | [1](../../tests/bugs/queues/brief_lock_cuts_half_closed_pipeline.py) |
+| [B575](575-pipelined-pop-serves-closed-worker.md) | a pop behind a held-up write takes a job for a worker that has closed | mended | [1](../../tests/bugs/queues/pipelined_pop_serves_closed_worker.py) |
+| [B576](576-python-disowns-renamed-cluster.md) | the Python package disowns its cluster after a change of `--sentinel-name` | mended | [1](../../tests/bugs/clients/python_disowns_renamed_cluster.py) |
+| [B577](577-script-kill-hits-younger-script.md) | `SCRIPT KILL` hits a younger script | mended | [1](../../tests/bugs/scripting/script_kill_hits_younger_script.py) |
+| [B578](578-waiting-scripts-stop-large-writes.md) | slow writes that wait for one key take every thread for writes | **open** | [1](../../tests/bugs/requests/waiting_scripts_stop_large_writes.py) |

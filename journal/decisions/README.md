@@ -56,6 +56,7 @@
 - [A hot partition was never merged](hot-partition-starved.md)
 - [Import and export](import-and-export.md)
 - [An import goes on only on proof](import-goes-on-only-on-proof.md)
+- [The primary knows whose each key is](import-owners.md)
 - [Nothing holds an invalidation up but its own position](invalidations-in-time.md)
 - [One I/O governor](io-governor.md)
 - [The keyed hash](keyed-hash.md)
@@ -63,6 +64,7 @@
 - [A leader that does not serve is replaced, whatever the cause](lapsed-leaders.md)
 - [Reads while a lease has lapsed](lapsed-lease.md)
 - [What was simplified for 0.3, and what was left](last-tidying.md)
+- [Showing that the coordinator's value is the latest](latest-value.md)
 - [The load generator](load-generator.md)
 - [Headers without locks, and prefetches in bursts](lock-free-headers.md)
 - [Restoring to any position](log-archive.md)
@@ -128,5 +130,6 @@
 - [Three workers at one claim](three-workers-at-one-claim.md)
 - [The receiver of a copy checks it against the operator's verdict](verdicts.md)
 - [A request is judged by what it does](what-a-request-does.md)
+- [A third record before each acknowledgement](witness.md)
 - [The primary's write path](write-path.md)
 - [Surviving the loss of a zone](zones.md)

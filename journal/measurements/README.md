@@ -11,6 +11,7 @@
 - [Why the disk stops, and how not to make it](disk-stalls.md)
 - [What the outside check saw on earlier builds](earlier-checks.md)
 - [Runs of earlier builds](earlier-runs.md)
+- [Eased tests and weakened promises, put back](eased-tests-put-back.md)
 - [Edited tests, run on their bugs](edited-tests-on-their-bugs.md)
 - [A review of the edits to tests and promises since 0.3.0](edited-tests-since-0.3.0.md)
 - [The review's leads about failover](failover-leads.md)
@@ -18,6 +19,8 @@
 - [What the first outside tests found](first-user.md)
 - [Outside checks of 0.3.0, at half of the peak load and beyond memory](heavy-load-checks.md)
 - [Imports against real servers, after their redesign](imports-against-real-servers.md)
+- [Leads about full disks and memory](leads-of-disks-and-memory.md)
+- [Leads about time, streams and scripts](leads-of-time-and-scripts.md)
 - [Leads about transactions, `ONCE` and full disks](leads-of-transactions-and-once.md)
 - [The leads of the review of a240445](leads.md)
 - [The disk that a store of level size takes](level-size.md)

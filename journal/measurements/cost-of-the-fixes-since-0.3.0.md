@@ -9,3 +9,18 @@
 
 The median rate is 4% lower, which is within the old build's range. Each run's rate follows its wait for the host, so no cost is shown, and one of several percent is not ruled out.
 No answer was wrong, no read was refused, and `abreast verify` passed in all six. The workload has no scripts and no `ONCE`, whose costs were not measured.
+
+## With the witness
+
+The same machine and method, for 65479fe8, which has [the third record](../decisions/witness.md). Four nodes ran, so the witness was the second backup. The cores waited for the host for 2 to 24 s in each pair of loads.
+
+| load | figure | defb7234 | 65479fe8 |
+| --- | --- | --- | --- |
+| `--ceiling --seconds 15` | writes a second, thousands | 493, 537, 550 | 546, 504, 513 |
+| | p99 of acknowledgements, ms | 114, 96, 94 | 128, 98, 103 |
+| `--rate 100000 --seconds 60` | p99 of acknowledgements, ms | 5.0, 5.3, 5.3 | 5.1, 5.3, 5.4 |
+| | p99.9 | 6.6, 6.8, 7.2 | 6.5, 7.5, 8.8 |
+| | the slowest | 14, 15, 14 | 15, 41, 34 |
+
+The median ceiling is 4.5% lower, again within the old build's range. At the fixed rate p99 is 1% higher, and the slowest write was over twice as slow in two runs of three.
+In all twelve, no answer was wrong, no request was refused, and `abreast verify` passed. A cluster whose witness is etcd was not measured under load.

@@ -1,6 +1,7 @@
 # Leads that the testers of 0.3.0 and its fixes had no time for
 
 None has a script or a number. Each was seen once or twice, or only read in the code, on a build from before the last fixes. The testers were models.
+The lists are as the testers gave them. [The last section](#what-became-of-them) says which have been settled.
 
 ## The core, on 0.3.0
 
@@ -102,12 +103,75 @@ None has a script or a number. Each was seen once or twice, or only read in the 
 - Other holds before a pop's first attempt (overload, memory) may also pop for a closed client (read).
 - 8,000 overdue waiters in a lapse poll every 5 ms: 0.96 s of CPU in 1.5 s, against 0.28 s. No harm was seen.
 
-## Fixes that are partial
+## The promises, on 3e800ce6
 
-Their own entries say how: B257, B284, B293, B374, B428, B430, B477 and B481. B271 and B330 are named by the tool, which exits with 1, since no exact copy is possible.
+- A single FLUSHALL or FLUSHDB can abort a watcher of a key that was absent throughout (17 times in the comparison). Probably `is_home_taken`, after an earlier SWAPDB. It is safe, but compatibility.md says "twice".
+- Errors such as NOGROUP replace the bytes of a key that is not UTF-8.
+- When one record fills several keys, BLMOVE chains and pops of several keys are served in another order than in Redis.
+- With MAX-DELAY 200, 9,000 reads pipelined behind `BLPOP q 0.6` get TRYAGAIN, though the client asked for that wait.
+- With members removed and added again and etcd restored, nodes halted with "another process has started under this node's name", though none had.
+- By reading: a refused WATCH is forgiven by a WATCH of the same name in another database; a full disk or overload may fail all of a queue's waiters as a lapse does; while a script reserves every key no expiry is swept, so caches keep expired keys.
+- Not reached: high rates, slow links, disk faults, TLS and users, wrong clocks.
 
-## What has had no second check
+## Commands and the Python package, on 3e800ce6
 
-- No tester ran the last fixes: B461 to B481, B495 and B496. Of the earlier ones, B340, B341, B373, B374, B414 and B444 are among those that testers only read, or did not reach.
-- The new Rust tests of disks, archives and failover were not seen to fail without their fixes. Their scripts were.
-- Of [the review of edited tests](edited-tests-since-0.3.0.md), B267's script and the list of promises have been corrected, and nobody has checked that. Its other points stand.
+- `Runner::run` clears `held_back.lock` at `MustWrite`, so a quick `EVAL` or `FCALL` that meets a locked key should poll each ms and never earn a thread. It did not starve behind 8 slow writers.
+- The package lets `CLIENT KILL`, `UNBLOCK`, `GETREDIR` and `TRACKINGINFO` through as harmless, but each fails with "not allowed inside a transaction".
+- From reading: one node's `AuthenticationError` (a failed reload of its users) is not passed over by the package.
+- A time to live that a slow script sets at its end counts from the script's start: a lock of 500 ms was gone at the reply.
+- Seen once or twice, and not followed up: `SORT set LIMIT 1 -1` gave an empty list for Redis's error about scores; geo searches of a huge radius find members that Redis misses; `entries-read` differs when it overflows; twice, a stream's `XINFO GROUPS` or entries differed after a `RESTORE` from Redis (one had counters near 2^63; my output was cut, so the cause is unknown).
+- Not reached: redis-rs, the Node libraries' Sentinel modes, TLS across failovers, HAProxy reloads, and rights on the HTTP port.
+
+## Archives and storage, on 3e800ce6
+
+- Emptying a running node's folder leaves a lone `reserve`, and the node then refuses that folder as not its own (seen once, on 3 nodes).
+- By the code: damage in archived log from before the copy blocks all later log; with state.json damaged, check-backup names no position; backup.json's `true_time` and `cluster` have no checksum.
+- By the code: a deleted `manifest` or `*.run` on an idle node is not put back at a clean stop. `wait_until_mended` in a backup has no time limit.
+- By the code: a follower never forgets an address, so one reused by another cluster turns an outage of 20 s into an exit.
+- Not tried: rot below the page cache on loop devices, the scrub by itself, etcd, TLS, real systemd, archives of 0.2.
+
+## The witness
+
+- Speed on a real disk, one noisy run each, 3e800ce6 -> new, writes a second: 3 nodes 101k -> 75k; 2 nodes with etcd 120k -> 73k (one client 1,263 -> 488); 2 nodes with a folder, one client 1,329 -> 283. A healthy cluster of three under load wrote to etcd 6 to 30 times a second.
+- A BLPOP that is served just after the cut gets its -UNCERTAIN at 6.0 s (once; it may be the writes' own limit).
+- The NoWitness trouble flaps, so AbreastTrouble (`for: 2m`) may never fire.
+- An etcd that withholds `status` has no guard against filling (read, not run).
+- While `lacks_witness`, the sync set may drop the only witness of EARLIER writes (read, not run).
+- Not tried: an etcd user without the prefix, TLS, a witness that is being rebuilt, a change of zones.
+- Stale text: deploying.md:38 ("about once a second"), README's B84, P60, glossary's "watermark".
+
+## Import's owners of keys
+
+- The new importer does not resume a killed file on a 0.3.0 primary (seen; not compared with 3e800ce6).
+- A source's FLUSHALL resets the lane's count of failed blocks, so a resumed run may forget a refused library.
+- CLAIM AGAIN forgets a client's SWAPDB, so leftovers in the other database may stay the import's.
+- IMPORT_LIBRARIES entries seem to stay for good after a follower's cut-over.
+- Other transient errors at EXEC in `read_lanes` (see full_disk_ends_import).
+- Not tried: Redis 6, TLS, and archives taken during an import.
+
+## Later fixes to time and connections
+
+- Past 2 s of a stopped log, SCAN and RANDOMKEY on the primary each once got MASTERDOWN, not TRYAGAIN. A script of 6 s took 27 s, of a CPU limit of 30.
+- B502: two nodes, all walls an hour back, the lone node stalls for 4 s, and its peer returns with its wall further back: a lock gains 4 s (before: 0). One run, and outside the promise.
+- Python, by reading: a Cluster that has met only 0.3.0 nodes pins the id of the first new node, even a foreign one of the same name.
+- CONFIG GET notify-keyspace-events answers "" while a node loads (as before).
+- By reading: a pop paused for the disk has no check for a closed client; a request paused for output keeps its waiting seat.
+
+## What became of them
+
+Others are settled in [the leads of time and scripts](leads-of-time-and-scripts.md) and [of disks and memory](leads-of-disks-and-memory.md).
+
+| lead | outcome |
+| --- | --- |
+| plain `XREAD` gets `UNBLOCKED`; other holds pop for a closed client | B498; B537 |
+| a name that is not UTF-8 stops `abreast.Changes` | B499 |
+| `status` advises a restart; a killed `up` leaves nodes; an unseen `accept-loss` | B500; B501; B503 |
+| a library with 199 locals; `EINTR` in an import | B540; B541 |
+| `is_close` flickers; a nominee that is never close; a lag that rises | B542; B543; B544 |
+| `trust` is missing from the runbook for two histories | The step is added. It was not run again. |
+| `member add` takes another's address, or port 0; `max-clients = 0` | Refused since the fixes of addresses and options, by reading. |
+| `closing::spawn` has no limit around `tls.resume` | No bug, by reading: it runs beside the wait for delivery, which ends. |
+| a restart in place forgets names; `CHANGES` makes nodes keep 1 GiB | No bug: the manual says both. |
+| a remembered position overrides `--after` | No bug, by reading: it can only refuse, and says to ask again. |
+| `abreast rebuild` sets `abreast_diverged` | Left. The command declares that data wrong, and the node serves no reads meanwhile. |
+| `UNBLOCKED` on the cluster port | Left. A step-down gives the same, and the next connection is redirected. |
