@@ -11,3 +11,13 @@ What became of each lead about failover and outages in the review of 0.3.0. The 
 | 140 writes got `NOREPLICAS` while the backups' disks were slow. | Not run again. It happened once, at a load of 420. |
 | Elections and searches fail at about 230,000 epochs. | Not tried. It is what [B241](../bugs/241-far-more-epochs-stop-elections.md) left. |
 | With saturated disks, writes had gaps of 14 s. | Not run again. [B418](../bugs/418-lagging-last-backup.md) closed the gate in just that way, and may be its cause. |
+
+## The testers' leads about the core, failover and zones
+
+| lead | outcome |
+| --- | --- |
+| `Trail::is_close` flickers. | [B542](../bugs/542-close-backup-flickers.md). |
+| `ask` stays with a nominee that is never close. | [B543](../bugs/543-switchover-stays-with-laggard.md). |
+| The lag of a backup that is over 6.4 s behind keeps rising. | [B544](../bugs/544-lag-rises-while-catching-up.md). |
+| A removed or superseded node that cannot reach etcd does not halt. | No wrong answer, by reading only. Its peers ignore its messages, so it gets no lease and is stale within 2 s. It halts once it reads etcd. |
+| A full backup goes on leaving the log to a stalled one. | By reading only, `should_leave_log_to_others` already passes over stalled members. `allowance` was not looked into. |

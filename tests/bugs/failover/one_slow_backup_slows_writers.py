@@ -28,7 +28,7 @@ class ThirdBehindProxy(Cluster):
 def scene(binary: str, is_control: bool) -> tuple[bool, str]:
     delay = [0.0]
     start_proxy(BASE + 12, BASE + 22, delayed(lambda: delay[0]), delayed(lambda: 0))
-    cluster: Cluster = ThirdBehindProxy(binary, BASE)  # type: ignore[no-untyped-call]
+    cluster = ThirdBehindProxy(binary, BASE)
     assert cluster.ready() == 0
     wait_for_sync_set(cluster, 0, 1, 2)
     client = cluster.conn(0)
