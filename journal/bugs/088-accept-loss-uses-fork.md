@@ -52,3 +52,4 @@ Two tests that went on with data too old to be checked now name it, and the simu
 
 An operator must step in after a lost value and a lost disk, if the newest epoch is on one node only and `recover` was run on another. The recovered value has one more optional field.
 A node of 0.3.0 drops that field, which can only make a name necessary, and does not apply the rule when it is the candidate.
+A value with the field was tried with the real 0.3.0, on three, two and one of three nodes, each time with a lost disk. All served the saved write.
