@@ -9,14 +9,18 @@ use super::*;
 fn restore_snapshot_from_before(world: &mut World, successors: &[usize]) -> Outcome {
     restore_value_from_before(world, false, successors)?;
     world.inject(RestoreSnapshot);
+    world.inject(BelieveValue(false));
     Ok(())
 }
 
 #[test]
 fn nodes_that_know_no_better_wait_for_every_member_and_then_need_no_operator() {
-    for successors in [&[][..], &[2], &[2, 3, 2]] {
-        story(4, Some(Mutation::IgnoreRestore), |world| {
+    // The weakening shows only in nodes that would not wait for unheard members anyway.
+    let cases = [&[][..], &[2], &[2, 3, 2]].map(|it| [(it, false), (it, true)]);
+    for (successors, believes) in cases.concat() {
+        story(4, believes.then_some(Mutation::IgnoreRestore), |world| {
             restore_snapshot_from_before(world, successors)?;
+            world.inject(BelieveValue(believes));
             each(world, 0..2, Start);
             world.run_for(ms(8000))?;
             let troubles = world.status(1).unwrap().troubles;
