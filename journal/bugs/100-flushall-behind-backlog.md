@@ -19,7 +19,7 @@ It gets its checkpoint even if the store is congested.
 ## Test
 
 That script, which failed without the fix, and `only_a_wipe_passes_a_closed_gate_and_not_where_the_last_room_is_for_elections` in `service.rs`.
-Since [B103](103-lost-reserve.md) small checkpoints fit, so the script begins with one that does not. It still fails without this fix.
+Since [B103](103-lost-reserve.md) small checkpoints fit, so the script begins with one that does not. It failed without this fix until its scene was changed (see the end).
 
 ## Cost
 
@@ -35,3 +35,8 @@ It is by reading, needs the reserve to be lost, and is part of [B103](103-lost-r
 Behind the script's backlog, a block of `DBSIZE`, `FLUSHDB` and `FLUSHALL ASYNC` got in and gave room back. So did a wipe after both nodes had been killed and started again.
 Three nodes with disks of 760 to 900 MiB went through 26 rounds of filling, shrinking, deleting, kills, pauses, emptied folders and pipelines of 3,000 wipes. `FLUSHALL` never took over 0.6 s,
 and every node was back, and agreed, within 4 s of it. Nothing was found. A backup with less memory than its primary was not tried.
+
+## The script no longer guards this
+
+Since [B103's third fix](103-lost-reserve.md#a-third-fix-deletions-go-ahead), deletions make their own room, so the original scene never gets its refusal. The scene that replaced it is weaker:
+deletions are refused for room before any backlog forms, and it passes with this bug planted. Only the unit tests guard a wipe's way past the backlog. A scene with a lasting backlog of new data is still wanted.

@@ -3,7 +3,7 @@
 `flush`: it takes whatever comes free, so their checkpoint does not fit, and they pile up behind it until they are refused. Should: FLUSHALL gets in, and frees the room.
 `checkpoint`: a hash of 200 MB is deleted behind such a checkpoint. Should: its room comes back.
 `large`: the same, but that checkpoint is larger than what the reserve can give it.
-`written`: the same, but it also has 40 MB of new data, so that the store admits no write.
+`written`: the hash is deleted just after 40 MB of new data, whose checkpoint does not fit unless it was quick.
 `stolen`: the other program also takes what the reserve releases for such a checkpoint. Should: FLUSHALL still frees the room.
 `merge`: half of the hash is deleted, and what is left of it does not fit in the free room. Should: the room of that half comes back.
 With `once`, ONCE has saved more replies than a FLUSHALL writes again.
