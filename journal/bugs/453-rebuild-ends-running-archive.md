@@ -20,7 +20,7 @@ Three other fixes were weighed, and none was written. A handle of the folder hel
 
 ## Test
 
-`rebuild_ends_running_archive.py`, which was seen to fail without the fix.
+`rebuild_ends_running_archive.py`, which was seen to fail without the fix. Its limit is 384 files, since at 512 a store once had too few runs to set the scene.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 archives.md: "Until it ends, the node keeps the files that it is sending".
 
-The nodes may open 512 files, so a store keeps 64 runs open. A backup that was once rebuilt has more. While it sends an
+The nodes may open 384 files, so a store keeps 48 runs open. A backup that was once rebuilt has more. While it sends an
 archive, the data changes and the backup is rebuilt again. The control allows 8,192 files.
 """
 
@@ -13,7 +13,7 @@ from storage_rig import Cluster, need, run, wait_for
 
 
 def scene(binary: str, is_control: bool) -> tuple[object, str]:
-    cluster = Cluster(binary, options=("--memory", "16MiB"), open_files=8192 if is_control else 512)
+    cluster = Cluster(binary, options=("--memory", "16MiB"), open_files=8192 if is_control else 384)
     cluster.start_all()
     primary = cluster.primary()
     backup, archive = (primary + 1) % 3, f"{cluster.root}/archive"
@@ -26,7 +26,7 @@ def scene(binary: str, is_control: bool) -> tuple[object, str]:
     cluster.fill(range(6000), size=10_000)
     rebuild(1)
     runs = len(glob.glob(f"{cluster.folders[backup]}/store/*.run"))
-    need(runs > 72, f"there are only {runs} runs")
+    need(runs > 56, f"there are only {runs} runs")
     words = [binary, "backup", f"127.0.0.1:{7000 + backup}", archive, "--rate", "2MiB"]
     with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as tool:
         need(wait_for(lambda: glob.glob(f"{archive}/*.run"), 10), "the archive did not begin")
