@@ -76,6 +76,10 @@ fn what_clients_write_meanwhile_is_named_only_where_the_source_meets_it() {
         assert_eq!(finished.status.success(), named.is_empty(), "{ours}: {finished:?}");
         assert_has(&finished.stderr, &[named]);
         assert_eq!(cluster.connect_primary().ask("MGET t new"), values, "{ours}");
+        if named.is_empty() {
+            let moved = if theirs.starts_with("MOVE") { "[OK 1]" } else { "[OK nil]" };
+            assert_eq!(cluster.connect_primary().pipeline(&["SELECT 5", "GET t"]), moved, "{ours}");
+        }
     }
 }
 
