@@ -24,6 +24,7 @@ Roll the coordinator back, and the others are in the same state as if that had n
 
 The 5 s are a choice, not a proof. They must outlast an election in etcd, or the loss of one machine could stop a cluster that has a member down.
 A node that is cut off, but not paused, would be fooled if the others changed the sync set, saved a write and had etcd rolled back, all within those 5 s.
+A tester showed the price on real processes: with one of four members long gone, a primary that died during 5 s without etcd was not replaced. A longer limit would widen the window above, and was not tried.
 
 ## What cannot be done
 

@@ -35,6 +35,8 @@ impl Freshness {
     const MAX_EXPECTED: usize = 128;
 
     pub(super) fn expect(&mut self, as_of: Time, position: Position) {
+        // After an accepted loss, the log may never reach those.
+        self.expected.retain(|(_, earlier)| *earlier <= position);
         if self.expected.len() == Self::MAX_EXPECTED {
             // The lag of a node that has served goes by the older answers, so those are thinned out evenly.
             let gap =
