@@ -87,7 +87,7 @@
 | [B81](081-compaction-debt-wraps.md) | the compaction debt wrapped when a transfer began | mended |  |
 | [B82](082-unread-replies-hold-the-reserve.md) | a client with unread replies held up large requests, and was evicted for it | mended |  |
 | [B83](083-monotonic-jump-ends-keys-early.md) | a jump of the primary's monotonic clock ended keys early | mended | [1](../../tests/bugs/clock/monotonic_jump_ends_keys_early.py) |
-| [B84](084-writes-after-the-watermark.md) | two old disks lose the writes after the last watermark | **open** | [1](../../tests/bugs/data_loss/old_disks_lose_writes_after_watermark.py) [2](../../tests/bugs/data_loss/old_disks_have_a_witness.py) [3](../../tests/bugs/data_loss/remount_is_no_copy.py) |
+| [B84](084-writes-after-the-watermark.md) | two old disks lose the writes after the last watermark | **open** | [1](../../tests/bugs/data_loss/old_disks_lose_writes_after_watermark.py) [2](../../tests/bugs/data_loss/old_disks_have_a_witness.py) [3](../../tests/bugs/data_loss/remount_is_no_copy.py) [4](../../tests/bugs/data_loss/restored_coordinator_keeps_old_watermark.py) |
 | [B85](085-unaware-nodes.md) | nodes that know no better serve from an old value | mended | [1](../../tests/bugs/data_loss/unaware_nodes_serve_old_value.py) [2](../../tests/bugs/data_loss/remade_value_cuts_short_history.py) [3](../../tests/bugs/data_loss/etcd_is_restored.py) |
 | [B86](086-old-disks-after-remade-value.md) | two old disks go unnoticed when the value is made anew too | **open** | [1](../../tests/bugs/data_loss/old_disks_after_remade_value.py) [2](../../tests/bugs/data_loss/old_disks_have_a_witness.py) |
 | [B87](087-records-behind-damage.md) | damage costs the sound records behind it | mended | [1](../../tests/bugs/log_repair/two_damaged_logs_lose_sound_records.py) [2](../../tests/bugs/log_repair/damaged_logs_are_restored.py) [3](../../tests/bugs/log_repair/restored_logs_in_hard_cases.py) [4](../../tests/bugs/log_repair/sound_records_are_not_found.py) |
@@ -544,7 +544,7 @@
 | [B539](539-plain-archive-not-continued-past-rebuilt-node.md) | a plain archive is not continued if the named node has been rebuilt | mended | [1](../../tests/bugs/archives/plain_archive_not_continued_past_rebuilt_node.py) |
 | [B540](540-crowded-library-stops-redis.md) | an exported library at Lua's limits stops Redis from starting | mended |  |
 | [B541](541-pause-fails-key-by-key.md) | Ctrl-Z fails an import that reads key by key | mended | [1](../../tests/bugs/migration/pause_fails_key_by_key.py) |
-| [B542](542-close-backup-flickers.md) | a backup that is under a second behind does not always count as close | mended |  |
+| [B542](542-close-backup-flickers.md) | a backup that is under a second behind does not always count as close | mended | [1](../../tests/bugs/failover/witness_is_given_up_early.py) |
 | [B543](543-switchover-stays-with-laggard.md) | a switchover stays with a nominee that is far behind | mended |  |
 | [B544](544-lag-rises-while-catching-up.md) | the lag of a backup that is far behind rises while it catches up | mended |  |
 | [B545](545-copy-unnoticed-on-overlay.md) | a copied folder went unnoticed on an overlay, or without birth times | mended |  |
@@ -558,8 +558,12 @@
 | [B553](553-source-flush-hides-clients-flush.md) | the source's flush erases the record of a client's | mended | [1](../../tests/bugs/migration/source_flush_hides_clients_flush.py) |
 | [B554](554-empty-name-leaves-ghost-key.md) | a key with the empty name turns the table of owners into a key | mended | [1](../../tests/bugs/migration/empty_name_leaves_ghost_key.py) |
 | [B555](555-shared-library-goes-unnoticed.md) | an import does not notice the loss of a library that was there already | mended | [1](../../tests/bugs/migration/shared_library_goes_unnoticed.py) |
+| [B556](556-lost-machine-leaves-no-witness.md) | a lost machine stalls writes, and leaves them with no witness | mended | [1](../../tests/bugs/data_loss/lost_machine_leaves_no_witness.py) [2](../../tests/bugs/failover/slow_etcd_member_is_never_left.py) |
+| [B557](557-slow-witness-slows-writers.md) | one slow backup of two slows every write | mended | [1](../../tests/bugs/failover/one_slow_backup_slows_writers.py) |
+| [B558](558-watermarks-fill-etcd.md) | watermarks fill a small etcd, and are held back from a large one | mended | [1](../../tests/bugs/failover/watermarks_fill_small_etcd.py) [2](../../tests/bugs/failover/large_etcd_delays_each_write.py) |
 | [B559](559-stopped-time-backdates-stream-ids.md) | `XADD *` gives IDs in the past while a script has stopped the log's time | mended | [1](../../tests/bugs/clock/stopped_time_backdates_stream_ids.py) |
 | [B560](560-digest-changes-after-restore.md) | `verify` differs from a restore's digest, though no client has written | **open** | [1](../../tests/bugs/archives/restore_counts_flushed_keys.py) |
+| [B561](561-distant-etcd-costs-two-round-trips.md) | a distant etcd costs each write two round trips | mended | [1](../../tests/bugs/failover/distant_etcd_costs_two_round_trips.py) |
 | [B562](562-released-importer-wipes-touched-keys.md) | with 0.3.0's importer, the primary deletes a key that a client has written | mended |  |
 | [B563](563-owners-push-write-over-limit.md) | the owners of long keys take a write over 64 MiB | mended | [1](../../tests/bugs/migration/owners_push_write_over_limit.py) |
 | [B564](564-full-disk-ends-import.md) | a disk that is full for a moment ends an import | mended | [1](../../tests/bugs/migration/full_disk_ends_import.py) |
@@ -568,6 +572,7 @@
 | [B567](567-python-full-node-fails-requests.md) | the Python package fails requests when one node has too many clients | mended | [1](../../tests/bugs/clients/python_full_node_fails_requests.py) |
 | [B568](568-cut-over-lists-only-some-keys.md) | a cut-over does not say that its list of changed keys is cut short | mended | [1](../../tests/bugs/migration/cut_over_lists_only_some_keys.py) |
 | [B569](569-replaced-key-has-no-event.md) | a key that a follower deletes for the source has no keyspace event | mended | [1](../../tests/bugs/migration/replaced_key_has_no_event.py) |
+| [B570](570-watermarks-go-to-other-etcd.md) | watermarks go to another etcd, and count as witnesses | mended | [1](../../tests/bugs/data_loss/watermarks_go_to_other_etcd.py) |
 | [B571](571-reset-clock-rewinds-consumer-idle.md) | some time after `reset-clock`, a consumer's idle time falls back to 0 | mended | [1](../../tests/bugs/clock/reset_clock_rewinds_consumer_idle.py) |
 | [B572](572-ttl-halves-cpu-limit.md) | a slow script that sets a time to live gets half its CPU time | mended | [1](../../tests/bugs/scripting/ttl_halves_cpu_limit.py) |
 | [B573](573-stopped-load-gives-wrong-advice.md) | a stopped load gives advice that does not work | mended | [1](../../tests/bugs/migration/stopped_load_cannot_go_on.py) |
@@ -576,3 +581,8 @@
 | [B576](576-python-disowns-renamed-cluster.md) | the Python package disowns its cluster after a change of `--sentinel-name` | mended | [1](../../tests/bugs/clients/python_disowns_renamed_cluster.py) |
 | [B577](577-script-kill-hits-younger-script.md) | `SCRIPT KILL` hits a younger script | mended | [1](../../tests/bugs/scripting/script_kill_hits_younger_script.py) |
 | [B578](578-waiting-scripts-stop-large-writes.md) | slow writes that wait for one key take every thread for writes | **open** | [1](../../tests/bugs/requests/waiting_scripts_stop_large_writes.py) |
+| [B579](579-stale-after-accepted-loss.md) | a backup stays stale after an accepted loss | mended | [1](../../tests/bugs/failover/backup_stays_stale_after_loss.py) |
+| [B580](580-own-new-epoch-counts-as-clones.md) | after `recover`, the cluster takes its own new epoch for a clone's | mended | [1](../../tests/bugs/data_loss/own_new_epoch_counts_as_clones.py) |
+| [B581](581-clone-vouches-for-itself.md) | a clone's folder with a higher epoch vouches for itself | **open** | [1](../../tests/bugs/data_loss/clone_vouches_for_itself.py) |
+| [B582](582-known-lost-disk-counts-as-heard.md) | a member that has lost data can count as a check on a rolled-back etcd | **open** | [1](../../tests/bugs/data_loss/known_lost_disk_counts_as_heard.py) |
+| [B583](583-short-etcd-outage-blocks-failover.md) | with a member down, a primary that dies in a short outage of etcd is not replaced | **open** | [1](../../tests/bugs/failover/short_etcd_outage_blocks_failover.py) |

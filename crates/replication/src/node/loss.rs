@@ -83,8 +83,8 @@ impl Node {
         (is_unchecked && end != LogId::default() && named != Some(holder)).then_some(holder)
     }
 
-    /// On a blank value: whether the last epoch of `holder`'s log is that of the copy which the value
-    /// was recovered from. Failing that, another member must have it, and that copy no other.
+    /// On a blank value: whether the last epoch of `holder`'s log is the value's own, or that of the copy
+    /// which it was recovered from. Failing that, another member must have it, and that copy no other.
     fn is_borne_out(&self, holder: Name, voices: &[Voice]) -> bool {
         let descent = self.descent();
         let epochs = |name| {
@@ -99,7 +99,8 @@ impl Node {
         };
         let others = voices.iter().filter(|(name, _)| *name != holder);
         let mut theirs = others.filter_map(|(name, _)| epochs(*name)).flatten();
-        copied.is_some_and(|copied| copied.shares_epoch_with(last))
+        self.config.epoch_ids.get(&last.id.epoch) == Some(&last.epoch_id)
+            || copied.is_some_and(|copied| copied.shares_epoch_with(last))
             || theirs.any(|it| it.shares_epoch_with(last)) && !copied.is_some_and(differs)
     }
 
