@@ -586,3 +586,4 @@
 | [B581](581-clone-vouches-for-itself.md) | a clone's folder with a higher epoch vouches for itself | **open** | [1](../../tests/bugs/data_loss/clone_vouches_for_itself.py) |
 | [B582](582-known-lost-disk-counts-as-heard.md) | a member that has lost data can count as a check on a rolled-back etcd | **open** | [1](../../tests/bugs/data_loss/known_lost_disk_counts_as_heard.py) |
 | [B583](583-short-etcd-outage-blocks-failover.md) | with a member down, a primary that dies in a short outage of etcd is not replaced | **open** | [1](../../tests/bugs/failover/short_etcd_outage_blocks_failover.py) |
+| [B587](587-renamed-pool-goes-unnoticed.md) | a renamed pool goes unnoticed until the next checkpoint | **open** | [1](../../tests/bugs/storage/renamed_pool_goes_unnoticed.py) |
