@@ -7,6 +7,7 @@ use abreast_replication::Input;
 
 use crate::data_dir::WayBack;
 use crate::runtime::shared::Shared;
+use crate::transfer::receive;
 use crate::{Error, clock};
 
 /// On a leader with a member that waits for a copy: where a log could begin, and how much follows each place.
@@ -54,6 +55,8 @@ pub(crate) fn begin_if_needed(shared: &Arc<Shared>) -> Result<(), Error> {
 /// The earliest whose log leaves the copy its room, or else the latest.
 fn choose_start(shared: &Shared) -> Option<Mark> {
     let room = *shared.room.lock();
+    let has_sound_store =
+        receive::is_sound(shared) && shared.store().checkpointed().position > Position::ZERO;
     shared.inspect(|driver| {
         let config = driver.machine.config();
         let leader =
@@ -61,10 +64,8 @@ fn choose_start(shared: &Shared) -> Option<Mark> {
         let (starts, copy_bytes) = (&leader.log_starts, leader.store_bytes?);
         // Only a store that is still in use may give way to a copy that has no room beside it.
         let own_bytes = driver.store.disk_bytes();
-        if room.lacks_for_copy(copy_bytes) > 0
-            && room.could_shrink(own_bytes, copy_bytes)
-            && own_bytes > copy_bytes
-        {
+        let shrinks = room.could_shrink(own_bytes, copy_bytes) && own_bytes > copy_bytes;
+        if room.lacks_for_copy(copy_bytes) > 0 && (has_sound_store || shrinks) {
             return None;
         }
         let earliest =

@@ -45,6 +45,8 @@ impl Node {
         self.stop_serving();
         let follow = self.follow.take().expect("it awaits a checkpoint");
         self.take_as_copy(follow.source, follow.stream);
+        // The leader must hear of this before it is asked for the log, which would end the transfer.
+        self.advance_copies();
         true
     }
 }

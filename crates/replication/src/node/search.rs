@@ -43,10 +43,16 @@ impl Node {
     }
 
     fn is_stranded_in_vain(&self) -> bool {
-        if !(self.way_back && matches!(self.footing, Footing::LogOnly(_)) && self.is_leaderless()) {
+        let Footing::LogOnly(start) = self.footing else { return false };
+        if !(self.way_back && self.is_leaderless()) {
             return false;
         }
         let voices = self.live_reports();
+        // A trusted log may hold acknowledged writes. It stays until others answer and none of them reaches it.
+        let others = voices.iter().filter(|(name, _)| *name != self.name);
+        if self.trusted && others.map(|(_, it)| it.durable).max().is_none_or(|end| end >= start) {
+            return false;
+        }
         voices.iter().any(|(name, it)| *name == self.name && it.durable == LogId::default())
             && self.quorum(&voices).is_err()
     }
