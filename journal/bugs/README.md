@@ -586,4 +586,8 @@
 | [B581](581-clone-vouches-for-itself.md) | a clone's folder with a higher epoch vouches for itself | **open** | [1](../../tests/bugs/data_loss/clone_vouches_for_itself.py) |
 | [B582](582-known-lost-disk-counts-as-heard.md) | a member that has lost data can count as a check on a rolled-back etcd | **open** | [1](../../tests/bugs/data_loss/known_lost_disk_counts_as_heard.py) |
 | [B583](583-short-etcd-outage-blocks-failover.md) | with a member down, a primary that dies in a short outage of etcd is not replaced | **open** | [1](../../tests/bugs/failover/short_etcd_outage_blocks_failover.py) |
+| [B584](584-new-log-is-given-up.md) | a log that was begun anew was given up when the primary was down | mended | [1](../../tests/bugs/disk_space/new_log_is_given_up.py) |
+| [B585](585-new-log-keeps-old-store.md) | a log that was begun anew kept a sound old store, and the disk stayed full | mended | [1](../../tests/bugs/disk_space/new_log_keeps_old_store.py) |
+| [B586](586-new-log-restarts-copy.md) | a log that was begun anew often made the copy start again | mended | [1](../../tests/bugs/disk_space/new_log_restarts_copy.py) |
 | [B587](587-renamed-pool-goes-unnoticed.md) | a renamed pool goes unnoticed until the next checkpoint | **open** | [1](../../tests/bugs/storage/renamed_pool_goes_unnoticed.py) |
+| [B588](588-flush-with-long-replies-frees-nothing.md) | on a full disk with no reserve, a `FLUSHALL` under many saved replies can free nothing | **open** | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |

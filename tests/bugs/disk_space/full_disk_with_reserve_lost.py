@@ -6,9 +6,9 @@
 `written`: the hash is deleted just after 40 MB of new data, whose checkpoint does not fit unless it was quick.
 `stolen`: the other program also takes what the reserve releases for such a checkpoint. Should: FLUSHALL still frees the room.
 `merge`: half of the hash is deleted, and what is left of it does not fit in the free room. Should: the room of that half comes back.
-With `once`, ONCE has saved more replies than a FLUSHALL writes again.
+With `once`, ONCE has saved many replies. With `long` too, they are more than a FLUSHALL writes again.
 Needs root, for unshare -m.
-usage: full_disk_with_reserve_lost.py ABREAST flush|checkpoint|large|written|stolen|merge [once]   (exit 1: the bug shows; 2: the scene could not be set)"""
+usage: full_disk_with_reserve_lost.py ABREAST flush|checkpoint|large|written|stolen|merge [once [long]]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from cluster import *
 
@@ -55,10 +55,11 @@ class OwnDisks(Cluster):
 def main():
     cl = OwnDisks(sys.argv[1], 27960, n=2, memory="64MiB")
     primary = cl.ready()
-    if sys.argv[3:] == ["once"]:
+    if "once" in sys.argv[3:]:
         for client in range(60):
             replies = cl.conn(primary).pipe([("ONCE", client, number, "INCR", "n") for number in range(1, 1000)])
             assert not isinstance(replies[-1], Err), replies[-1]
+    if "long" in sys.argv[3:]:
         cl.must(("SET", "long", os.urandom(60_000)))
         for number in range(1, 141):  # 8 MiB in all
             assert len(cl.conn(primary)("ONCE", "reader", number, "GET", "long")) == 60_000
@@ -121,7 +122,7 @@ def main():
     while not (is_freed := cl.pool_mib() < before - 50) and time.time() < end:
         time.sleep(0.2)
     print(f"the store took {before} MiB, and takes {cl.pool_mib()}\n{cl.cli('status', 0)[1]}")
-    if is_freed and sys.argv[3:] == ["once"]:
+    if is_freed and "once" in sys.argv[3:]:
         cl.leave(1000)
         cl.must(("SET", "n", 0))
         client = cl.conn(cl.primary())
