@@ -4,7 +4,7 @@ Found by a tester of the fixes to elections and recovery. It is open.
 
 ## How it showed
 
-In B88's scene, the clone had had three more switchovers than the true cluster. A plain `accept-loss` went on with the clone's data, and did not ask for `--unchecked`.
+In B88's scene, the clone had had three more switchovers than the true cluster. A plain `accept-loss` went on with the clone's data, and did not ask for `--unchecked`. After a restore of etcd, it took no operator at all.
 
 ## Cause
 

@@ -591,3 +591,7 @@
 | [B586](586-new-log-restarts-copy.md) | a log that was begun anew often made the copy start again | mended | [1](../../tests/bugs/disk_space/new_log_restarts_copy.py) |
 | [B587](587-renamed-pool-goes-unnoticed.md) | a renamed pool goes unnoticed until the next checkpoint | **open** | [1](../../tests/bugs/storage/renamed_pool_goes_unnoticed.py) |
 | [B588](588-flush-with-long-replies-frees-nothing.md) | on a full disk with no reserve, a `FLUSHALL` under many saved replies can free nothing | **open** | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
+| [B589](589-new-log-strands-full-backup.md) | a short restart of one backup strands another whose disk is full | mended | [1](../../tests/bugs/disk_space/new_log_strands_full_backup.py) |
+| [B590](590-chosen-history-counts-as-clones.md) | the history that an operator has chosen counts as a clone's | **open** | [1](../../tests/bugs/data_loss/chosen_history_counts_as_clones.py) |
+| [B591](591-halting-node-ends-the-wait.md) | a node that halts over a rolled-back etcd ends the others' wait | **open** | [1](../../tests/bugs/data_loss/halting_node_ends_the_wait.py) |
+| [B592](592-loss-of-nothing-loses-writes.md) | `accept-loss` says that nothing is lost, and then gives up writes | **open** | [1](../../tests/bugs/data_loss/loss_of_nothing_loses_writes.py) |

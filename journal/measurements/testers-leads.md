@@ -157,6 +157,20 @@ The lists are as the testers gave them. [The last section](#what-became-of-them)
 - CONFIG GET notify-keyspace-events answers "" while a node loads (as before).
 - By reading: a pop paused for the disk has no check for a closed client; a request paused for output keeps its waiting seat.
 
+## Later fixes to disks and copies
+
+- Right after a difference is installed, the backup, still short until it merges, asks for a second one. It shows as rebuilding, and verify exits 1 (seen once).
+- Truncating the open segment on all nodes (`copytruncate`): verify passes, writes go on, and a restart needs accept-loss (seen once).
+- A write of 50 MB with others grew a backup's reserve to 360 MiB (104 before).
+- Not tried: B222's own scene, B284, B374, B527, B530, B532, large writes on full disks, zones, etcd; a difference or copy from an incomplete primary; a direct replay on a full disk.
+
+## The latest value, and data that cannot be checked
+
+- `adopt` calls `note_config_was_latest(watch.entered)` for configs that a frozen node reads from its socket buffers. That would make it "in touch" if a reply from etcd is handled first. 6 tries did not show it.
+- `has_gone_back` misses a read with the same version and a lower epoch: nobody serves, and there is no Trouble line (seen 4 times).
+- Seen once each: a frozen 0.3.0 node vouches for an old value; a snapshot from before the first election is believed.
+- Not tried: btrfs, XFS, ZFS, NFS; copy-up by `chown` on an overlay; change feeds and followers after a loss of "nothing"; trails under heavy load.
+
 ## What became of them
 
 Others are settled in [the leads of time and scripts](leads-of-time-and-scripts.md) and [of disks and memory](leads-of-disks-and-memory.md).

@@ -19,3 +19,23 @@ The load did not use `ONCE`, and 0.15% of its writes and 0.2% of its reads faile
 
 **Memory, disk and files stayed level. Latency did not.** The run shared four cores with builds and tests, and the machine's load average went from about 60 to about 130. That is the likely cause, but only a run on a quiet machine can show it.
 A node's process lived about five minutes on average, so this run says little about slow leaks.
+
+## With a node that is never restarted
+
+The same script ran for 125 minutes on `cbd84bee`, which has no witness, with `--rate 5000 --threads 1 --etcd` and seed 4105217207. A copy of it was changed to only pause the fourth node.
+The 124 faults were 28 kills, 46 pauses, 21 emptied folders and 29 lost zones. The sizes are that one process's, and the latencies the cluster's.
+
+| median | first quarter | second | third | fourth |
+| --- | --- | --- | --- | --- |
+| resident, MiB | 255 | 258 | 282 | 282 |
+| store, MiB | 151 | 156 | 155 | 159 |
+| whole folder, MiB | 371 | 374 | 364 | 378 |
+| open files | 190 | 191 | 193 | 193 |
+| threads | 52 | 56 | 56 | 56 |
+| each second's p99 of acknowledgements, ms | 36 | 42 | 49 | 57 |
+| the same of reads, ms | 17 | 20 | 23 | 27 |
+
+Of 37 million writes and 75 million reads, none had a wrong answer, and 0.11% and 0.26% failed. The nodes were identical at the end, and writes never stopped for over 1.3 s.
+That node's resident peak was 307 MiB, against a bound of 481.
+
+**Latency rose by 60% again.** It had two cores, which full runs of the tests shared in the second half. But it rose from the first quarter to the second too, and in two runs of two, so load is a weaker excuse than it was.
