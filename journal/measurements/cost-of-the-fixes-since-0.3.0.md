@@ -24,3 +24,15 @@ The same machine and method, for 65479fe8, which has [the third record](../decis
 
 The median ceiling is 4.5% lower, again within the old build's range. At the fixed rate p99 is 1% higher, and the slowest write was over twice as slow in two runs of three.
 In all twelve, no answer was wrong, no request was refused, and `abreast verify` passed. A cluster whose witness is etcd was not measured under load.
+
+## By the size of the cluster
+
+`BACKUPS=N scripts/bench-local.sh --ceiling --seconds 12`, on eeb26f07. With two nodes the witness was the coordinator's folder, on the same disk. etcd would cost more.
+
+| nodes | defb7234, thousands of writes a second | eeb26f07 | median | p99 before, ms | after |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 731, 779, 808 | 733, 746, 733 | 6% lower | 55, 55, 48 | 47, 54, 50 |
+| 3 | 667, 697, 666 | 612, 656, 608 | 8% lower | 82, 80, 96 | 79, 88, 84 |
+| 4 | 588, 595, 582 | 552, 559, 559 | 5% lower | 99, 97, 105 | 98, 107, 130 |
+
+With three and four nodes the ranges do not overlap, so this is likely a real cost, of all the fixes together. The new build's cores waited longer for the host, 6 to 26 s a run against 3. No answer was wrong, and none was refused.

@@ -36,6 +36,6 @@ The 124 faults were 28 kills, 46 pauses, 21 emptied folders and 29 lost zones. T
 | the same of reads, ms | 17 | 20 | 23 | 27 |
 
 Of 37 million writes and 75 million reads, none had a wrong answer, and 0.11% and 0.26% failed. The nodes were identical at the end, and writes never stopped for over 1.3 s.
-That node's resident peak was 307 MiB, against a bound of 481.
+That node's resident peak was 307 MiB, against a bound of 481. Its step of 24 MiB at half time is not explained.
 
 **Latency rose by 60% again.** It had two cores, which full runs of the tests shared in the second half. But it rose from the first quarter to the second too, and in two runs of two, so load is a weaker excuse than it was.
