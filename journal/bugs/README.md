@@ -595,3 +595,8 @@
 | [B590](590-chosen-history-counts-as-clones.md) | the history that an operator has chosen counts as a clone's | **open** | [1](../../tests/bugs/data_loss/chosen_history_counts_as_clones.py) |
 | [B591](591-halting-node-ends-the-wait.md) | a node that halts over a rolled-back etcd ends the others' wait | **open** | [1](../../tests/bugs/data_loss/halting_node_ends_the_wait.py) |
 | [B592](592-loss-of-nothing-loses-writes.md) | `accept-loss` says that nothing is lost, and then gives up writes | **open** | [1](../../tests/bugs/data_loss/loss_of_nothing_loses_writes.py) |
+| [B593](593-refused-watch-forgiven-elsewhere.md) | a refused `WATCH` is forgiven by one of the same name in another database | mended | [1](../../tests/bugs/transactions/refused_watch_forgiven_elsewhere.py) |
+| [B594](594-flush-aborts-watcher-of-absent-key.md) | after a swap, one flush aborts the watcher of an absent key | mended | [1](../../tests/bugs/transactions/flush_aborts_watcher_of_absent_key.py) |
+| [B595](595-errors-replace-bytes.md) | errors replace the bytes of a name that is not UTF-8 | mended | [1](../../tests/bugs/requests/errors_replace_bytes.py) |
+| [B596](596-python-client-subcommands.md) | the Python package sends four subcommands of `CLIENT` that always fail | mended |  |
+| [B597](597-python-stops-at-one-rejection.md) | the Python package raises one node's `AuthenticationError` | mended | [1](../../tests/bugs/clients/python_stops_at_one_rejection.py) |

@@ -19,3 +19,13 @@ These came from the testers' list, and from rereading the manual's caveats. Thos
 | `ONCE` forgets a client after ten minutes. | That is its contract. Remembering for ever has no bound. |
 
 What remains of B428, B430 and B481 is not about time or transactions.
+
+## Later leads about requests
+
+| lead | outcome |
+| --- | --- |
+| A refused `WATCH` is forgiven in another database. | B593 |
+| One flush aborts the watcher of an absent key. | B594 |
+| Errors replace a key's bytes. | B595 |
+| The Python package's `CLIENT KILL`; one node's `AuthenticationError` | B596; B597 |
+| A stream differs after `RESTORE`. | No bug. 4,000 random streams each were restored from Redis 7.0, Redis 8 and Valkey, half with numbers near 2^63 and 2^64. No entry or summary of pending entries differed. A counter did only where the source's had overflowed, and was negative. Otherwise `lag` always matched 7.0's, which the later two compute differently, from each other too. |

@@ -101,7 +101,7 @@ class Changes:
         if self._node is not None:
             try:
                 attempt(self._node)
-            except Declined:
+            except (Declined, redis.AuthenticationError):
                 self._node = None
         if self._node is None:
             try:

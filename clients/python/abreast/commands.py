@@ -10,7 +10,9 @@ BUFFERS = (bytes, bytearray, memoryview)
 RUN_AT_ONCE = (b"AT", b"DISCARD", b"EXEC", b"MULTI", b"ONCE", b"QUIT", b"RESET", b"WATCH")
 # These change a connection, which the next session takes over. Only some subcommands are known not to.
 OF_A_CONNECTION = (b"CLIENT", b"READONLY", b"READWRITE")
-HARMLESS = [b"CLIENT " + it for it in b"GETNAME GETREDIR HELP ID INFO KILL LIST TRACKINGINFO UNBLOCK".split()]
+HARMLESS = [b"CLIENT " + it for it in b"GETNAME HELP ID INFO LIST".split()]
+# These are about one node's connections, and that node runs them only outside a block.
+OF_ONE_NODE = [b"CLIENT " + it for it in b"GETREDIR KILL TRACKINGINFO UNBLOCK".split()]
 # These count a connection's writes, which are not the session's, and would not wait in a block.
 OF_A_CONNECTIONS_WRITES = (b"WAIT", b"WAITAOF")
 # These are flagged as writes, but a backup serves them if they have nothing to store.
@@ -39,4 +41,6 @@ def check(args: Sequence[Any]) -> None:
     if name(args) in OF_A_CONNECTIONS_WRITES:
         raise DataError(f"sessions share their connections, so {args[0]!r} cannot tell which writes to wait for")
     if name(args) in OF_A_CONNECTION and (full_name := b" ".join(map(keyword, words(args)[:2]))) not in HARMLESS:
+        if full_name in OF_ONE_NODE:
+            raise DataError(f"{full_name!r} is about one node's connections: send it there with redis.Redis")
         raise DataError(f"{full_name!r} changes a connection, and sessions share their connections")

@@ -54,6 +54,12 @@ class Resp2(unittest.TestCase):
         for command in ["CLIENT TRACKING", "ON"], ["client", "reply", "off"], [b"CLIENT SETNAME a"], ["READONLY"]:
             self.assertRaises(redis.DataError, self.session.execute_command, *command)
 
+    def test_every_subcommand_of_client_that_is_let_through_runs(self) -> None:
+        for it in "GETNAME", "HELP", "ID", "INFO", "LIST":
+            self.session.execute_command("CLIENT", it)
+        for it in "GETREDIR", "KILL ID 1", "TRACKINGINFO", "UNBLOCK 1":
+            self.assertRaises(redis.DataError, self.session.execute_command, f"CLIENT {it}")
+
     def test_an_interrupted_write_stays_uncertain(self) -> None:
         for once in True, False:
             cluster = self.connect(once=once)

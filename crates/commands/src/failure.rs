@@ -15,7 +15,7 @@ pub(crate) enum Failure {
     /// The view cannot go on, or the request is over its memory budget. The caller sees to it.
     Interrupted(Interrupted),
     /// The client gets this error. A handler makes all its checks before its first write.
-    Error(Cow<'static, str>),
+    Error(Cow<'static, [u8]>),
     /// A blocking command has nothing to give yet.
     Wait(Box<Wait>),
 }
@@ -39,11 +39,16 @@ impl From<Wait> for Failure {
 }
 
 pub(crate) const fn error(text: &'static str) -> Failure {
-    Failure::Error(Cow::Borrowed(text))
+    Failure::Error(Cow::Borrowed(text.as_bytes()))
 }
 
 pub(crate) fn formatted(text: String) -> Failure {
-    Failure::Error(Cow::Owned(text))
+    Failure::Error(Cow::Owned(text.into_bytes()))
+}
+
+/// An error that quotes a client's words, which need not be UTF-8.
+pub(crate) fn joined(parts: &[&[u8]]) -> Failure {
+    Failure::Error(Cow::Owned(parts.concat()))
 }
 
 pub(crate) fn arity(name: &str) -> Failure {

@@ -184,9 +184,14 @@ impl Catalog {
     }
 
     fn move_to(&mut self, database: Database, space: Space) {
-        let at = usize::from(database.0);
-        self.moves[at] = self.moves[at].wrapping_add((self.spaces[at] != space).into());
-        self.spaces[at] = space;
+        if std::mem::replace(&mut self.spaces[usize::from(database.0)], space) != space {
+            self.count_move(database);
+        }
+    }
+
+    /// Adds one to the [`moves`](Self::moves) of `database`.
+    pub fn count_move(&mut self, database: Database) {
+        self.moves[usize::from(database.0)] = self.moves(database).wrapping_add(1);
     }
 
     /// Exchanges two databases' spaces.

@@ -8,7 +8,7 @@ use abreast_view::{ClockUse, View};
 use super::answer;
 use crate::args::{self, Rest, integer, keyword};
 use crate::command::{QUOTED_BYTES, clipped};
-use crate::failure::{Outcome, error, formatted};
+use crate::failure::{Outcome, error, formatted, joined};
 use crate::layout::{Entry, Head};
 use crate::request::Args;
 
@@ -103,8 +103,8 @@ impl Condition {
                 b"gt" => this.gt = true,
                 b"lt" => this.lt = true,
                 _ => {
-                    let option = String::from_utf8_lossy(clipped(option, QUOTED_BYTES));
-                    return Err(formatted(format!("ERR Unsupported option {option}")));
+                    let option = clipped(option, QUOTED_BYTES);
+                    return Err(joined(&[b"ERR Unsupported option ", option]));
                 }
             }
         }

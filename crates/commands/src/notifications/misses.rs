@@ -17,7 +17,7 @@ use crate::request::Args;
 /// One request tells of at most this many.
 const MOST_MISSES: usize = 1024;
 /// How the errors begin of commands that need their key to exist.
-const ABSENT: [&str; 2] = ["ERR no such key", "NOGROUP"];
+const ABSENT: [&[u8]; 2] = [b"ERR no such key", b"NOGROUP"];
 
 thread_local! {
     static MISSES: RefCell<Vec<KeyMiss>> = const { RefCell::new(Vec::new()) };

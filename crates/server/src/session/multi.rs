@@ -217,7 +217,8 @@ impl Session {
             && self.multi == Multi::No
         {
             let succeeded = error_in(self.output.since(offset)).is_none();
-            self.watched.note_answer(request.words().skip(1), succeeded);
+            let database = self.client.settings().database;
+            self.watched.note_answer(database, request.words().skip(1), succeeded);
         }
     }
 }

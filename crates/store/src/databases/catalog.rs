@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use abreast_engine::{Engine, Found, Lookup, Target};
 use abreast_log::{Position, Refusal, Slot, Write};
-use abreast_view::{Catalog, HashSecret, Interrupted};
+use abreast_view::{Catalog, Database, HashSecret, Interrupted};
 use crossbeam_utils::sync::{ShardedLock, ShardedLockWriteGuard};
 
 use crate::key::Key;
@@ -74,6 +74,19 @@ impl Catalogs {
         let versions = self.versions.read().expect(NO_PANIC);
         let found = versions.range(..=position).next_back();
         found.map(|(_, catalog)| catalog.clone()).ok_or(Interrupted::SnapshotTooOld)
+    }
+
+    /// As [`Versioned::first_move_after`](crate::Versioned::first_move_after).
+    pub(crate) fn first_move_after(
+        &self,
+        position: Position,
+        (database, moves): (Database, u32),
+    ) -> Option<Position> {
+        let versions = self.versions.read().expect(NO_PANIC);
+        let has_moved = |catalog: &Catalog| catalog.moves(database) != moves;
+        // The first version of a store that has been opened since stands for all before it.
+        versions.range(..=position).next_back().filter(|(_, then)| !has_moved(then))?;
+        versions.range(position..).find(|(_, later)| has_moved(later)).map(|(at, _)| *at)
     }
 
     /// Locks the versions in order to add one, and drops those that nobody needs.
@@ -177,7 +190,12 @@ impl KnownCatalog {
 
     /// What a transaction that deletes everything must write again. Replay would miss a mere deletion.
     pub(crate) fn after_wipe(&mut self, store: &Shared) -> Option<Catalog> {
-        let emptied = self.get(store, Position::MAX).expect("the newest is kept").emptied();
+        let own = self.get(store, Position::MAX).expect("the newest is kept").clone();
+        let mut emptied = own.emptied();
+        // Otherwise a swap that has brought a database home would pass for the wipe's own move.
+        let has_come_home =
+            |it: &Database| own.space(*it) == it.home() && self.as_read().space(*it) != it.home();
+        Database::all().filter(has_come_home).for_each(|database| emptied.count_move(database));
         (!matches!(self, Self::Initial)).then_some(emptied)
     }
 

@@ -4,8 +4,8 @@ use std::cell::OnceCell;
 
 use abreast_log::{Mark, Position, Totals};
 use abreast_view::{
-    Borrower, Catalog, ClockUse, Direction, FieldRange, HashSecret, HashedKey, Interrupted, Space,
-    SpaceTotals, View, Visitor,
+    Borrower, Catalog, ClockUse, Database, Direction, FieldRange, HashSecret, HashedKey,
+    Interrupted, Space, SpaceTotals, View, Visitor,
 };
 
 use crate::cache::reader::Reader;
@@ -75,6 +75,10 @@ impl Versioned for Snapshot<'_> {
 
     fn cleared_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
         self.reader.cleared_since(self.reader.key(key), position)
+    }
+
+    fn first_move_after(&self, position: Position, moves: (Database, u32)) -> Option<Position> {
+        self.reader.store.catalogs.first_move_after(position, moves)
     }
 
     fn came_and_went(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {

@@ -8,7 +8,7 @@ use abreast_view::View;
 use super::ids::{self, reply_id};
 use super::{find_entry, lag, open_group, quoted};
 use crate::args::{Rest, keyword, value};
-use crate::failure::{Outcome, SYNTAX, error, formatted};
+use crate::failure::{Outcome, SYNTAX, error, formatted, joined};
 use crate::layout::stream::{ConsumerId, Delivery, Group, Id, Lead, Now, Stream};
 use crate::request::Args;
 
@@ -63,8 +63,11 @@ impl Options {
                 }
                 (b"lastid", true) => options.last_id = ids::exact(value(&mut rest)?)?,
                 _ => {
-                    let option = quoted(option);
-                    return Err(formatted(format!("ERR Unrecognized XCLAIM option '{option}'")));
+                    return Err(joined(&[
+                        b"ERR Unrecognized XCLAIM option '",
+                        quoted(option),
+                        b"'",
+                    ]));
                 }
             }
         }

@@ -10,7 +10,6 @@ mod lag;
 pub(crate) mod pending;
 pub(crate) mod read;
 
-use std::borrow::Cow;
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::RangeInclusive;
 
@@ -20,7 +19,7 @@ use ids::reply_id;
 
 use crate::args::{Rest, before_nul};
 use crate::command::clipped;
-use crate::failure::{Failure, Outcome, formatted};
+use crate::failure::{Failure, Outcome, joined};
 use crate::layout::stream::{Fields, Group, Id, Stream};
 use crate::limits::MAX_STREAM_NAME_BYTES;
 use crate::request::Args;
@@ -94,7 +93,14 @@ fn open_group<'a>(view: &mut dyn View, args: &Args<'a>) -> Outcome<(Stream<'a>, 
 
 fn no_key_or_group(key: &[u8], group: &[u8], context: &str) -> Failure {
     let (key, group) = (quoted(key), quoted(group));
-    formatted(format!("NOGROUP No such key '{key}' or consumer group '{group}'{context}"))
+    joined(&[
+        b"NOGROUP No such key '",
+        key,
+        b"' or consumer group '",
+        group,
+        b"'",
+        context.as_bytes(),
+    ])
 }
 
 /// The group that a subcommand names after its key.
@@ -105,17 +111,16 @@ fn subcommand_group<'k>(
 ) -> Outcome<Group<'k>> {
     stream.group(view, args[3])?.ok_or_else(|| {
         let (key, group) = (quoted(args[2]), quoted(args[3]));
-        formatted(format!("NOGROUP No such consumer group '{group}' for key name '{key}'"))
+        joined(&[b"NOGROUP No such consumer group '", group, b"' for key name '", key, b"'"])
     })
 }
 
 fn subcommand_syntax(args: Rest) -> Failure {
-    let (name, subcommand) = (quoted(args[0]).to_uppercase(), quoted(args[1]));
-    formatted(format!(
-        "ERR unknown subcommand or wrong number of arguments for '{subcommand}'. Try {name} HELP."
-    ))
+    let (name, subcommand) = (quoted(args[0]).to_ascii_uppercase(), quoted(args[1]));
+    let start = b"ERR unknown subcommand or wrong number of arguments for '";
+    joined(&[start, subcommand, b"'. Try ", &name, b" HELP."])
 }
 
-fn quoted(word: &[u8]) -> Cow<'_, str> {
-    String::from_utf8_lossy(before_nul(clipped(word, MAX_STREAM_NAME_BYTES)))
+fn quoted(word: &[u8]) -> &[u8] {
+    before_nul(clipped(word, MAX_STREAM_NAME_BYTES))
 }

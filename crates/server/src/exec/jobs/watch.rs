@@ -64,7 +64,7 @@ impl Seen {
             0 => false,
             1 => {
                 self.life == Life::Alive
-                    || self.may_have_lived(view, &location.key(name, context))?
+                    || self.may_have_lived(view, *database, &location.key(name, context))?
             }
             // What it was between two moves is not known.
             _ => true,
@@ -81,17 +81,24 @@ impl Seen {
         })
     }
 
-    /// Whether `key`, in the space that its database has moved to, may have been alive at any time
-    /// since the `WATCH`. It may have been written long before, in another database, so what counts
+    /// Whether `key`, in the space that its `database` has moved to, may have been alive at any time
+    /// since that move. It may have been written long before, in another database, so what counts
     /// is whether it can have ended since: by a write, by its deadline or by a wipe.
-    fn may_have_lived(self, view: &mut dyn Versioned, key: &Key<'_>) -> Result<bool, Interrupted> {
+    fn may_have_lived(
+        self,
+        view: &mut dyn Versioned,
+        database: Database,
+        key: &Key<'_>,
+    ) -> Result<bool, Interrupted> {
         view.declare(key.hashed())?;
         let stored = key.hashed().bytes();
+        let moved_at = view.first_move_after(self.position, (database, self.location.moves));
+        let before_move = moved_at.map_or(self.position, |it| Position(it.0 - 1));
         Ok(life(view, key)? == Life::Alive
-            || view.changed_since(stored, self.position)?
+            || view.changed_since(stored, before_move)?
             || abreast_commands::deadline(view, key.clone())?.is_some_and(|ms| ms > self.time_ms)
             // A wipe leaves every database at home, so after any other swap it is a second move.
-            || self.location.is_home_taken && view.cleared_since(stored, self.position)?)
+            || self.location.is_home_taken && view.cleared_since(stored, moved_at.unwrap_or(self.position))?)
     }
 }
 
@@ -126,16 +133,18 @@ impl Watched {
         });
     }
 
-    /// Notes how a `WATCH` of `keys` was answered.
+    /// Notes how a `WATCH` of `keys` in `database` was answered.
     pub(crate) fn note_answer<'a>(
         &mut self,
+        database: Database,
         keys: impl Iterator<Item = &'a [u8]>,
         succeeded: bool,
     ) {
         if succeeded && self.refused.is_empty() {
             return;
         }
-        let hash = keys.fold(0, |hash: u64, key| self.keys.hasher().hash_one((hash, key)));
+        let hash =
+            keys.fold(0, |hash: u64, key| self.keys.hasher().hash_one((hash, database, key)));
         self.refused.retain(|&it| it != hash);
         match succeeded {
             true => {}

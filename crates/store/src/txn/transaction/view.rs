@@ -117,6 +117,10 @@ impl Versioned for Transaction<'_> {
         self.reader.cleared_since(self.reader.key(key), position)
     }
 
+    fn first_move_after(&self, position: Position, moves: (Database, u32)) -> Option<Position> {
+        self.reader.store.catalogs.first_move_after(position, moves)
+    }
+
     fn came_and_went(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
         self.reader.came_and_went(self.reader.key(key), position)
     }
