@@ -1,6 +1,6 @@
 # B590: the history that an operator has chosen counts as a clone's
 
-Found by a tester of the fixes to elections and recovery. It is open.
+Found by a tester of the fixes to elections and recovery.
 
 ## How it showed
 
@@ -12,8 +12,9 @@ The runbook for two histories ended in a refusal: `accept-loss` asked for `--unc
 
 ## Fix
 
-None has been tried: it was found too late to test one. That epoch could come from the folder that `recover` read, and be replaced only by a copy that descends from it.
+That of B581. The folder that `recover` read vouches for every epoch that its copy knows. So it needs no name either if its log is an epoch behind that copy, which one id could not cover.
 
 ## Test
 
-`tests/bugs/data_loss/chosen_history_counts_as_clones.py`, which is expected to fail.
+`tests/bugs/data_loss/chosen_history_counts_as_clones.py`, which fails without the fix, and two stories in `sim/tests/sim/losses/clones.rs`. The simulator calls the same function as `recover` does.
+The stories were not run on the old code.

@@ -583,7 +583,7 @@
 | [B578](578-waiting-scripts-stop-large-writes.md) | slow writes that wait for one key take every thread for writes | **open** | [1](../../tests/bugs/requests/waiting_scripts_stop_large_writes.py) |
 | [B579](579-stale-after-accepted-loss.md) | a backup stays stale after an accepted loss | mended | [1](../../tests/bugs/failover/backup_stays_stale_after_loss.py) |
 | [B580](580-own-new-epoch-counts-as-clones.md) | after `recover`, the cluster takes its own new epoch for a clone's | mended | [1](../../tests/bugs/data_loss/own_new_epoch_counts_as_clones.py) |
-| [B581](581-clone-vouches-for-itself.md) | a clone's folder with a higher epoch vouches for itself | **open** | [1](../../tests/bugs/data_loss/clone_vouches_for_itself.py) |
+| [B581](581-clone-vouches-for-itself.md) | a clone's folder with a higher epoch vouches for itself | mended | [1](../../tests/bugs/data_loss/clone_vouches_for_itself.py) |
 | [B582](582-known-lost-disk-counts-as-heard.md) | a member that has lost data can count as a check on a rolled-back etcd | **open** | [1](../../tests/bugs/data_loss/known_lost_disk_counts_as_heard.py) |
 | [B583](583-short-etcd-outage-blocks-failover.md) | with a member down, a primary that dies in a short outage of etcd is not replaced | **open** | [1](../../tests/bugs/failover/short_etcd_outage_blocks_failover.py) |
 | [B584](584-new-log-is-given-up.md) | a log that was begun anew was given up when the primary was down | mended | [1](../../tests/bugs/disk_space/new_log_is_given_up.py) |
@@ -592,9 +592,9 @@
 | [B587](587-renamed-pool-goes-unnoticed.md) | a renamed pool goes unnoticed until the next checkpoint | **open** | [1](../../tests/bugs/storage/renamed_pool_goes_unnoticed.py) |
 | [B588](588-flush-with-long-replies-frees-nothing.md) | on a full disk with no reserve, a `FLUSHALL` under many saved replies can free nothing | **open** | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
 | [B589](589-new-log-strands-full-backup.md) | a short restart of one backup strands another whose disk is full | mended | [1](../../tests/bugs/disk_space/new_log_strands_full_backup.py) |
-| [B590](590-chosen-history-counts-as-clones.md) | the history that an operator has chosen counts as a clone's | **open** | [1](../../tests/bugs/data_loss/chosen_history_counts_as_clones.py) |
+| [B590](590-chosen-history-counts-as-clones.md) | the history that an operator has chosen counts as a clone's | mended | [1](../../tests/bugs/data_loss/chosen_history_counts_as_clones.py) |
 | [B591](591-halting-node-ends-the-wait.md) | a node that halts over a rolled-back etcd ends the others' wait | **open** | [1](../../tests/bugs/data_loss/halting_node_ends_the_wait.py) |
-| [B592](592-loss-of-nothing-loses-writes.md) | `accept-loss` says that nothing is lost, and then gives up writes | **open** | [1](../../tests/bugs/data_loss/loss_of_nothing_loses_writes.py) |
+| [B592](592-loss-of-nothing-loses-writes.md) | `accept-loss` says that nothing is lost, and then gives up writes | mended | [1](../../tests/bugs/data_loss/loss_of_nothing_loses_writes.py) |
 | [B593](593-refused-watch-forgiven-elsewhere.md) | a refused `WATCH` is forgiven by one of the same name in another database | mended | [1](../../tests/bugs/transactions/refused_watch_forgiven_elsewhere.py) |
 | [B594](594-flush-aborts-watcher-of-absent-key.md) | after a swap, one flush aborts the watcher of an absent key | mended | [1](../../tests/bugs/transactions/flush_aborts_watcher_of_absent_key.py) |
 | [B595](595-errors-replace-bytes.md) | errors replace the bytes of a name that is not UTF-8 | mended | [1](../../tests/bugs/requests/errors_replace_bytes.py) |

@@ -5,7 +5,8 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{
-    FormatLevel, MemberStatus, ScrubProgress, Status, StoreHealth, Verification, wall_ms,
+    FormatLevel, MemberStatus, Offer, Outlook, Position, ScrubProgress, Status, StoreHealth,
+    Verification, wall_ms,
 };
 use abreast_server::Report;
 use anstream::println;
@@ -85,6 +86,9 @@ pub(crate) enum Command {
         /// Give up no write up to this position [default: the last that this node has shown without --yes]
         #[arg(long, value_name = "POSITION", requires = "yes")]
         after: Option<u64>,
+        /// Go on with no worse log than this, as printed without --yes [default: the last that this node has shown]
+        #[arg(long, value_name = "LOG", requires = "yes")]
+        keep: Option<Outlook>,
         /// Go on with this member's data, though it cannot be told from that of a clone of the cluster
         #[arg(long, value_name = "NAME", requires = "yes")]
         unchecked: Option<String>,
@@ -194,8 +198,8 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             println!("Any member that is down will be compared before it serves again.");
             println!("So will any that has not lately matched {name} on all keys.");
         }
-        Command::AcceptLoss { node, yes, after, unchecked } => {
-            accept_loss(&node, yes, after, unchecked.as_deref())?
+        Command::AcceptLoss { node, yes, after, keep, unchecked } => {
+            accept_loss(&node, yes, after, keep, unchecked.as_deref())?
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -207,6 +211,7 @@ fn accept_loss(
     node: &Target,
     yes: bool,
     after: Option<u64>,
+    keep: Option<Outlook>,
     unchecked: Option<&str>,
 ) -> anyhow::Result<()> {
     let access = node.access()?;
@@ -221,12 +226,19 @@ fn accept_loss(
          acknowledged.\nThose nodes must be stopped for good first."
     );
     if !yes {
-        let advice = format!("nothing was done; add --yes --after {shown} to go on");
-        order(&["LOSS-SHOWN", &shown.to_string()]).context(advice.clone())?;
+        let offer = Offer { after: shown, outlook: report.cluster.loss_outlook };
+        let keep = offer.outlook.map(|outlook| format!(" --keep {outlook}")).unwrap_or_default();
+        let advice = format!("nothing was done; add --yes --after {shown}{keep} to go on");
+        order(&["LOSS-SHOWN", &offer.to_string()]).context(advice.clone())?;
         bail!(advice);
     }
-    let after = after.unwrap_or(shown.0).to_string();
-    order(&[&["ACCEPT-LOSS", &after], unchecked.as_slice()].concat())?;
+    if keep.is_some() && report.cluster.loss_outlook.is_none() {
+        bail!(
+            "nothing was done: that node's release cannot check --keep, so ask the node that printed it"
+        );
+    }
+    let offer = Offer { after: after.map_or(shown, Position), outlook: keep }.to_string();
+    order(&[&["ACCEPT-LOSS", &offer], unchecked.as_slice()].concat())?;
     println!("Going on with the best log that can be reached.");
     Ok(())
 }

@@ -59,7 +59,10 @@ mod transfer;
 mod wal;
 
 pub use abreast_coordinator::Url;
-pub use abreast_replication::{CommandError, FormatLevel, Role, StoreHealth, Timing, Zone};
+pub use abreast_log::Position;
+pub use abreast_replication::{
+    CommandError, FormatLevel, Offer, Outlook, Role, StoreHealth, Timing, Zone,
+};
 pub use abreast_store::Bottleneck;
 pub use abreast_store::Inspection;
 pub use admin::archive::coverage::{Coverage, TimeOfDay, Until};

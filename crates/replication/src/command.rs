@@ -3,7 +3,7 @@
 use abreast_log::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::Name;
+use crate::{Name, Offer};
 
 /// An operator's request to one node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,12 +49,12 @@ pub enum Command {
     /// To any node: raise the cluster's format level to the newest that any member supports. It is
     /// refused while another member, running or not, supports less.
     FinishUpgrade,
-    /// As [`Self::AcceptLoss`], after [`CommandError::Unchecked`].
-    AcceptUnchecked {
-        /// No write through this position is given up.
-        after: Position,
-        /// The member whose data the operator knows to be this cluster's.
-        name: Name,
+    /// As [`Self::AcceptLoss`], with all that the operator can say.
+    AcceptOffer {
+        /// What the operator was shown.
+        offer: Offer,
+        /// After [`CommandError::Unchecked`]: the member whose data is known to be this cluster's.
+        unchecked: Option<Name>,
     },
 }
 
@@ -112,4 +112,10 @@ pub enum CommandError {
          of the cluster. If that folder is this cluster's own, add --unchecked {0}"
     )]
     Unchecked(Name),
+    /// The position of the [`Offer`] still holds, but its [`Outlook`](crate::Outlook) does not.
+    #[error(
+        "more would be lost than was shown: the log that was to be kept is out of reach, or a member \
+         has turned up with other writes. Bring back any node that has gone, or ask again without --yes"
+    )]
+    WorseOutlook,
 }

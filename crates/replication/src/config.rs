@@ -131,6 +131,10 @@ pub struct Config {
     /// Set from a recovery until a leader takes office.
     #[serde(default)]
     pub recovery: Option<Recovery>,
+    /// For that time, the ids of the epochs that are known to be no clone's. Unlike `epoch_ids`, they
+    /// make no data foreign.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub vouched_epochs: BTreeMap<Epoch, EpochId>,
     /// Members that are known never to have led or to have joined the sync set, though a recovery puts
     /// them there. They have had no saved write to lose, unless a later value was lost with another disk.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -172,6 +176,7 @@ impl Config {
             inherited: Vec::new(),
             outdated_by: BTreeMap::new(),
             recovery: None,
+            vouched_epochs: BTreeMap::new(),
             bystanders: BTreeSet::new(),
             level: FormatLevel::default(),
             sync_set: BTreeSet::new(),
@@ -300,6 +305,7 @@ impl Config {
     /// Notes that the leader whose first record is `first` has taken office.
     pub(crate) fn raise_floor(&mut self, first: LogId) {
         self.recovery = None;
+        self.vouched_epochs.clear();
         let earlier = std::mem::replace(&mut self.floor, first);
         if earlier != LogId::default() {
             self.earlier_floors.push(earlier);

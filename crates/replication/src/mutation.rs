@@ -100,6 +100,8 @@ pub enum Mutation {
     ForgetLosses,
     /// Force an election though the loss has grown since it was accepted.
     ForceGreaterLoss,
+    /// Hold an accepted loss only to the position that the operator was shown.
+    IgnoreOutlook,
     /// Give all records one epoch id, so that logs are matched by their numbers alone.
     MatchByNumbers,
     /// Keep a backup in the sync set however slow its link is.
@@ -130,6 +132,8 @@ pub enum Mutation {
     VouchForRestoredValue,
     /// Keep the members of a recovered value, though this node has a newer copy.
     IgnoreNewerCopy,
+    /// Take the epochs of a starting node's copy for the cluster's own.
+    VouchForOwnCopy,
     /// On a recovered value, elect a log that ends before the old floor.
     ForgetOldFloor,
     /// Commit on the word of a backup in the primary's zone.
@@ -238,6 +242,7 @@ impl Mutation {
         Self::NameVisibleLoss,
         Self::ForgetLosses,
         Self::ForceGreaterLoss,
+        Self::IgnoreOutlook,
         Self::MatchByNumbers,
         Self::KeepSlowBackup,
         Self::PreferStarved,
@@ -252,6 +257,7 @@ impl Mutation {
         Self::IgnoreRestore,
         Self::VouchForRestoredValue,
         Self::IgnoreNewerCopy,
+        Self::VouchForOwnCopy,
         Self::ForgetOldFloor,
         Self::CommitInOwnZone,
         Self::LeaseFromOwnZone,

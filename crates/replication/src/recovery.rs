@@ -8,12 +8,12 @@
 //! that starts with a newer copy [amends](Config::amended) the recovered value. By the time that
 //! every member has started, the newest copy has been taken, whichever the recovery began with.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use abreast_log::{Epoch, EpochId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, Edition, Incarnation, LogId, Member, Name};
+use crate::{Config, Edition, Incarnation, LogId, Member, Name, Seen};
 
 /// How far a recovery skips ahead in epochs and versions, to pass any that it does not know of.
 pub(crate) const GAP: u64 = 1_000_000;
@@ -25,9 +25,6 @@ pub struct Recovery {
     pub basis: Edition,
     /// The highest floor of any copy. No log below it is elected, unless a loss is accepted.
     pub floor: LogId,
-    /// The id of that floor's epoch, which tells whose history the copy was of.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub floor_id: Option<EpochId>,
 }
 
 impl Incarnation {
@@ -36,24 +33,31 @@ impl Incarnation {
 }
 
 impl Config {
-    /// The value to go on with, if this one may be out of date. `other` is a second copy.
+    /// The value to go on with, if this one may be out of date. `other` is a second copy, which an
+    /// operator has chosen or a running node has had from this coordinator.
     pub fn recovered(&self, other: Option<&Self>) -> Self {
         let other = other.filter(|other| other.cluster == self.cluster).unwrap_or(self);
         let newest = if other.origin().basis > self.origin().basis { other } else { self };
         self.recovered_with(other, newest)
     }
 
-    /// As [`Self::recovered`], for an operator who has `chosen` a copy of another history than this
-    /// value's. The editions of two histories do not tell which is the newer.
-    pub fn recovered_in_favour_of(&self, chosen: &Self) -> Self {
-        self.recovered_with(chosen, chosen)
+    /// As [`Self::recovered`], for an operator who has chosen the folder of the member `name`.
+    pub fn recovered_from(mut self, name: Name, seen: &Seen, copy: Option<&Self>) -> Self {
+        let has_parted = seen.edition <= self.edition()
+            && (seen.outdates(&self, name) || seen.is_contradicted_by(&self));
+        // A folder's copy may be missing, or lag behind the edition that it has noted.
+        self.outdated_by.entry(name).or_insert(seen.edition);
+        match copy {
+            // The editions of two histories do not tell which is the newer.
+            Some(chosen) if has_parted => self.recovered_with(chosen, chosen),
+            copy => self.recovered(copy),
+        }
     }
 
     /// The members are those of `newest`, which is one of the two.
     fn recovered_with(&self, other: &Self, newest: &Self) -> Self {
         let (basis, bases) = (newest.origin().basis, [self, other].map(|it| it.origin().basis));
-        let Recovery { floor, floor_id, .. } =
-            std::cmp::max_by_key(self.origin(), other.origin(), |it| it.floor);
+        let floor = self.origin().floor.max(other.origin().floor);
         let known = self.outdated_by.values().chain(other.outdated_by.values()).chain(&bases);
         let skipped = known.map(|edition| (edition.epoch.0 + GAP, edition.version + GAP));
         let used = [self, other].map(|config| (config.epoch.0 + 1, config.version + 1));
@@ -75,7 +79,8 @@ impl Config {
             recorded_since: None,
             inherited: Vec::new(),
             outdated_by: Default::default(),
-            recovery: Some(Recovery { basis, floor, floor_id }),
+            recovery: Some(Recovery { basis, floor }),
+            vouched_epochs: self.vouched_beside(other),
             bystanders: newest.uninvolved(),
             level: self.level.max(other.level),
             sync_set: members.iter().map(|member| member.name).collect(),
@@ -84,18 +89,35 @@ impl Config {
         }
     }
 
+    /// The epochs that this value knows to be no clone's.
+    fn own_epochs(&self) -> BTreeMap<Epoch, EpochId> {
+        self.vouched_epochs.iter().chain(&self.epoch_ids).map(|(epoch, id)| (*epoch, *id)).collect()
+    }
+
+    /// Those of the `chosen` copy, and those that this value has raised, unless the two contradict each
+    /// other. An earlier recovery's choice no longer counts.
+    fn vouched_beside(&self, chosen: &Self) -> BTreeMap<Epoch, EpochId> {
+        let mut vouched = chosen.own_epochs();
+        if self.epoch_ids.iter().all(|(epoch, id)| vouched.get(epoch).is_none_or(|it| it == id)) {
+            vouched.extend(&self.epoch_ids);
+        }
+        vouched
+    }
+
     /// What a starting node must put in this value's place, if anything. `is_restored` if the
     /// coordinator has noticed a restore. `copy` is the value on that node's disk.
     pub fn amended(&self, is_restored: bool, copy: Option<&Self>) -> Option<Self> {
+        // Nobody has chosen that folder, so it may be a clone's, and must not vouch for itself.
+        let recovered = |copy| Self { vouched_epochs: self.own_epochs(), ..self.recovered(copy) };
         if is_restored {
-            return Some(self.recovered(copy));
+            return Some(recovered(copy));
         }
         let recovery = self.recovery?;
         let is_newer = |copy: &&Self| {
             copy.cluster == self.cluster
                 && (copy.origin().basis > recovery.basis || copy.edition() > self.edition())
         };
-        let mut amended = self.recovered(Some(copy.filter(is_newer)?));
+        let mut amended = recovered(Some(copy.filter(is_newer)?));
         // Those that have started since the recovery need not do so again.
         for started in
             self.members.iter().filter(|it| it.incarnation > Some(Incarnation::DISMISSED))
@@ -143,7 +165,6 @@ impl Config {
 
     /// What a recovery from this value alone would be based on.
     fn origin(&self) -> Recovery {
-        let floor_id = self.epoch_ids.get(&self.floor.epoch).copied();
-        self.recovery.unwrap_or(Recovery { basis: self.edition(), floor: self.floor, floor_id })
+        self.recovery.unwrap_or(Recovery { basis: self.edition(), floor: self.floor })
     }
 }

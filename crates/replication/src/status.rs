@@ -6,7 +6,7 @@ use std::time::Duration;
 use abreast_log::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, Incarnation, LogId, Name, ZoneRisk};
+use crate::{Config, Incarnation, LogId, Name, Outlook, ZoneRisk};
 
 /// What a node is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -230,6 +230,8 @@ pub struct Status {
     pub troubles: Vec<Trouble>,
     /// None if no zone is named, or the loss of any one would be survived.
     pub zone_risk: Option<ZoneRisk>,
+    /// What goes with [`Trouble::loss_after`], if the troubles offer to accept a loss.
+    pub outlook: Outlook,
 }
 
 /// Something that an operator should know. Its `Display` says why it matters and what to do.

@@ -9,7 +9,7 @@ use rand::Rng;
 use crate::disk::Record;
 use crate::driver::Step;
 use crate::settings::ms;
-use crate::world::Event;
+use crate::world::{Event, Machine};
 use crate::{Promise, World};
 
 #[derive(Debug)]
@@ -71,6 +71,13 @@ impl Coordinator {
     /// It loses all that it has, and `abreast recover` is run on a folder with this copy.
     pub(crate) fn recover(&mut self, copy: &Config) {
         (self.config, self.watermark) = (copy.recovered(None), LogId::default());
+        self.is_restored = false;
+    }
+
+    /// `abreast recover --force` is run on that `machine`.
+    pub(crate) fn force(&mut self, machine: &Machine) {
+        let Machine { name, disk, .. } = machine;
+        self.config = self.config.clone().recovered_from(*name, &disk.seen, disk.config.as_ref());
         self.is_restored = false;
     }
 

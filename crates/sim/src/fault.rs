@@ -103,6 +103,8 @@ pub enum Fault {
     Recover(usize),
     /// The same, but the operator makes a value with nothing but the members, as release 0.2 had it.
     RemakeValue,
+    /// An operator runs `abreast recover --force` on this machine, while the coordinator has a value.
+    ForceRecovery(usize),
     /// The stopped machine is given another coordinator, on which `abreast recover` is run from its
     /// disk. Or it gets the right one back.
     Misdirect(usize, bool),
@@ -269,6 +271,7 @@ impl World {
                 self.coordinator.is_restored = true;
             }
             Fault::Recover(machine) => self.recover_value(machine),
+            Fault::ForceRecovery(machine) => self.coordinator.force(&self.machines[machine]),
             Fault::RemakeValue => self.coordinator.remake(),
             Fault::Misdirect(machine, is_wrong) => self.misdirect(machine, is_wrong),
             Fault::EraseZones(machine) => self.coordinator.erase_zones(machine),

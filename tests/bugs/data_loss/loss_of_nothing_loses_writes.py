@@ -5,10 +5,11 @@ data. The cluster waits for d, and `accept-loss` says that the loss "is nothing 
 back". It was not. b goes down before the operator repeats the command with the options that it printed. It should be
 called off, but those are `--yes --after 0`, so it goes on with c's old log.
 
-With `control`, b stays up.
+With `control`, b stays up. With `elsewhere`, all that was printed is given to a, which has shown nothing.
 """
 
 import re
+import sys
 import time
 
 from zones_rig import Cluster, NoScene, main, wait_for
@@ -32,12 +33,13 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
     if wait_for(cluster.primary, 6):
         return False, "no loss had to be accepted"
     shown = cluster.cli("accept-loss", "c")[1]
-    if not (advice := re.search(r"--yes --after \d+", shown)):
+    asked, options = ("a", r"--yes .*(?= to go on)") if "elsewhere" in sys.argv else ("c", r"--yes --after \d+")
+    if not (advice := re.search(options, shown)):
         raise NoScene(shown)
     if not control:
         cluster.kill("b")
     time.sleep(1)
-    code, said = cluster.cli("accept-loss", "c", *advice[0].split())
+    code, said = cluster.cli("accept-loss", asked, *advice[0].split())
     if code:
         return False, said.splitlines()[-1]
     value = cluster.conn(wait_for(cluster.primary, 15, "primary"))("GET", "counter")

@@ -2,7 +2,7 @@
 
 use abreast_log::{Epoch, Position};
 use abreast_replay::Holdup;
-use abreast_replication::{FormatLevel, Member, Role, StoreHealth, Trouble};
+use abreast_replication::{FormatLevel, Member, Outlook, Role, StoreHealth, Trouble};
 use abreast_security::SecurityHealth;
 use abreast_store::{Backpressure, Bottleneck};
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,9 @@ pub struct Status {
     pub zone_risk: Option<String>,
     /// If the troubles offer to accept a loss: the position after which writes may be lost.
     pub loss_after: Option<Position>,
+    /// What else that offer rests on. Release 0.3 leaves it out.
+    #[serde(default)]
+    pub loss_outlook: Option<Outlook>,
     /// Why this node, as primary, is holding writes back or refusing them.
     pub throttled: Option<String>,
     /// The cause of `throttled`, in a form for programs.
@@ -242,6 +245,7 @@ impl Status {
                 !room.is_short()
             };
             let throttle = driver.leadership.as_ref().and_then(|leadership| leadership.throttle());
+            let loss_after = seen.troubles.iter().find_map(Trouble::loss_after);
             Self {
                 cluster_id: format!("{:016x}", shared.identity.cluster),
                 name: shared.name.to_string(),
@@ -255,7 +259,8 @@ impl Status {
                 failovers: driver.failovers.recent.iter().cloned().collect(),
                 troubles,
                 zone_risk: driver.machine.zone_risk(has_room).map(|risk| risk.to_string()),
-                loss_after: seen.troubles.iter().find_map(Trouble::loss_after),
+                loss_after,
+                loss_outlook: loss_after.and(Some(seen.outlook)),
                 throttled: throttle.map(|throttle| throttle.to_string()),
                 throttled_by: throttle.map(Throttle::cause),
                 log_bytes,

@@ -71,7 +71,7 @@ async fn attempt(
     {
         return Err(Error::OtherName { dir: dir.to_owned(), name, given: url.cluster_name() });
     }
-    let mut config = match own.first() {
+    let config = match own.first() {
         Some(found) => {
             let config = &found.stored.config;
             let is_current = !found.inspection.is_restored
@@ -86,15 +86,7 @@ async fn attempt(
         }
         None => remains.config.clone().map_or_else(|| listed(remains, dir, members), Ok)?,
     };
-    let Remains { seen, name, .. } = remains;
-    let has_parted = seen.edition <= config.edition()
-        && (seen.outdates(&config, *name) || seen.is_contradicted_by(&config));
-    // A folder's copy may be missing, or lag behind the edition that it has noted.
-    config.outdated_by.entry(remains.name).or_insert(remains.seen.edition);
-    let config = match &remains.config {
-        Some(copy) if has_parted => config.recovered_in_favour_of(copy),
-        copy => config.recovered(copy.as_ref()),
-    };
+    let config = config.recovered_from(remains.name, &remains.seen, remains.config.as_ref());
     let (coordinator, names) = (Coordinator::new(url.clone()), names(&config));
     let stamp = coordinator.inspect(None).await?.stamp;
     let stored = Stored { format: FORMAT, hash_secret: remains.hash_secret, stamp, config };

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use abreast_log::{EpochId, Mark, Position};
 use abreast_replication::{
-    Command, Config, FormatLevel, Halt, History, Input, LogId, Name, Stamp, Start, SupportedLevels,
+    Command, Config, FormatLevel, Halt, History, Input, LogId, Name, Offer, Stamp, Start,
+    SupportedLevels,
 };
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -63,7 +64,7 @@ pub struct Node {
     workers: Mutex<Option<Vec<Worker>>>,
     balancers: Balancers,
     /// See [`Self::note_loss_shown`]. It has the floor of that time.
-    loss_shown: Mutex<Option<(LogId, Position)>>,
+    loss_shown: Mutex<Option<(LogId, Offer)>>,
 }
 
 impl Node {
@@ -331,27 +332,28 @@ impl Node {
 
     /// Goes on with the best log that can be reached, when [`Status::troubles`] offers that.
     /// Acknowledged writes may be lost, and the nodes that are away must really be stopped.
-    /// It is refused if a write through `after` may be: see [`Status::loss_after`].
+    /// It is refused if things are worse than in the `offer`: see [`Status::loss_after`].
     /// Data that cannot be told from a clone's is used only if its member is named as `unchecked`.
     pub async fn accept_loss(
         &self,
-        after: Position,
+        offer: impl Into<Offer>,
         unchecked: Option<String>,
     ) -> Result<(), RequestError> {
         let floor = self.shared.machine(|it| it.config().floor);
-        let shown = self.loss_shown.lock().filter(|(then, _)| *then == floor);
-        let after = shown.map_or(after, |(_, shown)| shown.max(after));
-        let request = Request::Command(match unchecked {
-            Some(name) => Command::AcceptUnchecked { after, name: parse(name)? },
-            None => Command::AcceptLoss { after },
-        });
+        let mut offer = offer.into();
+        if let Some((_, shown)) = self.loss_shown.lock().filter(|(then, _)| *then == floor) {
+            offer.after = offer.after.max(shown.after);
+            offer.outlook = offer.outlook.or(shown.outlook);
+        }
+        let unchecked = unchecked.map(parse).transpose()?;
+        let request = Request::Command(Command::AcceptOffer { offer, unchecked });
         requests::ask(&self.shared, self.shared.name, request).await.map(drop)
     }
 
-    /// Notes that an operator has been told that a loss would spare all writes up to `after`.
-    /// [`Self::accept_loss`] keeps to that, until they are told otherwise or a leader takes office.
-    pub fn note_loss_shown(&self, after: Position) {
-        *self.loss_shown.lock() = Some((self.shared.machine(|it| it.config().floor), after));
+    /// Notes that an operator has been shown this `offer`. [`Self::accept_loss`] keeps to it, until
+    /// they are shown another or a leader takes office.
+    pub fn note_loss_shown(&self, offer: Offer) {
+        *self.loss_shown.lock() = Some((self.shared.machine(|it| it.config().floor), offer));
     }
 
     /// Takes the cluster's time of day back to that of most nodes' clocks, if it is ahead of them,

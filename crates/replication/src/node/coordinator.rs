@@ -242,6 +242,9 @@ impl Node {
         };
         let replaces = amended.is_some().then_some(found.version);
         let mut config = amended.unwrap_or(found);
+        if let Some(copy) = copy.filter(|_| self.is_weakened(Mutation::VouchForOwnCopy)) {
+            config.vouched_epochs.extend(&copy.epoch_ids);
+        }
         if let Some(copy) = copy.filter(|_| !self.is_weakened(Mutation::ForgetZones)) {
             config.restore_zones(copy, false);
         }

@@ -14,15 +14,18 @@ use super::Node;
 use super::elect::Voice;
 use super::peers::Peer;
 use crate::mutation::Mutation;
-use crate::{CommandError, Footing, LogId, Name, Reach, Report, Stamp, StoreHealth};
+use crate::{
+    AcceptedLoss, CommandError, Footing, LogId, Name, Offer, Outlook, Reach, Report, Stamp,
+    StoreHealth,
+};
 
 /// A loss that an operator has accepted in the present epoch, and that is not on record yet.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Acceptance {
-    /// The position that the operator was shown.
-    shown: Position,
-    /// The end of the best log then.
-    kept: LogId,
+    /// What the operator was shown.
+    offer: Offer,
+    /// How things stood when the command came.
+    outlook: Outlook,
     /// Nobody else answered, so it outlasts its command.
     alone: bool,
     /// The member whose data the operator has vouched for.
@@ -47,10 +50,7 @@ impl Node {
         let most = voices.iter().map(|(_, report)| whole_through(report)).max().unwrap_or_default();
         // A leader that was forced, and never took office, has the best log without the most.
         let (_, best) = self.best(voices.iter());
-        let forced = self
-            .config
-            .accepted_loss
-            .filter(|loss| (self.config.floor.epoch < loss.epoch) && (loss.epoch <= best.epoch));
+        let forced = self.unfinished_loss(best);
         let spared = match self.is_weakened(Mutation::ForgetLosses) {
             false => {
                 self.config.spared_since(best.epoch).min(self.config.spared_before_record(best))
@@ -61,6 +61,12 @@ impl Node {
         let parted = self.partings(voices).into_iter().map(|(_, shared)| shared);
         let dissent = voices.iter().filter_map(|(_, report)| report.dissent);
         dissent.chain(parted).fold(best, Position::min)
+    }
+
+    /// The loss whose forced leader never took office, if the log that ends at `end` may go on from it.
+    fn unfinished_loss(&self, end: LogId) -> Option<AcceptedLoss> {
+        let is_unfinished = |loss: &AcceptedLoss| self.config.floor.epoch < loss.epoch;
+        self.config.accepted_loss.filter(|loss| is_unfinished(loss) && loss.epoch <= end.epoch)
     }
 
     /// Whether a member that does not answer, or has lost data, may have had a history of which the
@@ -83,8 +89,8 @@ impl Node {
         (is_unchecked && end != LogId::default() && named != Some(holder)).then_some(holder)
     }
 
-    /// On a blank value: whether the last epoch of `holder`'s log is the value's own, or that of the copy
-    /// which it was recovered from. Failing that, another member must have it, and that copy no other.
+    /// On a blank value: whether the last epoch of `holder`'s log is the value's own, or one that it
+    /// vouches for. Failing that, another member must have it, and no vouched epoch may have another id.
     fn is_borne_out(&self, holder: Name, voices: &[Voice]) -> bool {
         let descent = self.descent();
         let epochs = |name| {
@@ -92,36 +98,67 @@ impl Node {
         };
         let own = epochs(holder).unwrap_or_default();
         let Some(&last) = own.last() else { return false };
-        let recovery = self.config.recovery;
-        let copied = recovery.and_then(|it| Some(Stamp { id: it.floor, epoch_id: it.floor_id? }));
-        let differs = |copied: Stamp| {
-            own.iter().any(|it| it.id.epoch == copied.id.epoch && it.epoch_id != copied.epoch_id)
-        };
+        let is_vouched =
+            |it: &Stamp| self.config.vouched_epochs.get(&it.id.epoch).map(|id| *id == it.epoch_id);
+        let differs = own.iter().any(|it| is_vouched(it) == Some(false));
         let others = voices.iter().filter(|(name, _)| *name != holder);
         let mut theirs = others.filter_map(|(name, _)| epochs(*name)).flatten();
         self.config.epoch_ids.get(&last.id.epoch) == Some(&last.epoch_id)
-            || copied.is_some_and(|copied| copied.shares_epoch_with(last))
-            || theirs.any(|it| it.shares_epoch_with(last)) && !copied.is_some_and(differs)
+            || is_vouched(&last) == Some(true)
+            || theirs.any(|it| it.shares_epoch_with(last)) && !differs
     }
 
-    /// Takes an operator's word that any write after `shown` may be lost, and that the data of a
-    /// `named` member is this cluster's.
+    pub(super) fn outlook(&self) -> Outlook {
+        let (_, kept) = self.best(self.usable_reports().iter());
+        Outlook { kept, is_outdated: self.is_outdated() }
+    }
+
+    /// Whether to go on with the best log of `voices` would give up no write that `outlook` kept.
+    fn is_as_good_as(&self, voices: &[Voice], Outlook { kept, is_outdated }: Outlook) -> bool {
+        let ((_, best), holders) = (self.best(voices.iter()), self.holders(voices));
+        let is_given_up = |(name, it): &Voice| it.durable == kept && holders.contains(name);
+        let goes_on = |end: LogId| end.epoch == kept.epoch && end >= kept;
+        // A log of a later epoch is the better by its numbers, and may be of another history.
+        let is_kept = voices.iter().any(|(_, report)| goes_on(report.durable))
+            || self.unfinished_loss(best).is_some_and(|loss| goes_on(loss.kept))
+            || best > kept && self.loss_after(voices) >= kept.position;
+        (best == kept || is_kept && !voices.iter().any(is_given_up))
+            && (is_outdated || !self.is_outdated())
+    }
+
+    /// Refuses an `acceptance` if things are worse by now than its operator knew.
+    fn check_acceptance(&self, acceptance: Acceptance) -> Result<(), CommandError> {
+        let (Acceptance { offer, outlook, named, .. }, voices) =
+            (acceptance, self.usable_reports());
+        let shown = offer.outlook.filter(|_| !self.is_weakened(Mutation::IgnoreOutlook));
+        let after = self.loss_after(&voices);
+        if !self.is_weakened(Mutation::ForceGreaterLoss) {
+            if after < offer.after {
+                return Err(CommandError::GreaterLoss(after));
+            }
+            if !shown.into_iter().chain([outlook]).all(|it| self.is_as_good_as(&voices, it)) {
+                return Err(CommandError::WorseOutlook);
+            }
+        }
+        self.unchecked_holder(&voices, named).map(CommandError::Unchecked).map_or(Ok(()), Err)
+    }
+
+    /// Takes an operator's word that the loss of `offer` is bearable, and that the data of a `named`
+    /// member is this cluster's.
     pub(super) fn accept_loss(
         &mut self,
-        shown: Position,
+        offer: Offer,
         named: Option<Name>,
     ) -> Result<(), CommandError> {
         let after = self.blockage().and_then(|trouble| trouble.loss_after());
         let after = after.ok_or(CommandError::NotBlocked)?;
-        if after < shown {
+        if after < offer.after {
             return Err(CommandError::GreaterLoss(after));
         }
-        let voices = self.usable_reports();
-        if let Some(holder) = self.unchecked_holder(&voices, named) {
-            return Err(CommandError::Unchecked(holder));
-        }
-        let ((_, kept), alone) = (self.best(voices.iter()), !self.can_save_writes(&voices));
-        self.acceptance = Some(Acceptance { shown, kept, alone, named });
+        let alone = !self.can_save_writes(&self.usable_reports());
+        let acceptance = Acceptance { offer, outlook: self.outlook(), alone, named };
+        self.check_acceptance(acceptance)?;
+        self.acceptance = Some(acceptance);
         Ok(())
     }
 
@@ -166,36 +203,29 @@ impl Node {
     }
 
     pub(super) fn advance_acceptance(&mut self) {
-        let Some(Acceptance { shown, kept, alone, named }) = self.acceptance else { return };
-        if self.primary().is_some() || !(alone || self.is_accepting_loss()) {
+        let Some(acceptance) = self.acceptance else { return };
+        if self.primary().is_some() || !(acceptance.alone || self.is_accepting_loss()) {
             self.acceptance = None;
             return;
         }
         if self.blockage().is_none() || !self.has_heard_all_there_are() {
             return;
         }
-        let voices = self.usable_reports();
-        let (_, best) = self.best(voices.iter());
         // A member that has started since may have shown another history.
-        let after = self.loss_after(&voices);
-        let unchecked = self.unchecked_holder(&voices, named);
-        if unchecked.is_none()
-            && best >= kept
-            && (after >= shown || self.is_weakened(Mutation::ForceGreaterLoss))
-        {
-            let (leader, id) = (self.forced_leader(&voices), self.epoch_id);
-            self.swap(|config| {
-                config.overtake_witnesses(leader, id);
-                config.raise_epoch(leader, id);
-                config.accept_loss(best, after);
-            });
-        } else {
+        if let Err(error) = self.check_acceptance(acceptance) {
             self.acceptance = None;
             if self.is_accepting_loss() {
-                let error =
-                    unchecked.map_or(CommandError::GreaterLoss(after), CommandError::Unchecked);
                 self.finish_operation(Err(error));
             }
+            return;
         }
+        let voices = self.usable_reports();
+        let ((_, best), after) = (self.best(voices.iter()), self.loss_after(&voices));
+        let (leader, id) = (self.forced_leader(&voices), self.epoch_id);
+        self.swap(|config| {
+            config.overtake_witnesses(leader, id);
+            config.raise_epoch(leader, id);
+            config.accept_loss(best, after);
+        });
     }
 }

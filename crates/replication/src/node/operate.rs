@@ -82,10 +82,10 @@ impl Node {
                 self.can_spare(name).then_some(Goal::Remove(name)).ok_or(CommandError::NoBackup)
             }
             Command::AcceptLoss { after } => {
-                self.accept_loss(after, None).map(|()| Goal::AcceptLoss)
+                self.accept_loss(after.into(), None).map(|()| Goal::AcceptLoss)
             }
-            Command::AcceptUnchecked { after, name } => {
-                self.accept_loss(after, Some(name)).map(|()| Goal::AcceptLoss)
+            Command::AcceptOffer { offer, unchecked } => {
+                self.accept_loss(offer, unchecked).map(|()| Goal::AcceptLoss)
             }
             Command::Doubt { names } => Ok(Goal::Doubt(names, self.config.version)),
             Command::Settle { doubt } => Ok(Goal::Settle(doubt)),
@@ -320,6 +320,7 @@ impl Node {
             members: self.config.members.iter().map(member_status).collect(),
             troubles: self.troubles(&live, &usable),
             zone_risk: self.risk_among(&usable, |_| true),
+            outlook: self.outlook(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 
-use abreast_cluster::{Archive, Node, Status};
+use abreast_cluster::{Archive, Node, Offer, Status};
 use abreast_commands::Command;
 use abreast_log::Position;
 use abreast_resp::Reply;
@@ -94,12 +94,12 @@ pub(crate) fn task(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> AdminT
             ("rebuild", [name]) => json(node.rebuild(name.clone()).await),
             ("trust", [name]) => json(node.trust(name.clone()).await),
             ("accept-loss", []) => json(node.accept_loss(Position::ZERO, None).await),
-            ("accept-loss", [after, unchecked @ ..]) if unchecked.len() <= 1 => {
-                let after = Position(after.parse().map_err(|_| USAGE)?);
-                json(node.accept_loss(after, unchecked.first().cloned()).await)
+            ("accept-loss", [offer, unchecked @ ..]) if unchecked.len() <= 1 => {
+                let offer: Offer = offer.parse().map_err(|_| USAGE)?;
+                json(node.accept_loss(offer, unchecked.first().cloned()).await)
             }
-            ("loss-shown", [after]) => {
-                node.note_loss_shown(Position(after.parse().map_err(|_| USAGE)?));
+            ("loss-shown", [offer]) => {
+                node.note_loss_shown(offer.parse().map_err(|_| USAGE)?);
                 json(Ok::<_, String>(()))
             }
             ("reset-clock", []) => json(node.reset_clock().await),

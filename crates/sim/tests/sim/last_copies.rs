@@ -146,7 +146,10 @@ fn a_forced_election_takes_such_data_only_if_there_is_no_other() {
             (1..3).for_each(|machine| world.inject(Start(machine)));
             let refusal = Err(CommandError::Unchecked(name_of(2)));
             accept_by(world, asked, |after| Command::AcceptLoss { after }, refusal)?;
-            let by_name = |after| Command::AcceptUnchecked { after, name: name_of(2) };
+            let by_name = |after: Position| Command::AcceptOffer {
+                offer: after.into(),
+                unchecked: Some(name_of(2)),
+            };
             assert!(accept_by(world, asked, by_name, Ok(()))? >= held);
             world.inject(Start(0));
             world.run_until_whole().map(drop)

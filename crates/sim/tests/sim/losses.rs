@@ -1,7 +1,9 @@
 //! Stories of more faults than two copies survive. The cluster must stop and say why, and lose no
 //! more than an operator accepts. Random faults keep within that limit, and never get here.
 
+mod clones;
 mod copies;
+mod offers;
 mod recovery;
 mod witnesses;
 

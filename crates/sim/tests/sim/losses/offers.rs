@@ -1,0 +1,85 @@
+//! An operator consents to the loss that was shown, and to nothing worse, even if its position is 0.
+
+use abreast_replication::Offer;
+
+use super::*;
+
+fn offer_of_anything(world: &World, machine: usize) -> Offer {
+    assert_eq!(shown(world, machine), Position::ZERO);
+    Offer { after: Position::ZERO, outlook: Some(world.status(machine).unwrap().outlook) }
+}
+
+fn accept(world: &mut World, machine: usize, offer: Offer) {
+    world.inject(Command(machine, Command::AcceptOffer { offer, unchecked: None }));
+}
+
+fn require_refusal(world: &mut World) -> Outcome {
+    require(outcome(world)? == Err(CommandError::WorseOutlook), "more was given up than was shown")
+}
+
+#[test]
+fn the_log_that_was_shown_must_still_be_there() {
+    for is_recovered in [false, true] {
+        story(4, Some(Mutation::IgnoreOutlook), |world| {
+            each(world, 2..4, Kill);
+            world.run_for(ms(3000))?;
+            world.inject(PowerCut(1));
+            world.inject(LoseDisk(0, Loss::Empty));
+            if is_recovered {
+                world.inject(Recover(1));
+            }
+            each(world, 0..3, Start);
+            world.run_for(ms(6000))?;
+            let offer = offer_of_anything(world, 2);
+            world.inject(Kill(1));
+            world.run_for(ms(2000))?;
+            accept(world, 2, offer);
+            require_refusal(world)?;
+
+            world.inject(Start(1));
+            world.run_for(ms(2000))?;
+            accept(world, 2, offer);
+            assert_eq!(outcome(world)?, Ok(()));
+            world.inject(Start(3));
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_member_that_turns_up_and_objects_calls_it_off() {
+    story(4, Some(Mutation::IgnoreOutlook), |world| {
+        restore_old_value(world, false)?;
+        world.inject(BelieveValue(false));
+        each(world, 0..2, Start);
+        world.run_for(ms(6000))?;
+        let offer = offer_of_anything(world, 1);
+        world.inject(Start(2));
+        world.run_for(ms(2000))?;
+        accept(world, 1, offer);
+        require_refusal(world)?;
+        remake_value_and_recover(world)
+    });
+}
+
+#[test]
+fn a_log_of_another_history_is_no_better_for_its_higher_epoch() {
+    for is_holder_gone in [false, true] {
+        story(4, Some(Mutation::IgnoreOutlook), |world| {
+            fork(world, &[], 2)?;
+            each(world, 0..2, PowerCut);
+            world.inject(Recover(1));
+            each(world, 2..4, Start);
+            world.run_for(ms(6000))?;
+            let offer = offer_of_anything(world, 2);
+            if is_holder_gone {
+                each(world, 2..4, Kill);
+                world.inject(Start(0));
+            }
+            world.inject(Start(1));
+            world.run_for(ms(2000))?;
+            accept(world, 1, offer);
+            require_refusal(world)
+        });
+    }
+}
