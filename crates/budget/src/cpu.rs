@@ -62,6 +62,15 @@ pub fn limit_cpu(limit: Option<Duration>) {
     });
 }
 
+/// Does `work` that the node has added to a slow request. It may take as long as the request, and costs that nothing.
+pub fn with_own_cpu_limit<T>(work: impl FnOnce() -> T) -> T {
+    let began = thread_cpu_time();
+    let first = METER.with(|meter| meter.first_reading.replace(Some(began)));
+    let result = work();
+    METER.with(|meter| meter.first_reading.set(first.map(|it| it + (thread_cpu_time() - began))));
+    result
+}
+
 /// Lets the running request, which must change nothing, be refused with [`OverBudget::Crowded`].
 /// Call it after [`limit_cpu`].
 pub fn give_way_if_slow() {

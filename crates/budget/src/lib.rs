@@ -46,7 +46,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use parking_lot::Mutex;
 
 pub use account::Account;
-pub use cpu::{give_way_if_slow, limit_cpu, long_step, step, thread_cpu_time};
+pub use cpu::{give_way_if_slow, limit_cpu, long_step, step, thread_cpu_time, with_own_cpu_limit};
 pub use crowding::ThreadWait;
 pub use eviction::{EvictionTimer, Verdict};
 pub use log_limit::LogLimit;

@@ -23,7 +23,7 @@ impl Extended {
 
     pub(crate) fn parse(text: &[u8]) -> Option<Self> {
         let text = str::from_utf8(text).ok().filter(|text| text.len() < MAX_TEXT_BYTES)?;
-        // The standard library judges the syntax, so that scores and increments have the same.
+        // The standard library judges the syntax, as it does for decimal scores.
         let rough: f64 = text.parse().ok()?;
         if !text.bytes().any(|byte| byte.is_ascii_digit()) {
             return rough.is_infinite().then_some(Self(X87DoubleExtended::INFINITY));

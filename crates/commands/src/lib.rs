@@ -42,6 +42,7 @@ pub use events::{
 };
 pub use flags::{Flags, Permission};
 pub use glob::{Glob, KeptGlob};
+pub use handlers::import::ahead::{list_owners_ahead, unlist_owners};
 pub use handlers::import::claims::MAX_NAMED_LOSSES;
 pub use handlers::import::guard::{is_blind, placed_keys};
 pub use handlers::import::holds::ImportHolds;

@@ -32,10 +32,12 @@ pub struct Claim {
     pub import: u64,
     /// What its keys are listed under. No other claim has had it.
     pub owner: Owner,
-    /// The [bit](Database::bit) of each database that it has written.
+    /// The [bit](Database::bit) of each database that may have keys that it has written.
     pub databases: u16,
     /// Those of them that somebody else has since flushed or swapped.
     pub flushed: u16,
+    /// Those into which somebody else has swapped keys of this claim, or of one whose place it has taken.
+    pub swapped: u16,
     /// Whether there were no keys at the claim, and nobody else has written one since.
     pub is_sole: bool,
     /// Whether somebody else may have written or deleted one of its keys.
@@ -79,7 +81,8 @@ impl Claims {
         let head = [0, self.last_serial.into(), self.has_exceptions.into()];
         let owners = self.usual_owners.map(|owner| owner.map_or(0, |it| it.0 + 1));
         let claims = self.all.iter().flat_map(|it| {
-            let flags = u64::from(it.is_sole) | u64::from(it.has_losses) << 1;
+            let flags =
+                u64::from(it.is_sole) | u64::from(it.has_losses) << 1 | u64::from(it.swapped) << 2;
             let (databases, flushed) = (it.databases.into(), it.flushed.into());
             [it.import, it.owner.0, databases, flushed, flags]
         });
@@ -97,7 +100,8 @@ impl Claims {
             let (import, owner) = (next()?, Owner(next()?));
             let (databases, flushed, flags) = (next()? as u16, next()? as u16, next()?);
             let (is_sole, has_losses) = (flags & 1 != 0, flags & 2 != 0);
-            Some(Claim { import, owner, databases, flushed, is_sole, has_losses })
+            let swapped = (flags >> 2) as u16;
+            Some(Claim { import, owner, databases, flushed, swapped, is_sole, has_losses })
         });
         let (all, last_serial) = (claims.collect(), last_serial as u32);
         Some(Self { all, last_serial, usual_owners, has_exceptions })
@@ -113,6 +117,8 @@ pub struct ImportBlock {
     pub follows: bool,
     /// Whether they may overwrite what is not the import's.
     pub replaces: bool,
+    /// In how many of its lane's earlier blocks a command has failed. A flush deletes the stored count.
+    pub faulty_blocks: u32,
 }
 
 #[cfg(test)]
@@ -127,6 +133,7 @@ mod tests {
             owner: Owner::new(serial, None),
             databases: 0x8001,
             flushed: 1,
+            swapped: 0x8000,
             is_sole: serial == 2,
             has_losses: serial == 3,
         };

@@ -10,6 +10,7 @@ pub(crate) mod export;
 mod follow;
 pub(crate) mod import;
 mod load;
+mod pipeline;
 pub(crate) mod report;
 mod source;
 mod survey;

@@ -8,7 +8,7 @@ use abreast_view::View;
 
 use super::maps::{ZSET, open};
 use super::{Shown, answer, import};
-use crate::args::{Rest, before_nul, integer, keyword};
+use crate::args::{Rest, before_nul, hexadecimal, integer, keyword};
 use crate::failure::{Outcome, SYNTAX, error};
 use crate::layout::{Interval, Kind, LexEdge, Map, Score, Selection};
 use crate::request::Args;
@@ -31,7 +31,7 @@ fn score_edge(bound: &[u8], is_upper: bool) -> Outcome<Score> {
     let text = Some(before_nul(text)).filter(|text| !text.is_empty()).unwrap_or(b"0");
     let is_space = |c| matches!(c, ' ' | '\t'..='\r');
     let text = str::from_utf8(text).ok().map(|text| text.trim_start_matches(is_space));
-    let value = text.and_then(|text| text.parse::<f64>().ok());
+    let value = text.and_then(|text| text.parse().ok().or_else(|| hexadecimal(text)));
     let value = value.filter(|value| !value.is_nan());
     let score = Score::new(value.ok_or(error("ERR min or max is not a float"))?);
     Ok(if is_open == is_upper { score } else { score.successor() })

@@ -308,9 +308,10 @@ impl<'a> Sort<'a> {
 
 /// Laxer than a score: nothing is zero, and space may lead.
 fn parse_weight(text: &[u8]) -> Outcome<f64> {
+    let spaces = text.iter().take_while(|byte| matches!(byte, b' ' | b'\t'..=b'\r')).count();
     match before_nul(text) {
         b"" => Ok(0.0),
-        text => float(text.trim_ascii_start())
+        text => float(&text[spaces..])
             .or(Err(error("ERR One or more scores can't be converted into double"))),
     }
 }

@@ -11,6 +11,7 @@ pub(crate) mod expiry;
 pub(crate) mod jobs;
 pub(crate) mod misses;
 mod optimistic;
+mod owners_ahead;
 pub(crate) mod planner;
 pub(crate) mod runner;
 
@@ -385,7 +386,7 @@ pub(crate) fn transact<J: Job>(
         return Ok(closed(job));
     }
     if io_mode == IoMode::Blocking {
-        return optimistic::transact(job, store, sequencer, now_ms, limits, reply);
+        return owners_ahead::transact(job, store, sequencer, &now_ms, limits, reply);
     }
     let (start, mut undeclared) = (reply.mark(), Undeclared::default());
     let mut attempt = |in_stages: bool| {

@@ -188,10 +188,15 @@ impl Writes {
         self.encoded.record().size() > 0
     }
 
-    fn encode_afresh(&mut self) -> Result<(), Refusal> {
-        let bytes = self.compact.as_ref().map_or(self.loose.size(), |it| it.encoded_bytes().exact)
+    /// The size of the record that they would make now.
+    pub(crate) fn exact_bytes(&self) -> usize {
+        self.compact.as_ref().map_or(self.loose.size(), |it| it.encoded_bytes().exact)
             + usize::from(self.wiped)
-            + self.events.encoded_bytes();
+            + self.events.encoded_bytes()
+    }
+
+    fn encode_afresh(&mut self) -> Result<(), Refusal> {
+        let bytes = self.exact_bytes();
         if bytes > FREE_BYTES {
             if bytes > MAX_RECORD_BYTES || abreast_budget::admit(bytes).is_err() {
                 return Err(Refusal::TooLarge);

@@ -3,22 +3,29 @@
 //! Each block moves the lane's *mark* on, in the same record as its writes, and runs only if the mark is
 //! that of the block before: see `IMPORT` in the commands crate. So many blocks can be under way at once.
 //! After a failure, the mark shows which of them to send again.
+//!
+//! A block on a connection that was given up may still arrive, at any later time. So no mark that a block
+//! needs may ever come back. The empty one does, when an import ends and at each flush.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use abreast_commands::IMPORT_LANES;
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use redis::{Connection, Value};
 
 use super::block::{Block, encode};
 use super::records::{HOLD, Owner};
-use super::{Cluster, Primary, Reshaped, explained, is_transient};
+use super::{ANSWER_WITHIN, Cluster, Primary, Reshaped, explained, is_transient};
 use crate::access::explain;
+use crate::migrate::pipeline;
 use crate::migrate::report::{Omissions, key_in};
 use crate::migrate::survey::NAMED_CLASHES;
 
 /// How much to send at once. A lane has twice this under way.
 pub(crate) const PARCEL_BYTES: usize = 256 << 10;
+/// A block that writes a million keys may take a minute. To send it again would only slow it down.
+const WAIT_A_MEBIBYTE: Duration = Duration::from_secs(2);
 /// `SELECT`, `MULTI`, `IMPORT BEGIN` and `IMPORT END`.
 const FRAMING_COMMANDS: usize = 4;
 pub(super) const SHUT_OUT: &str =
@@ -51,7 +58,7 @@ pub(super) fn run_block(
     node: &mut Connection,
     mut block: redis::Pipeline,
 ) -> anyhow::Result<Vec<Value>> {
-    match block.cmd("EXEC").query::<Vec<Value>>(node)?.pop() {
+    match pipeline::query::<Vec<Value>>(block.cmd("EXEC"), node)?.pop() {
         Some(Value::Array(replies)) => Ok(replies.into_iter().skip(1).collect()),
         reply => bail!("EXEC was answered with {reply:?}"),
     }
@@ -142,9 +149,30 @@ pub(crate) struct Lane<'a> {
 impl Lane<'_> {
     /// Sends `blocks`, and waits until all the earlier ones are saved.
     pub(crate) fn send(&mut self, blocks: Vec<Block>) -> anyhow::Result<()> {
+        if self.window.saved_mark.is_empty() {
+            self.window.saved_mark = self.create()?;
+        }
         let unsaved = blocks.len();
         self.window.blocks.extend(blocks);
         self.primary.retry(|node| self.window.advance(node, unsaved))
+    }
+
+    /// Gives an absent lane its first mark. Each attempt has another, so a late one cannot bring that back.
+    fn create(&mut self) -> anyhow::Result<String> {
+        let (import, mut tried) = (self.window.to.import, Vec::new());
+        // Lane 0 creates the others.
+        ensure!(self.window.number == 0, SHUT_OUT);
+        self.primary.retry(|node| {
+            let mut mark = read_lanes(node, import)?.swap_remove(0).mark;
+            if mark.is_empty() {
+                mark = format!("new {}", rand::random::<u64>());
+                tried.push(mark.clone());
+                let mut block = open_block(node, import, "")?;
+                block.cmd("IMPORT").arg(("END", import, 0, &mark));
+                run_block(node, block)?;
+            }
+            tried.contains(&mark).then_some(mark).context(SHUT_OUT)
+        })
     }
 
     /// Sends one block, and waits until it is saved.
@@ -206,6 +234,8 @@ impl Window<'_> {
         if std::mem::replace(&mut self.is_in_doubt, true) {
             self.skip_to(read_lanes(node, self.to.import)?.swap_remove(self.number).mark)?;
         }
+        let mebibytes = self.blocks.iter().map(|it| it.commands.len() >> 20).sum::<usize>();
+        node.set_read_timeout(Some(ANSWER_WITHIN + WAIT_A_MEBIBYTE * mebibytes as u32))?;
         node.send_packed_command(&self.unsent())?;
         while self.blocks.len() > unsaved {
             self.receive(node)?;

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use redis::{Connection, InfoDict, RedisError, cmd};
 
 use self::records::KeyName;
+use super::pipeline;
 use super::report::{self, Omissions, quoted};
 use super::survey::{KEYS_A_QUESTION, libraries_in};
 use crate::access::{Access, explain};
@@ -175,7 +176,7 @@ impl Primary<'_> {
         for database in Database::all() {
             requests.cmd("SELECT").arg(database.number()).ignore().cmd("DBSIZE");
         }
-        self.retry(|node| Ok(requests.query::<Vec<u64>>(node)?.into_iter().sum()))
+        self.retry(|node| Ok(pipeline::query::<Vec<u64>>(&requests, node)?.into_iter().sum()))
     }
 
     /// Those of `keys` that exist.
@@ -186,7 +187,7 @@ impl Primary<'_> {
             requests.cmd("SELECT").arg(in_database[0].0).ignore();
             in_database.iter().for_each(|(_, name)| _ = requests.exists(name));
         }
-        let exist: Vec<bool> = self.retry(|node| Ok(requests.query(node)?))?;
+        let exist: Vec<bool> = self.retry(|node| Ok(pipeline::query(&requests, node)?))?;
         Ok(keys.into_iter().zip(exist).filter_map(|(key, exists)| exists.then_some(key)).collect())
     }
 
@@ -205,7 +206,7 @@ impl Primary<'_> {
                     let mut scan = redis::pipe();
                     scan.cmd("SELECT").arg(database).ignore();
                     scan.cmd("SCAN").arg((cursor, "COUNT", KEYS_A_QUESTION));
-                    Ok(scan.query::<(_,)>(node)?.0)
+                    Ok(pipeline::query::<(_,)>(&scan, node)?.0)
                 })?;
                 visit(names.into_iter().map(|name| (database, name)).collect())?;
                 next = (cursor != 0).then_some(cursor);

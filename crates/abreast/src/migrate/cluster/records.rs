@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Primary;
 use super::block::Block;
 use super::lane::Destination;
+use crate::migrate::pipeline;
 use crate::migrate::report::{key_in, quoted};
 use crate::migrate::survey::KEYS_A_QUESTION;
 
@@ -164,7 +165,7 @@ impl Records<'_> {
             let mut requests = redis::pipe();
             requests.cmd("SELECT").arg(keys[0].0).ignore();
             keys.iter().for_each(|(_, name)| _ = requests.add_command(self.request("OWNER", name)));
-            words.append(&mut self.primary.retry(|node| Ok(requests.query(node)?))?);
+            words.append(&mut self.primary.retry(|node| Ok(pipeline::query(&requests, node)?))?);
         }
         Ok(Vec::from_iter(words.iter().map(|word| match word.as_str() {
             "none" => Owner::Nobody,

@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::link::is_absent_command;
 use super::{ask_if_allowed, ensure_not_cut_off};
 use crate::access::explain;
+use crate::migrate::pipeline;
 use crate::migrate::report::{self, Omissions, key_in};
 use crate::migrate::survey::obstacle;
 
@@ -112,7 +113,7 @@ impl Reader<'_> {
         let (mut requests, read) = (redis::pipe(), cmd("SCAN").arg((0, "COUNT", 1)).clone());
         requests.add_command(read.clone()).cmd("INFO").add_command(read);
         let (_, info, _): (Value, String, Value) =
-            requests.query(&mut self.source).map_err(explain).context(CANNOT_LIST)?;
+            pipeline::query(&requests, &mut self.source).map_err(explain).context(CANNOT_LIST)?;
         ensure!(info.contains("# Keyspace"), "{CANNOT_LIST}: its INFO does not have them");
         let info = InfoDict::new(&info);
         let listed = info.keys().filter_map(|field| field.strip_prefix("db")?.parse().ok());

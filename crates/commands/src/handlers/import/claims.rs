@@ -61,6 +61,7 @@ pub(crate) fn claim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
         owner: Owner::new(claims.last_serial, earlier.map(|it| it.owner)),
         databases: earlier.map_or(0, |it| it.databases),
         flushed: 0,
+        swapped: earlier.map_or(0, |it| it.swapped),
         is_sole: is_empty,
         has_losses: false,
     });
@@ -141,10 +142,17 @@ pub(crate) fn owner(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
     let (claim, key) = (named_claim(view, args)?, args.key(3));
     let head = Head::load(view, key.clone())?;
     let owner = owners::owner_of(view, key.hashed())?;
+    let is_swapped = |claim: Claim| claim.swapped & args.context().database.bit() != 0;
     reply.bulk(match claim {
         _ if !super::guard::is_live(view, &head) => "none",
         None => "unknown",
-        Some(claim) if owner.first_serial() == claim.owner.first_serial() => "import",
+        Some(claim) if owner.first_serial() == claim.owner.first_serial() => {
+            if is_swapped(claim) {
+                "taken"
+            } else {
+                "import"
+            }
+        }
         Some(claim) if owners::loss(view, claim, key.hashed())? == Some(Loss::Changed) => "taken",
         Some(_) => "others",
     });

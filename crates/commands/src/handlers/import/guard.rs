@@ -48,7 +48,9 @@ pub fn is_blind(words: &[&[u8]]) -> bool {
 }
 
 /// The import's block that this is, and its claim, if it may meet anything that others have written.
-fn guarded_block(view: &mut dyn View) -> Result<Option<(ImportBlock, Claim)>, Interrupted> {
+pub(super) fn guarded_block(
+    view: &mut dyn View,
+) -> Result<Option<(ImportBlock, Claim)>, Interrupted> {
     let claim = own_claim(view)?.filter(|claim| !claim.is_sole || claim.has_losses);
     Ok(view.import_block().zip(claim))
 }
@@ -73,7 +75,7 @@ pub(crate) fn guarding_keys(
 }
 
 /// Makes a key ready for a command, or ends the block. Says whether the result can be relied on.
-fn make_way(
+pub(super) fn make_way(
     view: &mut dyn View,
     (block, claim): (ImportBlock, Claim),
     key: &Key<'_>,
@@ -81,9 +83,11 @@ fn make_way(
 ) -> Outcome<bool> {
     let (head, loss) = (Head::load(view, key.clone())?, owners::loss(view, claim, key.hashed())?);
     let owner = if head.exists() { owners::owner_of(view, key.hashed())? } else { claim.owner };
-    // What an unfinished run has left is no part of this copy, but nobody needs it.
+    // What an unfinished run has left is no part of this copy, but nobody needs it unless it has been moved.
     let is_others = owner != claim.owner;
-    let is_in_use = owner.first_serial() != claim.owner.first_serial() && is_live(view, &head);
+    let place = owners::database_of(view, key.hashed().bytes())?.map_or(0, Database::bit);
+    let is_left = owner.first_serial() == claim.owner.first_serial() && claim.swapped & place == 0;
+    let is_in_use = is_others && !is_left && is_live(view, &head);
     let is_of_copy = block.follows && loss == Some(Loss::Changed);
     if is_in_use && !block.replaces && !is_of_copy {
         return Err(Interrupted::Aborted(Abort::KeyExists).into());

@@ -17,6 +17,7 @@
 //! time. The cluster also knows the keys' [`owners`], which its [`guard`] goes by, and keeps *notes* from one
 //! run of the importer for the next. `journal/decisions/import-and-export.md` has the alternatives.
 
+pub(crate) mod ahead;
 pub(crate) mod claims;
 pub(crate) mod guard;
 pub(crate) mod holds;
@@ -100,7 +101,8 @@ fn check_sizes(args: &[&[u8]]) -> Outcome {
 pub(crate) fn begin(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     // The database is another if a `SELECT` that was pipelined before the block has been refused.
     let is_elsewhere = integer(args[5])? != args.context().database.number().into();
-    if Lane::load(view, args)?.1.mark != args[4] || is_elsewhere {
+    let (_, lane) = Lane::load(view, args)?;
+    if lane.mark != args[4] || is_elsewhere {
         // The view may only have missed the block before this one.
         let out_of_turn = Interrupted::Aborted(Abort::OutOfTurn);
         return Err(if view.is_provisional() { Interrupted::Retry } else { out_of_turn }.into());
@@ -110,6 +112,7 @@ pub(crate) fn begin(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
         import: import_hash(args)?,
         follows: false,
         replaces: true,
+        faulty_blocks: lane.faulty_blocks.try_into().unwrap_or(u32::MAX),
     });
     reply.take_has_error();
     reply.ok();
@@ -128,11 +131,17 @@ pub(super) fn doubt_if(view: &dyn View, had_choice: bool) -> Outcome {
 /// The empty mark deletes the lane.
 pub(crate) fn end(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (table, lane) = Lane::load(view, args)?;
+    let block = view.import_block().filter(|block| block.follows);
     if args[4].is_empty() {
         view.delete(&table, args[2]);
+        if let Some(block) = block {
+            view.set_import_block(ImportBlock { faulty_blocks: 0, ..block });
+        }
     } else {
+        // A source's flush does not make up for all failures, since libraries outlast it.
+        let earlier = lane.faulty_blocks.max(block.map_or(0, |it| it.faulty_blocks.into()));
         let mut stored = Vec::new();
-        varint::put(&mut stored, lane.faulty_blocks + u64::from(reply.take_has_error()));
+        varint::put(&mut stored, earlier + u64::from(reply.take_has_error()));
         stored.extend_from_slice(args[4]);
         view.put(&table, args[2], &stored);
     }

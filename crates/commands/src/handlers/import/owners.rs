@@ -2,7 +2,8 @@
 //!
 //! A key belongs to whoever wrote it last. Each database has a *usual owner*, which is the first to write to
 //! it while it is empty, and only the other owners' keys are listed. A key that goes from an import to
-//! anybody else is also listed as that import's *loss*. Every write keeps all this true in its own record.
+//! anybody else is also listed as that import's *loss*. Every write keeps all this true in its own record,
+//! unless it has had that done [ahead](super::ahead).
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -21,6 +22,8 @@ use crate::request::Args;
 pub(super) const LOSSES: [u8; 3] = table_of(IMPORT_LANES + 1);
 const DIGEST_BYTES: usize = 16;
 const KEPT_NAME_BYTES: usize = 512;
+/// Once a transaction has written so much, it changes the lists only where it must.
+const LARGE_WRITE_BYTES: usize = 64 << 10;
 
 /// The keys that are not their database's usual owner's. A [field](exception_field)'s value is the owner.
 /// That of an absent key means nothing. Each lane's keys have a table, so that lanes share no lock.
@@ -55,6 +58,14 @@ pub(crate) struct Change {
     pub(crate) keys: i64,
     /// Whether it was deleted for its deadline.
     pub(crate) has_expired: bool,
+}
+
+/// The same, with whether there was such a key before, and is one afterwards.
+#[derive(Clone, Copy)]
+pub(super) struct Passage {
+    pub(super) existed: bool,
+    pub(super) exists: bool,
+    pub(super) has_expired: bool,
 }
 
 /// How the names of keys that are stored under aliases start, by their hashes.
@@ -154,7 +165,7 @@ pub(super) fn loss(
 
 /// Lets `edit` note a write in the claims. It is also given the writer. A client's write while no hold is in
 /// force ends them all instead, so that imports that have stopped cost nothing.
-fn note(
+pub(super) fn note(
     view: &mut dyn View,
     edit: impl FnOnce(&mut dyn View, &mut Claims, Owner) -> Result<(), Interrupted>,
 ) -> Result<(), Interrupted> {
@@ -193,24 +204,27 @@ pub(crate) fn note_changes<'k>(
         changes.try_for_each(|(key, change)| {
             let local = Space::of(view.hash_secret(), key.bytes()).1;
             let name = long_names.0.get(&key.hash()).map_or(local, Vec::as_slice);
-            note_change(view, (claims, writer), (key, name), change)
+            let exists = view.read(key, HEADER, &mut |_| {})?;
+            let existed = i64::from(exists) > change.keys;
+            let passage = Passage { existed, exists, has_expired: change.has_expired };
+            note_passage(view, (claims, writer), (key, name), passage)
         })
     })
 }
 
-fn note_change(
+pub(super) fn note_passage(
     view: &mut dyn View,
     (claims, writer): (&mut Claims, Owner),
     (key, name): (HashedKey<'_>, &[u8]),
-    change: Change,
+    Passage { existed, exists, has_expired }: Passage,
 ) -> Result<(), Interrupted> {
     let Some(database) = database_of(view, key.bytes())? else { return Ok(()) };
-    let exists = view.read(key, HEADER, &mut |_| {})?;
-    let existed = i64::from(exists) > change.keys;
     let usual = *claims.usual_owners[usize::from(database.number())].get_or_insert(writer);
     let wanted = (exists && writer != usual).then_some(writer);
-    let listed = if existed || wanted.is_none() { listed_owner(view, key)? } else { None };
-    if wanted != listed {
+    let is_large = view.written_bytes() > LARGE_WRITE_BYTES;
+    let listed =
+        if existed || wanted.is_none() || is_large { listed_owner(view, key)? } else { None };
+    if wanted != listed && (exists || !is_large) {
         let table = exceptions_for(view, key);
         view.declare_name(&table)?;
         match wanted {
@@ -224,9 +238,9 @@ fn note_change(
             claim.databases |= database.bit();
             continue;
         }
-        claim.is_sole &= change.has_expired && !exists;
+        claim.is_sole &= has_expired && !exists;
         if existed && claim.owner == listed.unwrap_or(usual) {
-            let loss = if change.has_expired { Loss::Expired } else { Loss::Changed };
+            let loss = if has_expired { Loss::Expired } else { Loss::Changed };
             let value = [&[loss as u8], name].concat();
             view.declare_name(&LOSSES)?;
             view.put(&LOSSES, &loss_field(*claim, key.bytes()), &value);
@@ -243,6 +257,7 @@ pub(crate) fn note_flush(view: &mut dyn View, flushed: u16) -> Result<(), Interr
             claims.usual_owners[usize::from(database.number())] = None;
         }
         for claim in &mut claims.all {
+            claim.swapped &= !flushed;
             if claim.owner == writer {
                 claim.databases &= !flushed;
             } else if claim.databases & flushed != 0 {
@@ -262,6 +277,8 @@ pub(crate) fn note_swap(view: &mut dyn View, [a, b]: [Database; 2]) -> Result<()
         for claim in claims.all.iter_mut().filter(|claim| claim.databases & both != 0) {
             if claim.owner != writer {
                 claim.flushed |= claim.databases & both;
+                claim.swapped |= both;
+                claim.databases |= both;
                 claim.is_sole = false;
             } else if claim.databases & both != both {
                 claim.databases ^= both;
