@@ -14,6 +14,8 @@ A new run inherits the right to delete a dead run's keys. A swap changed no key'
 
 A claim lists the databases that others have swapped its keys into, and hands that on until they are flushed. A dead run's keys there count as written by somebody else: they are named, and never deleted unasked.
 
+The first form also doubted keys that had been swapped straight back. An older test failed on that, and is unchanged.
+
 **Cost.** Up to two bytes in the catalog, where 0.3.0 does not read. Such a second run exits with 1.
 
 ## Test

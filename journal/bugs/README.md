@@ -565,7 +565,7 @@
 | [B560](560-digest-changes-after-restore.md) | `verify` differs from a restore's digest, though no client has written | **open** | [1](../../tests/bugs/archives/restore_counts_flushed_keys.py) |
 | [B561](561-distant-etcd-costs-two-round-trips.md) | a distant etcd costs each write two round trips | mended | [1](../../tests/bugs/failover/distant_etcd_costs_two_round_trips.py) |
 | [B562](562-released-importer-wipes-touched-keys.md) | with 0.3.0's importer, the primary deletes a key that a client has written | mended |  |
-| [B563](563-owners-push-write-over-limit.md) | the owners of long keys take a write over 64 MiB | mended | [1](../../tests/bugs/migration/owners_push_write_over_limit.py) |
+| [B563](563-owners-push-write-over-limit.md) | the owners of long keys take a write over 64 MiB | mended | [1](../../tests/bugs/migration/owners_push_write_over_limit.py) [2](../../tests/bugs/migration/owners_take_room_of_many_keys.py) |
 | [B564](564-full-disk-ends-import.md) | a disk that is full for a moment ends an import | mended | [1](../../tests/bugs/migration/full_disk_ends_import.py) |
 | [B565](565-unrelated-flush-ends-import.md) | a client's flush of its own database stops an import whose copy is empty | mended | [1](../../tests/bugs/migration/unrelated_flush_ends_import.py) |
 | [B566](566-half-close-refuses-ready-pop.md) | a pop that need not wait is refused if its client has closed its sending side | mended | [1](../../tests/bugs/queues/half_close_refuses_ready_pop.py) |
@@ -600,3 +600,10 @@
 | [B595](595-errors-replace-bytes.md) | errors replace the bytes of a name that is not UTF-8 | mended | [1](../../tests/bugs/requests/errors_replace_bytes.py) |
 | [B596](596-python-client-subcommands.md) | the Python package sends four subcommands of `CLIENT` that always fail | mended |  |
 | [B597](597-python-stops-at-one-rejection.md) | the Python package raises one node's `AuthenticationError` | mended | [1](../../tests/bugs/clients/python_stops_at_one_rejection.py) |
+| [B598](598-late-block-flushes-again.md) | a late copy of an import's first block empties the cluster again | mended | [1](../../tests/bugs/migration/late_block_flushes_again.py) |
+| [B599](599-source-flush-forgets-failures.md) | a source's flush makes a resumed import forget a refused library | mended | [1](../../tests/bugs/migration/source_flush_forgets_failures.py) |
+| [B600](600-swapped-keys-stay-the-imports.md) | keys that a client has swapped away from a dead import stay that import's | mended | [1](../../tests/bugs/migration/swapped_keys_stay_the_imports.py) |
+| [B601](601-silent-primary-stalls-import.md) | an import waits for hours on a primary that has fallen silent | mended | [1](../../tests/bugs/migration/silent_primary_stalls_import.py) |
+| [B602](602-followed-hex-score-is-left-out.md) | a followed command with a hexadecimal score or weight is left out | mended | [1](../../tests/bugs/migration/followed_hex_score_is_left_out.py) |
+| [B605](605-cut-over-from-silent-replica.md) | a cut-over from a replica that lags, or is cut off unawares, exits with 0 | mended | [1](../../tests/bugs/migration/cut_over_from_silent_replica.py) |
+| [B606](606-redis6-claim-drops-pending.md) | a followed claim of Redis 6 drops pending entries that the source keeps | mended | [1](../../tests/bugs/migration/redis6_claim_drops_pending.py) |

@@ -56,4 +56,4 @@ A test of `--replace` showed that passing a command on is not replacing: `MOVE` 
 ## Left open
 
 - Once the list has been given up, a run that is under way goes on without it, so that a cluster in heavy use can take an import. It then does not notice clients that write the source's keys.
-- A source that is a replica shows only whether it takes its link to be up. Its master may have later writes.
+- A source that is a replica shows only whether it takes its link to be up. Its master may have later writes. That became [B605](../bugs/605-cut-over-from-silent-replica.md).

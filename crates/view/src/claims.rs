@@ -38,6 +38,8 @@ pub struct Claim {
     pub flushed: u16,
     /// Those into which somebody else has swapped keys of this claim, or of one whose place it has taken.
     pub swapped: u16,
+    /// Whether that was one swap, and it has not written since, so that the same swap puts every key back.
+    pub can_swap_back: bool,
     /// Whether there were no keys at the claim, and nobody else has written one since.
     pub is_sole: bool,
     /// Whether somebody else may have written or deleted one of its keys.
@@ -81,8 +83,10 @@ impl Claims {
         let head = [0, self.last_serial.into(), self.has_exceptions.into()];
         let owners = self.usual_owners.map(|owner| owner.map_or(0, |it| it.0 + 1));
         let claims = self.all.iter().flat_map(|it| {
-            let flags =
-                u64::from(it.is_sole) | u64::from(it.has_losses) << 1 | u64::from(it.swapped) << 2;
+            let flags = u64::from(it.is_sole)
+                | u64::from(it.has_losses) << 1
+                | u64::from(it.can_swap_back) << 2
+                | u64::from(it.swapped) << 3;
             let (databases, flushed) = (it.databases.into(), it.flushed.into());
             [it.import, it.owner.0, databases, flushed, flags]
         });
@@ -100,8 +104,17 @@ impl Claims {
             let (import, owner) = (next()?, Owner(next()?));
             let (databases, flushed, flags) = (next()? as u16, next()? as u16, next()?);
             let (is_sole, has_losses) = (flags & 1 != 0, flags & 2 != 0);
-            let swapped = (flags >> 2) as u16;
-            Some(Claim { import, owner, databases, flushed, swapped, is_sole, has_losses })
+            let (can_swap_back, swapped) = (flags & 4 != 0, (flags >> 3) as u16);
+            Some(Claim {
+                import,
+                owner,
+                databases,
+                flushed,
+                swapped,
+                can_swap_back,
+                is_sole,
+                has_losses,
+            })
         });
         let (all, last_serial) = (claims.collect(), last_serial as u32);
         Some(Self { all, last_serial, usual_owners, has_exceptions })
@@ -134,6 +147,7 @@ mod tests {
             databases: 0x8001,
             flushed: 1,
             swapped: 0x8000,
+            can_swap_back: serial == 3,
             is_sole: serial == 2,
             has_losses: serial == 3,
         };

@@ -101,6 +101,8 @@ pub(super) struct Survey {
     pub(super) libraries: Vec<Vec<u8>>,
     /// The database that the commands after the snapshot start in.
     pub(super) stream_database: u64,
+    /// Whether a release before Redis 7 wrote it.
+    pub(super) is_redis_6: bool,
     /// The streams with a word that [some servers misread](abreast_rdb::is_disputed_in_stream).
     pub(super) disputed_keys: Vec<String>,
     /// Its position, if Abreast wrote it.
@@ -174,6 +176,7 @@ impl Survey {
                 Item::Fact(b"repl-stream-db", value) => {
                     self.stream_database = number(value).unwrap_or(0)
                 }
+                Item::Fact(b"redis-ver", [b'0'..=b'6', b'.', ..]) => self.is_redis_6 = true,
                 Item::Fact(b"abreast-position", value) => self.position = number(value),
                 Item::Fact(..) => {}
             }

@@ -87,7 +87,7 @@ impl Job for List<'_> {
 
     fn lock_set(&self, store: &Store) -> LockSet {
         let mut lock_set = store.lock_set();
-        self.keys(&mut |key| _ = lock_set.add(key));
+        self.keys(&mut |key| lock_set.add(key));
         lock_set
     }
 

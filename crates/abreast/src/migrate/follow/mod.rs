@@ -51,6 +51,9 @@ pub(super) struct Following {
     pub(super) epoch: String,
     /// The cluster may have deleted an expired key that the source's commands used before this offset.
     pub(super) doubtful_until: u64,
+    /// Whether the snapshot came from a release before Redis 7.
+    #[serde(default)]
+    pub(super) is_redis_6: bool,
 }
 
 pub(super) fn all_databases() -> u16 {
@@ -126,7 +129,7 @@ impl Follower<'_, '_> {
     fn finish(&mut self, server: &Server) -> anyhow::Result<Following> {
         let began = Instant::now();
         let outcome = loop {
-            match server.latest_offset() {
+            match server.end_of_writes() {
                 Ok(goal) => break self.catch_up(&goal)?,
                 Err(why) if began.elapsed() > LAST_WRITES_WAIT => break Err(why),
                 Err(_) => self.step()?,

@@ -70,6 +70,18 @@ pub(super) fn translate<'a>(words: &[&'a [u8]]) -> Step<'a> {
     step.unwrap_or(Step::Replace(Vec::new(), Some(LACKS_COMMAND)))
 }
 
+/// Redis 6 gives a pending entry to its claimer even if it has been deleted. Later releases drop it, as `XCLAIM`
+/// does here. None unless this is a claim, in the one form that it sends.
+pub(super) fn claim_of_redis_6<'a>(words: &[&'a [u8]]) -> Option<Step<'a>> {
+    let [b"XCLAIM", key, group, consumer, _, id, b"TIME", time, b"RETRYCOUNT", count, ..] = *words
+    else {
+        return None;
+    };
+    let pending = vec![&b"IMPORT"[..], b"CONSUMER", key, group, consumer, time, id, time, count];
+    // The claim comes first, since it would drop the entry again.
+    Some(Step::Replace(vec![words.to_vec(), pending], None))
+}
+
 pub(super) fn is_any(word: &[u8], names: &[&str]) -> bool {
     names.iter().any(|name| word.eq_ignore_ascii_case(name.as_bytes()))
 }

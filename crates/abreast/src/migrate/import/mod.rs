@@ -240,6 +240,7 @@ impl<'a> Import<'a> {
             keys_at_stop: None,
             epoch: self.to.cluster.epoch(),
             doubtful_until: 0,
+            is_redis_6: snapshot.survey.is_redis_6,
         };
         let lane = self.end_load(&lanes, Block { mark: state.encode(), ..Block::default() })?;
         Ok((backlog, Start { lane, state }))

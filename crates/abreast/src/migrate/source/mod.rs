@@ -3,6 +3,7 @@
 pub(super) mod backlog;
 mod key_by_key;
 pub(super) mod link;
+mod upstream;
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -82,8 +83,7 @@ impl SourceArgs {
             ConnectionAddr::TcpTls { host, port, insecure: false, .. } => (host, port, true),
             _ => return Err(bad_url()),
         };
-        let address =
-            if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
+        let address = host_and_port(&host, port);
         let password =
             SecretText::find(self.source_password_file.as_deref(), "ABREAST_SOURCE_PASSWORD")?;
         let password = url.redis.password.as_deref().map(SecretText::from).or(password);
@@ -108,6 +108,10 @@ impl SourceArgs {
     }
 }
 
+fn host_and_port(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
 /// A file with no name, so that it goes with the process.
 fn spool_file(folder: &Path) -> anyhow::Result<File> {
     let cannot = || format!("cannot make a file in {}: give --spool-dir", folder.display());
@@ -121,6 +125,13 @@ pub(super) struct Offset {
     pub(super) history: String,
     /// How many bytes of it come before.
     pub(super) bytes: u64,
+}
+
+impl Offset {
+    /// That of the server whose `INFO` this is.
+    fn of(info: &InfoDict) -> Option<Self> {
+        Some(Self { history: info.get("master_replid")?, bytes: info.get("master_repl_offset")? })
+    }
 }
 
 /// A running Redis, Valkey or Abreast.
@@ -230,8 +241,7 @@ impl Server {
             return Ok(Self::replicate_on(link, None)?.offset);
         };
         ensure_not_cut_off(&info)?;
-        let offset = info.get("master_replid").zip(info.get("master_repl_offset"));
-        offset.map(|(history, bytes)| Offset { history, bytes }).context("its INFO has no offset")
+        Offset::of(&info).context("its INFO has no offset")
     }
 
     /// Whether it is a node of a Redis Cluster that is not known to have only one shard.

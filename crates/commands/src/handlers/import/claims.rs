@@ -62,6 +62,7 @@ pub(crate) fn claim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
         databases: earlier.map_or(0, |it| it.databases),
         flushed: 0,
         swapped: earlier.map_or(0, |it| it.swapped),
+        can_swap_back: false,
         is_sole: is_empty,
         has_losses: false,
     });

@@ -236,6 +236,7 @@ pub(super) fn note_passage(
     for claim in &mut claims.all {
         if claim.owner == writer {
             claim.databases |= database.bit();
+            claim.can_swap_back = false;
             continue;
         }
         claim.is_sole &= has_expired && !exists;
@@ -277,7 +278,9 @@ pub(crate) fn note_swap(view: &mut dyn View, [a, b]: [Database; 2]) -> Result<()
         for claim in claims.all.iter_mut().filter(|claim| claim.databases & both != 0) {
             if claim.owner != writer {
                 claim.flushed |= claim.databases & both;
-                claim.swapped |= both;
+                let is_back = claim.can_swap_back && claim.swapped == both;
+                claim.can_swap_back = claim.swapped == 0;
+                claim.swapped = if is_back { 0 } else { claim.swapped | both };
                 claim.databases |= both;
                 claim.is_sole = false;
             } else if claim.databases & both != both {
