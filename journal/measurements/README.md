@@ -21,6 +21,7 @@
 - [Outside checks of 0.3.0, at half of the peak load and beyond memory](heavy-load-checks.md)
 - [Imports against real servers, after their redesign](imports-against-real-servers.md)
 - [Leads about full disks and memory](leads-of-disks-and-memory.md)
+- [What became of the leads about import](leads-of-import.md)
 - [Leads about time, streams and scripts](leads-of-time-and-scripts.md)
 - [Leads about transactions, `ONCE` and full disks](leads-of-transactions-and-once.md)
 - [The leads of the review of a240445](leads.md)
