@@ -68,7 +68,7 @@ pub use placement::{Placement, Zone, ZoneRisk};
 pub use readings::{BackupReadings, DiskTimes, Probe, Readings, Reason};
 pub use recovery::Recovery;
 pub use status::{
-    Degradation, Footing, MemberStatus, Nomination, Reach, Reception, Report, Role, Status,
-    StoreHealth, Trouble,
+    Contact, Degradation, Footing, MemberStatus, Nomination, Reach, Reception, Report, Role,
+    Status, StoreHealth, Trouble,
 };
 pub use timing::{Time, Timing};

@@ -180,6 +180,8 @@ pub enum Mutation {
     ElectWithoutWitnesses,
     /// Take a node's word that the value is the latest, however long it has been out of touch.
     BelieveSleeper,
+    /// Doubt the value after any outage of the coordinator, though the nodes have run all along.
+    DoubtAfterOutage,
     /// Pass over a longer log outside the sync set, though the value may be old.
     IgnoreOutsidersLog,
     /// Commit what is on two disks, with no third record of it.
@@ -281,6 +283,7 @@ impl Mutation {
         Self::ExcuseAnyBystander,
         Self::ElectWithoutWitnesses,
         Self::BelieveSleeper,
+        Self::DoubtAfterOutage,
         Self::IgnoreOutsidersLog,
         Self::CommitUnwitnessed,
         Self::WitnessOnlyOnBackups,

@@ -101,6 +101,18 @@ pub enum Reach {
     Far,
 }
 
+/// What a node may have missed since it last knew of a serving primary.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Contact {
+    /// Nothing: it has heard the coordinator all along.
+    #[default]
+    Kept,
+    /// The coordinator was down or out of its reach for a while, or it has stalled for a moment.
+    Broken,
+    /// It has started, or paused for long.
+    Lost,
+}
+
 /// A primary's request that a backup show that it could take over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nomination {
@@ -184,10 +196,9 @@ pub struct Report {
     /// It is the primary, and commits writes of which there is no third record.
     #[serde(default)]
     pub unwitnessed: bool,
-    /// It has started, paused or lost the coordinator since it last knew of a serving primary. So
-    /// the coordinator may have had later values meanwhile, and have gone back.
+    /// Whether the coordinator can have had later values, and have gone back, behind its back.
     #[serde(default)]
-    pub out_of_touch: bool,
+    pub contact: Contact,
     /// The end of the log that survives a power cut.
     pub durable: LogId,
     /// What it knows to be committed, and holds.

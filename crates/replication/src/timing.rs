@@ -34,6 +34,12 @@ impl Timing {
     /// How often the driver gives [`Input::Tick`](crate::Input::Tick).
     pub const TICK: Duration = Duration::from_millis(10);
 
+    /// A node that is paused or without the coordinator for this long may have missed a rollback of it.
+    /// It must outlast an election in etcd, which the loss of one machine may cause.
+    pub(crate) fn absence(&self) -> Duration {
+        self.patience / 2
+    }
+
     /// How long a node that has found the coordinator restored leaves that to a primary that it does not hear.
     pub fn restore_grace(&self) -> Duration {
         self.poll * 4

@@ -341,7 +341,7 @@ impl Node {
         self.now += gap;
         if gap > self.timing.silence {
             self.stirred = self.now;
-            self.lose_touch();
+            self.lose_touch(gap);
         }
     }
 
@@ -352,7 +352,7 @@ impl Node {
                 self.lapse.first_jump = self.now;
             }
             self.woke = self.now;
-            self.lose_touch();
+            self.lose_touch(Time::MAX);
         }
     }
 

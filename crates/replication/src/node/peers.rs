@@ -261,7 +261,7 @@ impl Node {
             lapsed: self.has_leader_lapsed(),
             shaky: self.is_shaky(),
             trails: !self.trail.is_close(self.now),
-            out_of_touch: self.is_out_of_touch(),
+            contact: self.contact(),
             unwitnessed: self.lacks_witness() && self.has_lease(),
             durable: self.log.durable_id(),
             committed: self.log.committed,
@@ -287,7 +287,7 @@ impl Node {
                 reception,
                 trails,
                 unwitnessed,
-                out_of_touch,
+                contact,
                 ..
             } = report;
             report
@@ -301,7 +301,7 @@ impl Node {
                     reception,
                     trails,
                     unwitnessed,
-                    out_of_touch,
+                    contact,
                     ..last
                 }
         };

@@ -6,11 +6,14 @@
 //! - The members that could not object, being away or having lost data, are all in one domain.
 //! - Some node has been *in touch*: since a primary last showed it a lease, it has heard the coordinator
 //!   without a break. It would have seen any later config.
+//!
+//! Nodes that have run all along cannot tell a coordinator that was down from one that went back while
+//! they were cut off. They go on if they could save writes by themselves, since that is a plain failover.
 
 use super::Node;
 use super::elect::Voice;
 use crate::mutation::Mutation;
-use crate::{Footing, LogId, Name, Time};
+use crate::{Contact, Footing, LogId, Name, Time};
 
 #[derive(Debug, Default)]
 pub(super) struct Touch {
@@ -20,29 +23,37 @@ pub(super) struct Touch {
     since: Time,
     /// A leader has shown since then that the config was the latest.
     is_shown: bool,
+    /// One has since the last long pause.
+    is_awake: bool,
 }
 
 impl Node {
-    /// A break must be longer than an election in etcd, which the loss of one machine may cause.
     fn has_lately_heard(&self) -> bool {
-        self.is_within(self.timing.patience / 2, self.touch.heard)
+        self.is_within(self.timing.absence(), self.touch.heard)
     }
 
-    /// See [`Report::out_of_touch`](crate::Report::out_of_touch).
-    pub(super) fn is_out_of_touch(&self) -> bool {
-        !(self.touch.is_shown && self.has_lately_heard()
+    pub(super) fn contact(&self) -> Contact {
+        if self.touch.is_shown && self.has_lately_heard()
             || self.is_weakened(Mutation::BelieveSleeper)
-            || self.is_weakened(Mutation::VouchForRestoredValue))
+            || self.is_weakened(Mutation::VouchForRestoredValue)
+        {
+            Contact::Kept
+        } else if self.touch.is_awake && !self.is_weakened(Mutation::DoubtAfterOutage) {
+            Contact::Broken
+        } else {
+            Contact::Lost
+        }
     }
 
-    /// The process has not been running, for who knows how long.
-    pub(super) fn lose_touch(&mut self) {
+    /// The process has not been running, for up to `pause`.
+    pub(super) fn lose_touch(&mut self, pause: Time) {
         (self.touch.since, self.touch.is_shown) = (self.now, false);
+        self.touch.is_awake &= pause < self.timing.absence();
     }
 
     pub(super) fn keep_in_touch(&mut self) {
         if !self.has_lately_heard() {
-            self.lose_touch();
+            (self.touch.since, self.touch.is_shown) = (self.now, false);
         }
         self.touch.heard = self.now;
     }
@@ -51,12 +62,22 @@ impl Node {
     pub(super) fn note_config_was_latest(&mut self, then: Time) {
         self.keep_in_touch();
         self.touch.is_shown |= then > self.touch.since;
+        self.touch.is_awake |= self.touch.is_shown;
+    }
+
+    fn is_vouched_for_by(&self, voices: &[Voice]) -> bool {
+        let trusted: Vec<_> = voices.iter().copied().filter(|(_, it)| it.trusted).collect();
+        match trusted.iter().map(|(_, report)| report.contact).min() {
+            Some(Contact::Kept) => true,
+            Some(Contact::Broken) => self.can_save_writes(&trusted),
+            Some(Contact::Lost) | None => false,
+        }
     }
 
     /// The members that may have seen a later config, and could not tell `voices`. There are none if
     /// one of those would have seen it too.
     pub(super) fn unheard(&self, voices: &[Voice]) -> Vec<Name> {
-        if voices.iter().any(|(_, report)| report.trusted && !report.out_of_touch)
+        if self.is_vouched_for_by(voices)
             // Nobody has taken office yet, and the members need not all be there for that.
             || self.config.sync_set.len() < 2
             || self.is_weakened(Mutation::ElectWithoutWitnesses)

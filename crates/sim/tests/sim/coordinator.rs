@@ -214,3 +214,42 @@ fn a_failover_rides_out_an_election_in_the_coordinator_though_a_member_is_long_g
         recovers_within(world, 3000)
     });
 }
+
+#[test]
+fn so_it_does_an_outage_of_any_length_of_the_coordinator_or_the_network() {
+    let no_network = [Isolate(0b10), Isolate(0b100), HideCoordinator(0b111)];
+    for faults in [&[CoordinatorDown(true)][..], &no_network, &[CoordinatorDown(true), Pause(1)]] {
+        needs((Mutation::DoubtAfterOutage, Promise::Recovers), 4, |world| {
+            world.inject(Kill(3));
+            world.run_for(ms(3000))?;
+            inject(world, [faults, &[PowerCut(0)]].concat());
+            world.run_for(ms(60_000))?;
+            inject(world, [CoordinatorDown(false), Heal, Resume(1)]);
+            recovers_within(world, 4000)
+        });
+    }
+}
+
+#[test]
+fn so_it_does_a_stall_of_both_backups() {
+    needs((Mutation::DoubtAfterOutage, Promise::Recovers), 4, |world| {
+        world.inject(Kill(3));
+        world.run_for(ms(3000))?;
+        inject(world, [Pause(1), Pause(2), Kill(0)]);
+        world.run_for(ms(4000))?;
+        inject(world, [Resume(1), Resume(2)]);
+        recovers_within(world, 3000)
+    });
+}
+
+#[test]
+fn two_nodes_that_have_slept_for_long_do_not_vouch_for_the_value_either() {
+    for sleep in [Pause, Freeze] {
+        needs((Mutation::BelieveSleeper, Promise::Saved), 4, |world| {
+            go_on_and_back(world, &[Isolate(0b1010), sleep(1), sleep(3)])?;
+            inject(world, [BreakConnections(1), BreakConnections(3), Heal, Resume(1), Resume(3)]);
+            world.run_for(ms(8000))?;
+            expect(world.primary().is_none(), "somebody leads")
+        });
+    }
+}
