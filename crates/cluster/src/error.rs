@@ -127,9 +127,9 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the coordinator's value was recovered under this process. The next joins it.
+    /// Whether the coordinator's value was recovered under this process, or went back. The next deals with it.
     pub fn is_recovery(&self) -> bool {
-        matches!(self, Self::Halted(Halt::Recovered))
+        matches!(self, Self::Halted(Halt::Recovered | Halt::WentBack))
     }
 
     /// Whether this node's data is at fault. Its next start puts that right.

@@ -366,6 +366,11 @@ pub enum Halt {
     /// It was removed, or never added.
     #[error("this node is not a member of the cluster")]
     NotMember,
+    /// The name may be meant for another machine now.
+    #[error(
+        "this node was removed, and its name has been added again: start it, if it is to be that member"
+    )]
+    AddedAgain,
     /// Of two processes with one name, only the later counts.
     #[error("another process has started under this node's name")]
     Superseded,
@@ -375,6 +380,9 @@ pub enum Halt {
          back, run `abreast recover` on this machine"
     )]
     WrongCluster,
+    /// A running node has found that. Start it again at once: it then objects, or finds no cause to.
+    #[error("the coordinator's value has gone back since this node last read it")]
+    WentBack,
     /// See [`Recovery`](crate::Recovery). Start the node again at once.
     #[error("the coordinator's value was restored or lost, and has been recovered")]
     Recovered,

@@ -182,6 +182,14 @@ pub enum Mutation {
     BelieveSleeper,
     /// Doubt the value after any outage of the coordinator, though the nodes have run all along.
     DoubtAfterOutage,
+    /// Count a node as a check on the value, though it reports a later one.
+    HearNodeAhead,
+    /// The same for one outside the sync set that has lost data.
+    HearOldCopy,
+    /// Take any config with a higher version for a later one.
+    AdoptFork,
+    /// Take any news of an election for proof that the value is the latest, however late it is read.
+    BelieveOldNews,
     /// Pass over a longer log outside the sync set, though the value may be old.
     IgnoreOutsidersLog,
     /// Commit what is on two disks, with no third record of it.
@@ -284,6 +292,10 @@ impl Mutation {
         Self::ElectWithoutWitnesses,
         Self::BelieveSleeper,
         Self::DoubtAfterOutage,
+        Self::HearNodeAhead,
+        Self::HearOldCopy,
+        Self::AdoptFork,
+        Self::BelieveOldNews,
         Self::IgnoreOutsidersLog,
         Self::CommitUnwitnessed,
         Self::WitnessOnlyOnBackups,

@@ -319,7 +319,9 @@ impl World {
             Output::HandingOver { .. } => {}
             Output::Finished(outcome) => self.outcome = Some(outcome),
             Output::Halt(why) => {
-                assert!(why != Halt::WrongCluster || self.coordinator.has_gone_back);
+                let is_old = matches!(why, Halt::WrongCluster | Halt::WentBack);
+                assert!(!is_old || self.coordinator.has_gone_back);
+                self.machines[machine].halted = Some(why);
                 self.inject(Fault::Kill(machine));
                 self.within(ms(2000), Event::Fault(Fault::Start(machine)));
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use abreast_log::Position;
 use abreast_replication::{
-    CommandError, Config, LogId, Member, Name, Status, SupportedLevels, Time,
+    CommandError, Config, Halt, LogId, Member, Name, Status, SupportedLevels, Time,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -42,6 +42,7 @@ pub(crate) struct Machine {
     pub(crate) run: u32,
     /// Another machine has taken its name, and it will not be started again.
     pub(crate) retired: bool,
+    pub(crate) halted: Option<Halt>,
     /// How many microseconds its clock counts in a millisecond.
     pub(crate) rate: u64,
     /// The time that its clock has not counted, and since when it has stood still.
@@ -204,6 +205,7 @@ impl World {
             stray_value: None,
             run: 0,
             retired: false,
+            halted: None,
             rate: if self.rng.random() { 1000 - drift } else { 1000 + drift },
             missed: Duration::ZERO,
             frozen_since: None,
@@ -343,6 +345,11 @@ impl World {
     /// What the machine's node would tell an operator, if it runs.
     pub fn status(&self, machine: usize) -> Option<Status> {
         self.machines[machine].process.as_ref().map(|process| process.node.status())
+    }
+
+    /// Why the machine's node last stopped by itself.
+    pub fn halted(&self, machine: usize) -> Option<Halt> {
+        self.machines[machine].halted
     }
 
     /// The machine that holds a lease.

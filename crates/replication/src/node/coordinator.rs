@@ -37,7 +37,7 @@ pub(super) struct Coordinator {
     refused: (u32, Time),
     /// The version that this process's last swap made.
     pub(super) swapped: u64,
-    /// The latest version that a peer has sent, and that has no place for this process.
+    /// The latest version that a peer has sent, and that this process cannot go on with.
     rumoured: u64,
     read_at: Time,
 }
@@ -147,7 +147,7 @@ impl Node {
     pub(super) fn on_config_read(&mut self, config: Config) {
         let (Request::Read(known) | Request::Swap(known, _)) = self.take_request(false);
         let has_gone_back = config.version < known
-            || (config.version > self.config.version && config.epoch < self.config.epoch);
+            || (config.version >= self.config.version && !self.leads_on_to(&config));
         if self.phase == Phase::Starting {
             self.announce_start(config, false);
         } else if config.cluster != self.config.cluster {
@@ -155,10 +155,31 @@ impl Node {
         } else if self.is_dismissed_by(&config) {
             self.halt(Halt::Recovered);
         } else if has_gone_back {
-            self.halt(Halt::WrongCluster);
+            let is_superseded = self.process_in(&config) > Some(self.incarnation);
+            self.halt(if is_superseded { Halt::Superseded } else { Halt::WentBack });
         } else {
             self.adopt(config);
         }
+    }
+
+    /// Whether swaps can have made `config` of this node's. Versions do not tell, since those of a
+    /// coordinator that has gone back rise again.
+    fn leads_on_to(&self, config: &Config) -> bool {
+        let own = &self.config;
+        let ids = [own, config].map(|it| it.epoch_ids.get(&own.epoch));
+        let has_parted = matches!(ids, [Some(one), Some(other)] if one != other)
+            || (config.epoch == own.epoch && config.floor.epoch < own.floor.epoch)
+            || (config.version == own.version && config.sync_set != own.sync_set)
+            || (self.process_in(config))
+                .is_some_and(|it| Incarnation::DISMISSED < it && it < self.incarnation);
+        let is_blind =
+            self.is_weakened(Mutation::AdoptFork) || self.is_weakened(Mutation::MatchByNumbers);
+        config.epoch >= own.epoch && (!has_parted || is_blind)
+    }
+
+    /// The process that `config` has under this node's name.
+    fn process_in(&self, config: &Config) -> Option<Incarnation> {
+        config.member(self.name)?.incarnation
     }
 
     pub(super) fn on_config_restored(&mut self, restored: Config) {
@@ -201,8 +222,8 @@ impl Node {
 
     /// A peer may have been given the wrong coordinator, so only this node's own can end the process.
     pub(super) fn on_config_heard(&mut self, config: Config) {
-        let incarnation = config.member(self.name).and_then(|member| member.incarnation);
-        if incarnation == Some(self.incarnation) || self.is_weakened(Mutation::HaltOnHearsay) {
+        let fits = self.process_in(&config) == Some(self.incarnation) && self.leads_on_to(&config);
+        if fits || self.is_weakened(Mutation::HaltOnHearsay) {
             self.adopt(config);
         } else if config.version > self.config.version.max(self.coordinator.rumoured) {
             self.coordinator.rumoured = config.version;
@@ -212,7 +233,7 @@ impl Node {
 
     /// Whether `config` was recovered after this process had started.
     fn is_dismissed_by(&self, config: &Config) -> bool {
-        match config.member(self.name).and_then(|member| member.incarnation) {
+        match self.process_in(config) {
             Some(incarnation) => incarnation == Incarnation::DISMISSED,
             // It may come from a copy that is older than this member.
             None => config.recovery.is_some(),
@@ -301,8 +322,7 @@ impl Node {
 
     /// Joins the cluster as the process that `config` names.
     pub(super) fn run(&mut self, config: Config) {
-        let incarnation = config.member(self.name).and_then(|member| member.incarnation);
-        self.incarnation = incarnation.expect("the start has been announced");
+        self.incarnation = self.process_in(&config).expect("the start has been announced");
         self.phase = Phase::Running;
         (self.config, self.config_copy) = (config, None);
         self.lost |= self.config.sync_set.contains(&self.name) && self.log.end() < self.floor();
@@ -324,6 +344,7 @@ impl Node {
         }
         match config.member(self.name) {
             None => return self.halt(Halt::NotMember),
+            Some(member) if member.incarnation.is_none() => return self.halt(Halt::AddedAgain),
             Some(member) if member.incarnation != Some(self.incarnation) => {
                 return self.halt(Halt::Superseded);
             }
@@ -346,7 +367,10 @@ impl Node {
         if config.floor.epoch >= self.config.epoch {
             self.watch.failures = 0;
         }
-        if !raised && config.floor > self.config.floor {
+        // The news may have lain unread for long, unless the leader has waited for this node.
+        let took_part =
+            config.sync_set.contains(&self.name) || self.is_weakened(Mutation::BelieveOldNews);
+        if !raised && config.floor > self.config.floor && took_part {
             self.note_config_was_latest(self.watch.entered);
         }
         self.coordinator.refused.0 = 0;

@@ -395,8 +395,9 @@ impl Node {
     fn halt(&mut self, why: Halt) {
         self.stop_serving();
         self.step_down();
-        if self.phase == Phase::Running {
-            // The backups need not wait out the lease.
+        // The backups need not wait out the lease. But a report also says that the value is sound.
+        let objects = why == Halt::WentBack && !self.is_weakened(Mutation::HearNodeAhead);
+        if self.phase == Phase::Running && !objects {
             self.announce();
         }
         self.abandon_operation();

@@ -84,15 +84,23 @@ impl Node {
         {
             return Vec::new();
         }
-        let remembers = |(name, report): &Voice| {
-            // Outside the sync set a log may be too old to be of use, on a disk that is sound.
-            let is_empty = (report.footing, report.durable) == (Footing::Whole, LogId::default());
-            let has_forgotten = self.has_lost_data(*name, report)
-                && (is_empty || self.config.sync_set.contains(name));
-            !has_forgotten || self.config.bystanders.contains(name)
-        };
         let names = self.config.members.iter().map(|member| member.name);
-        names.filter(|name| !voices.iter().any(|it| it.0 == *name && remembers(it))).collect()
+        names.filter(|name| !voices.iter().any(|it| it.0 == *name && self.agrees(it))).collect()
+    }
+
+    /// Whether the node knows of no later config, and has forgotten none.
+    fn agrees(&self, (name, report): &Voice) -> bool {
+        // It may have yet to read the coordinator, and find that it has gone back.
+        let is_ahead = (report.epoch > self.config.epoch || report.version > self.config.version)
+            && !self.is_weakened(Mutation::HearNodeAhead);
+        // Outside the sync set a log may be too old to be of use, on a disk that is sound.
+        let own_words = self.peer(*name).and_then(|it| it.report).unwrap_or_else(|| self.report());
+        let is_in = self.config.sync_set.contains(name);
+        let has_lost_data = self.has_lost_data(*name, if is_in { report } else { &own_words })
+            && (is_in || !self.is_weakened(Mutation::HearOldCopy));
+        let is_empty = (report.footing, report.durable) == (Footing::Whole, LogId::default());
+        let has_forgotten = has_lost_data || is_empty && !is_in;
+        !is_ahead && (!has_forgotten || self.config.bystanders.contains(name))
     }
 
     /// The `best` log of the sync set, or one outside it that goes on in the same epoch. An `unheard`

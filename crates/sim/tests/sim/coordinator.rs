@@ -170,7 +170,7 @@ fn a_member_that_knows_no_better_ends_that_wait() {
 
 /// Machines 0 and 2 go on without 1, which has these `faults`. Then 0 loses its disk, 2 its power, and
 /// the coordinator all that it has had since.
-fn go_on_and_back(world: &mut World, faults: &[Fault]) -> Outcome {
+pub(crate) fn go_on_and_back(world: &mut World, faults: &[Fault]) -> Outcome {
     world.inject(Kill(2));
     world.run_for(ms(2000))?;
     inject(world, [&[CopyValue], faults, &[Start(2)]].concat());

@@ -10,6 +10,7 @@ mod last_copies;
 mod lasting;
 mod losses;
 mod rebuilds;
+mod rollbacks;
 mod seeds;
 mod stories;
 mod upgrades;
