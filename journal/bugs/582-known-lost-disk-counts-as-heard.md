@@ -1,6 +1,6 @@
 # B582: a member that has lost data can count as a check on a rolled-back etcd
 
-Found by a tester of the fixes to elections and recovery. It is open.
+Found by a tester of the fixes to elections and recovery. The old copy is mended, and the newcomer is open.
 
 ## How it showed
 
@@ -12,8 +12,19 @@ etcd went back to a sync set of a and b, after writes on a and c. a was emptied,
 
 ## Fix
 
-None has been tried: it was found too late to test one. Reports could say that a folder may be old. Doubting a newcomer would stop a cluster that loses a disk just after `member add`.
+A member outside the sync set is unheard if its own report says that it has lost data, or if it is empty and once had some. Before, that was mixed up with a log that is merely too old to use.
+
+Three rules were tried for the newcomer. The simulator's random runs refused each, as a cluster that stops after a power cut and one lost disk.
+
+| an empty member that the value says never had data is unheard | outcome |
+| --- | --- |
+| if a member of the sync set is too | seed 54 stops |
+| the same, unless its disk has noted that it was empty while a primary served | 27 of the first 2,000 seeds stop. In seed 54 it was cut off from its first start until the power cut. |
+| if its disk lacks its last start. That would not cover the script's scene. | seed 305 stops, which loses only the primary's disk |
+
+A newcomer that has lost its disk is the same as one that never started. So this is the first row of [what cannot be done](../decisions/latest-value.md#what-cannot-be-done).
 
 ## Test
 
-`tests/bugs/data_loss/known_lost_disk_counts_as_heard.py`, which is expected to fail.
+`tests/bugs/data_loss/known_lost_disk_counts_as_heard.py`, which failed before. It also passed with c on 0.3.0. With `newcomer` it is expected to fail.
+In `sim/tests/sim/rollbacks.rs`, `HearOldCopy` loses a write.

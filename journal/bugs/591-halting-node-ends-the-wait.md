@@ -1,6 +1,6 @@
 # B591: a node that halts over a rolled-back etcd ends the others' wait
 
-Found by a tester of the fixes to elections and recovery. It is open.
+Found by a tester of the fixes to elections and recovery.
 
 ## How it showed
 
@@ -12,8 +12,11 @@ A halting node announces itself as leaderless. `unheard` takes any report for a 
 
 ## Fix
 
-None has been tried: it was found too late to test one. A report that is beyond all that the value knows could count as an objection.
+- A node that reports a later epoch or version than the value's is unheard. So it ends no wait, even if it cannot reach etcd, or runs 0.3.0.
+- A running node adopts only a value that swaps can have made of its own (`leads_on_to`). That compares the epoch's id, the floor and the node's own start, since versions rise again after a rollback.
+- If it reads any other, it sends no last report and restarts in place. The start then records its objection, so that rule is written once.
 
 ## Test
 
-`tests/bugs/data_loss/halting_node_ends_the_wait.py`, which is expected to fail.
+`tests/bugs/data_loss/halting_node_ends_the_wait.py`, which failed before. It also passed with the frozen node on 0.3.0.
+In `sim/tests/sim/rollbacks.rs`, `HearNodeAhead` loses a write, and `AdoptFork` runs on in another history.

@@ -7,10 +7,11 @@ Nodes of the old sync set then served old data. B350's wait covered only etcd, a
 
 ## The rule
 
-It asks nothing of the coordinator (`replication/src/node/touch.rs`). An election goes on only if one of two things shows that there was no later history.
+It asks nothing of the coordinator (`replication/src/node/touch.rs`). An election goes on only in one of three cases.
 
 - **A node has been in touch.** A serving primary showed it that the value was the latest, and it has heard the coordinator ever since, with no restart, no pause of 0.9 s and no gap of 5 s.
-- **The unheard members are in one failure domain.** A member is unheard if it is away or has lost data. Later writes were saved in two domains, so a node that took part is there, and objects as before.
+- **It is a plain failover.** Trusted nodes of two domains take part, and one has had no restart and no pause of 5 s since a primary showed it that ([B583](../bugs/583-short-etcd-outage-blocks-failover.md)).
+- **The unheard members are in one failure domain.** A member is unheard if it is away, has lost data or reports a later value. Later writes were saved in two domains, so a node that took part is there, and objects as before.
 
 Otherwise the cluster waits, names those members, and offers `accept-loss` after position 0. That loses nothing if the value was the latest.
 
@@ -24,15 +25,16 @@ Roll the coordinator back, and the others are in the same state as if that had n
 
 The 5 s are a choice, not a proof. They must outlast an election in etcd, or the loss of one machine could stop a cluster that has a member down.
 A node that is cut off, but not paused, would be fooled if the others changed the sync set, saved a write and had etcd rolled back, all within those 5 s.
-A tester showed the price on real processes: with one of four members long gone, a primary that died during 5 s without etcd was not replaced. A longer limit would widen the window above, and was not tried.
+The plain failover proves nothing. It is allowed because it must be: see the last row below.
 
 ## What cannot be done
 
 | case | the state is the same as after |
 | --- | --- |
-| The primary went on with a member that was added after the snapshot, and lost its disk (B460's `added`). | A power cut that costs one disk, with every member present. |
+| The primary went on with a member that was added after the snapshot, and lost its disk (B460's `added`). Or that member had no data then, and has lost its disk too (B582's `newcomer`). | A power cut that costs one disk, with every member present. |
 | The primary's disk is rolled back with the coordinator, and its new backup is away. | A power cut while one member is down. |
 | Three of four nodes are frozen. The primary goes on with a new member, and both die. | The death of the primary, while the others stall. |
+| Two of four nodes are cut off, from the coordinator too. The primary goes on with the fourth, and both die. | The death of the primary in an outage of the coordinator, while one member is down. |
 
 The cluster must go on by itself from each of those.
 
@@ -49,7 +51,7 @@ Availability, in these cases only. Each waits for a named member, or for `accept
 | --- | --- |
 | A member is down, all others restart, and one has lost its disk. | waited with etcd, went on with a folder |
 | Members of two domains are down, which takes four members, and all others restart. | went on |
-| A member is down, a second dies or loses its disk, and every other has been paused or without etcd for 5 s since. | went on |
+| A member is down, a second dies or loses its disk, and every other has been paused for 5 s since. If they are in one domain, a pause of 0.9 s or 5 s without etcd is enough. | went on |
 | All restart, one with a lost disk, while another is known to be empty after losing its own. | went on |
 
 Nothing stored changes. Reports have one more field. A trusted node of 0.3 counts as in touch, as it did. The path of a write is not touched.
