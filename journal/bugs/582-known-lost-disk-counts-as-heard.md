@@ -26,5 +26,5 @@ A newcomer that has lost its disk is the same as one that never started. So this
 
 ## Test
 
-`tests/bugs/data_loss/known_lost_disk_counts_as_heard.py`, which failed before. It also passed with c on 0.3.0. With `newcomer` it is expected to fail.
+`tests/bugs/data_loss/known_lost_disk_counts_as_heard.py`, which failed before. With c on 0.3.0 it still shows, since that node elects itself. With `newcomer` it is expected to fail.
 In `sim/tests/sim/rollbacks.rs`, `HearOldCopy` loses a write.

@@ -585,7 +585,7 @@
 | [B580](580-own-new-epoch-counts-as-clones.md) | after `recover`, the cluster takes its own new epoch for a clone's | mended | [1](../../tests/bugs/data_loss/own_new_epoch_counts_as_clones.py) |
 | [B581](581-clone-vouches-for-itself.md) | a clone's folder with a higher epoch vouches for itself | mended | [1](../../tests/bugs/data_loss/clone_vouches_for_itself.py) |
 | [B582](582-known-lost-disk-counts-as-heard.md) | a member that has lost data can count as a check on a rolled-back etcd | **open** | [1](../../tests/bugs/data_loss/known_lost_disk_counts_as_heard.py) |
-| [B583](583-short-etcd-outage-blocks-failover.md) | with a member down, a primary that dies in a short outage of etcd is not replaced | **open** | [1](../../tests/bugs/failover/short_etcd_outage_blocks_failover.py) |
+| [B583](583-short-etcd-outage-blocks-failover.md) | with a member down, a primary that dies in a short outage of etcd is not replaced | mended | [1](../../tests/bugs/failover/short_etcd_outage_blocks_failover.py) |
 | [B584](584-new-log-is-given-up.md) | a log that was begun anew was given up when the primary was down | mended | [1](../../tests/bugs/disk_space/new_log_is_given_up.py) |
 | [B585](585-new-log-keeps-old-store.md) | a log that was begun anew kept a sound old store, and the disk stayed full | mended | [1](../../tests/bugs/disk_space/new_log_keeps_old_store.py) |
 | [B586](586-new-log-restarts-copy.md) | a log that was begun anew often made the copy start again | mended | [1](../../tests/bugs/disk_space/new_log_restarts_copy.py) |
@@ -593,7 +593,7 @@
 | [B588](588-flush-with-long-replies-frees-nothing.md) | on a full disk with no reserve, a `FLUSHALL` under many saved replies can free nothing | **open** | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
 | [B589](589-new-log-strands-full-backup.md) | a short restart of one backup strands another whose disk is full | mended | [1](../../tests/bugs/disk_space/new_log_strands_full_backup.py) |
 | [B590](590-chosen-history-counts-as-clones.md) | the history that an operator has chosen counts as a clone's | mended | [1](../../tests/bugs/data_loss/chosen_history_counts_as_clones.py) |
-| [B591](591-halting-node-ends-the-wait.md) | a node that halts over a rolled-back etcd ends the others' wait | **open** | [1](../../tests/bugs/data_loss/halting_node_ends_the_wait.py) |
+| [B591](591-halting-node-ends-the-wait.md) | a node that halts over a rolled-back etcd ends the others' wait | mended | [1](../../tests/bugs/data_loss/halting_node_ends_the_wait.py) |
 | [B592](592-loss-of-nothing-loses-writes.md) | `accept-loss` says that nothing is lost, and then gives up writes | mended | [1](../../tests/bugs/data_loss/loss_of_nothing_loses_writes.py) |
 | [B593](593-refused-watch-forgiven-elsewhere.md) | a refused `WATCH` is forgiven by one of the same name in another database | mended | [1](../../tests/bugs/transactions/refused_watch_forgiven_elsewhere.py) |
 | [B594](594-flush-aborts-watcher-of-absent-key.md) | after a swap, one flush aborts the watcher of an absent key | mended | [1](../../tests/bugs/transactions/flush_aborts_watcher_of_absent_key.py) |

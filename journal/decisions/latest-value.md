@@ -54,7 +54,7 @@ Availability, in these cases only. Each waits for a named member, or for `accept
 | A member is down, a second dies or loses its disk, and every other has been paused for 5 s since. If they are in one domain, a pause of 0.9 s or 5 s without etcd is enough. | went on |
 | All restart, one with a lost disk, while another is known to be empty after losing its own. | went on |
 
-Nothing stored changes. Reports have one more field. A trusted node of 0.3 counts as in touch, as it did. The path of a write is not touched.
+Nothing stored changes. Reports have one more field. A trusted node of 0.3 counts towards a plain failover. It stands for election by its own rule, so a cluster is guarded only once all are upgraded. The path of a write is not touched.
 
 ## Two mistakes
 

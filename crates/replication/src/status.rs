@@ -105,9 +105,10 @@ pub enum Reach {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Contact {
     /// Nothing: it has heard the coordinator all along.
-    #[default]
     Kept,
     /// The coordinator was down or out of its reach for a while, or it has stalled for a moment.
+    /// A node of release 0.3, which does not tell, counts as this.
+    #[default]
     Broken,
     /// It has started, or paused for long.
     Lost,

@@ -13,7 +13,7 @@
 use super::Node;
 use super::elect::Voice;
 use crate::mutation::Mutation;
-use crate::{Contact, Footing, LogId, Name, Time};
+use crate::{Contact, LogId, Name, Report, Time};
 
 #[derive(Debug, Default)]
 pub(super) struct Touch {
@@ -65,8 +65,15 @@ impl Node {
         self.touch.is_awake |= self.touch.is_shown;
     }
 
+    /// Such a node may have yet to read the coordinator, and find that it has gone back.
+    fn is_ahead(&self, report: &Report) -> bool {
+        (report.epoch > self.config.epoch || report.version > self.config.version)
+            && !self.is_weakened(Mutation::HearNodeAhead)
+    }
+
     fn is_vouched_for_by(&self, voices: &[Voice]) -> bool {
-        let trusted: Vec<_> = voices.iter().copied().filter(|(_, it)| it.trusted).collect();
+        let mut trusted = voices.to_vec();
+        trusted.retain(|(_, report)| report.trusted && !self.is_ahead(report));
         match trusted.iter().map(|(_, report)| report.contact).min() {
             Some(Contact::Kept) => true,
             Some(Contact::Broken) => self.can_save_writes(&trusted),
@@ -90,17 +97,12 @@ impl Node {
 
     /// Whether the node knows of no later config, and has forgotten none.
     fn agrees(&self, (name, report): &Voice) -> bool {
-        // It may have yet to read the coordinator, and find that it has gone back.
-        let is_ahead = (report.epoch > self.config.epoch || report.version > self.config.version)
-            && !self.is_weakened(Mutation::HearNodeAhead);
         // Outside the sync set a log may be too old to be of use, on a disk that is sound.
         let own_words = self.peer(*name).and_then(|it| it.report).unwrap_or_else(|| self.report());
         let is_in = self.config.sync_set.contains(name);
         let has_lost_data = self.has_lost_data(*name, if is_in { report } else { &own_words })
             && (is_in || !self.is_weakened(Mutation::HearOldCopy));
-        let is_empty = (report.footing, report.durable) == (Footing::Whole, LogId::default());
-        let has_forgotten = has_lost_data || is_empty && !is_in;
-        !is_ahead && (!has_forgotten || self.config.bystanders.contains(name))
+        !self.is_ahead(report) && (!has_lost_data || self.config.bystanders.contains(name))
     }
 
     /// The `best` log of the sync set, or one outside it that goes on in the same epoch. An `unheard`
