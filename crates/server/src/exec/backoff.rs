@@ -6,14 +6,22 @@
 //! its connection sleeps and tries again, at intervals that grow with the wait.
 //!
 //! Polling could lose for ever to slow requests that follow each other without a gap. So a request
-//! that several of them have overtaken does get a thread, and queues for the lock there. Such requests
-//! may have half of the threads for writes, so that large writes of other keys go on.
+//! that several of them have overtaken does get a thread, and queues for the lock there.
+//!
+//! To wait on a thread a request needs a *seat*. There are half as many as threads for writes, so that
+//! large writes of other keys go on, and they are given in the order of asking. A slow write that comes to
+//! a reserved key and gets no seat gives up its thread. It runs again once it has a seat, or the key is free.
 
+use std::cell::RefCell;
+use std::pin::Pin;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use abreast_store::{Obstacle, Store};
+use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
 
 /// The timer keeps to no shorter pause.
 pub(crate) const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
@@ -30,33 +38,90 @@ pub(crate) fn note_patient_attempt(writes: bool) {
     PATIENT_ATTEMPTS.fetch_add(writes.into(), Relaxed);
 }
 
+/// The right to wait on a thread.
+enum Seat {
+    Unwanted,
+    Awaited(Pin<Box<dyn Future<Output = Result<OwnedSemaphorePermit, AcquireError>> + Send>>),
+    Taken { _permit: OwnedSemaphorePermit },
+}
+
 /// One request's wait.
 pub(crate) struct Backoff {
     started: Instant,
     patient_attempts_before: u64,
-    /// Its right to wait on a thread.
-    seat: Option<OwnedSemaphorePermit>,
+    seats: Arc<Semaphore>,
+    seat: Seat,
+    /// What its last slow attempt could not wait for.
+    obstacle: Option<Obstacle>,
 }
 
 impl Backoff {
-    pub(crate) fn start() -> Self {
+    pub(crate) fn start(seats: &Arc<Semaphore>) -> Self {
         Self {
             started: Instant::now(),
             patient_attempts_before: PATIENT_ATTEMPTS.load(Relaxed),
-            seat: None,
+            seats: Arc::clone(seats),
+            seat: Seat::Unwanted,
+            obstacle: None,
         }
     }
 
-    /// When to try again, unless the request is starving, and has one of the `seats`.
-    pub(crate) fn next_attempt(&mut self, seats: &Arc<Semaphore>) -> Option<Instant> {
+    /// When to try again, unless the request is starving, and has a seat.
+    pub(crate) fn next_attempt(&mut self) -> Option<Instant> {
         let now = Instant::now();
         let overtaken_by = PATIENT_ATTEMPTS.load(Relaxed) - self.patient_attempts_before;
         let waited = now - self.started;
-        let pause = pause(waited, overtaken_by).or_else(|| {
-            self.seat = self.seat.take().or_else(|| Arc::clone(seats).try_acquire_owned().ok());
-            self.seat.is_none().then(|| poll_interval(waited))
-        });
+        let pause = pause(waited, overtaken_by)
+            .or_else(|| (!self.ask_for_seat()).then(|| poll_interval(waited)));
         pause.map(|pause| now + pause)
+    }
+
+    /// Makes a slow `attempt`, which waits for reservations only with a seat. If it has given up for want
+    /// of one, the wait goes on.
+    pub(crate) fn attempt<T>(self, attempt: impl FnOnce() -> T) -> (T, Option<Self>) {
+        let this = Rc::new(RefCell::new(Self { obstacle: None, ..self }));
+        let asked = Rc::clone(&this);
+        let may_wait = move |obstacle| {
+            let mut this = asked.borrow_mut();
+            this.obstacle = (!this.ask_for_seat()).then_some(obstacle);
+            this.obstacle.is_none()
+        };
+        let result = Obstacle::asking(may_wait, attempt);
+        (result, Rc::into_inner(this).map(RefCell::into_inner).filter(Self::has_given_up))
+    }
+
+    /// Whether its last slow attempt has given up its thread.
+    pub(crate) fn has_given_up(&self) -> bool {
+        self.obstacle.is_some()
+    }
+
+    /// When to look again, if another such attempt would have to give up too.
+    pub(crate) fn next_look(&mut self, store: &Store) -> Option<Instant> {
+        let is_in_vain = self.obstacle?.remains_in(store) && !self.ask_for_seat();
+        is_in_vain.then(|| Instant::now() + poll_interval(self.started.elapsed()))
+    }
+
+    /// Joins the queue for a seat, and says whether it has one.
+    fn ask_for_seat(&mut self) -> bool {
+        if let Seat::Unwanted = self.seat {
+            self.seat = Seat::Awaited(Box::pin(Arc::clone(&self.seats).acquire_owned()));
+        }
+        self.gets_seat(Waker::noop()) || matches!(self.seat, Seat::Taken { .. })
+    }
+
+    /// Whether the seat that it has asked for has just come. If that is still to come, it will wake `waker`.
+    pub(crate) fn gets_seat(&mut self, waker: &Waker) -> bool {
+        let Seat::Awaited(turn) = &mut self.seat else { return false };
+        let Poll::Ready(permit) = turn.as_mut().poll(&mut Context::from_waker(waker)) else {
+            return false;
+        };
+        self.seat = Seat::Taken { _permit: permit.expect("the seats are never closed") };
+        true
+    }
+
+    /// Gives up its seat, or its place in the queue for one.
+    pub(crate) fn leave_seat(&mut self) {
+        self.seat = Seat::Unwanted;
     }
 }
 

@@ -1,6 +1,7 @@
 //! Turns an attempt at a job into a reply, or into the reason why the job has to wait.
 
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use abreast_budget::{Account, OverBudget, thread_cpu_time};
@@ -174,7 +175,7 @@ impl HeldBack {
     ) -> Result<(), Pause> {
         match outcome {
             Outcome::Locked => {
-                match self.lock.get_or_insert_with(Backoff::start).next_attempt(seats) {
+                match self.lock.get_or_insert_with(|| Backoff::start(seats)).next_attempt() {
                     Some(time) => return Err(Pause::Lock(time)),
                     None => *outcome = Outcome::TooSlow,
                 }
@@ -183,6 +184,48 @@ impl HeldBack {
             _ => self.lock = None,
         }
         Ok(())
+    }
+
+    /// Whether the request has given up a thread, for a reserved key. It waits while it would have to again.
+    #[inline]
+    fn has_given_up(&mut self, service: Option<&Service>) -> Result<bool, Pause> {
+        let Some(backoff) = &mut self.lock else { return Ok(false) };
+        match service.filter(|it| !it.has_ended()).and_then(|it| backoff.next_look(&it.store)) {
+            Some(time) => Err(Pause::Lock(time)),
+            None => Ok(backoff.has_given_up()),
+        }
+    }
+
+    /// As [`Backoff::gets_seat`].
+    pub(crate) fn gets_seat(&mut self, waker: &Waker) -> bool {
+        self.lock.as_mut().is_some_and(|backoff| backoff.gets_seat(waker))
+    }
+
+    /// A request keeps its seat only while it waits for its key or its thread.
+    #[inline]
+    pub(crate) fn leave_seat_during(&mut self, pause: &Pause) {
+        if let Some(backoff) = &mut self.lock
+            && !matches!(pause, Pause::Lock(_) | Pause::Thread | Pause::WriteThread)
+        {
+            backoff.leave_seat();
+        }
+    }
+
+    /// Makes an `attempt` on a thread of the request's own.
+    fn attempt_slowly<E>(
+        &mut self,
+        (max_cpu, writes): (Option<Duration>, bool),
+        seats: &Arc<Semaphore>,
+        attempt: impl FnOnce(IoMode, Option<Duration>) -> Outcome<E>,
+    ) -> Result<Outcome<E>, Pause> {
+        let backoff = self.lock.take().unwrap_or_else(|| Backoff::start(seats));
+        let outcome;
+        (outcome, self.lock) = backoff.attempt(|| self.count_cpu(max_cpu, attempt));
+        if self.lock.is_some() && matches!(outcome, Outcome::Locked) {
+            return Err(Pause::Lock(Instant::now() + backoff::SHORTEST_PAUSE));
+        }
+        backoff::note_patient_attempt(writes);
+        Ok(outcome)
     }
 
     /// The request has been answered.
@@ -213,8 +256,8 @@ impl HeldBack {
             Outcome::Read(..)
             | Outcome::Tentative(..)
             | Outcome::OverBudget(OverBudget::Request | OverBudget::Cpu) => Duration::ZERO,
-            // The node would not have needed this run if it had asked a peer beforehand.
-            Outcome::ClockUnchecked => self.cpu,
+            // The node would not have needed this run if it had asked a peer beforehand, or had had a seat.
+            Outcome::ClockUnchecked | Outcome::Locked => self.cpu,
             _ => self.cpu + (thread_cpu_time() - before),
         };
         outcome
@@ -390,7 +433,7 @@ impl Runner<'_> {
             };
             or_too_slow(self.account.track(limit, run), io_mode, how)
         };
-        let is_slow = load.large || how.slow;
+        let is_slow = self.held_back.has_given_up(self.service)? || load.large || how.slow;
         let mut outcome =
             if is_slow { Outcome::TooSlow } else { attempt(IoMode::NonBlocking, None) };
         self.held_back.back_off(&mut outcome, self.waiting_seats)?;
@@ -403,9 +446,11 @@ impl Runner<'_> {
             && first_wait_for.is_none()
             && how.has_thread_for(writes)
         {
-            outcome = self.held_back.count_cpu(self.max_cpu, attempt);
-            self.held_back.lock = None;
-            backoff::note_patient_attempt(writes);
+            outcome = self.held_back.attempt_slowly(
+                (self.max_cpu, writes),
+                self.waiting_seats,
+                attempt,
+            )?;
             await_own_writes(&outcome, own_writes)?;
         }
         let HeldBack { overload, clock, check, spent, .. } = self.held_back;

@@ -96,6 +96,7 @@ impl Connection {
             return Err(io::Error::other("it was killed"));
         }
         link.has_run = false;
+        link.review_hang_up(visit.now);
         if let Some(Poll::Ready(mut state)) = self.errand.as_mut().map(|errand| link.poll(errand)) {
             if let Some(alarm) = self.alarm.take() {
                 state.session.output.advance_shared(alarm.sent);

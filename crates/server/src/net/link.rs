@@ -125,20 +125,31 @@ impl Link {
         self.input_ended || self.is_deposed || self.closing
     }
 
-    /// Times the wait of a request whose client has closed its side. Each of these pauses soon has another visit.
+    /// Times the wait of a request whose client has closed its side.
+    /// Only a wait for the client itself does not count: one that had gone would answer with a reset.
     #[inline]
     pub(super) fn note_progress(&mut self, state: &State, now: Instant) {
         let backlog = state.input.backlog();
-        if std::mem::replace(&mut self.backlog, backlog) != backlog {
+        let awaits_client = matches!(state.pause, Pause::Input | Pause::Output | Pause::Close);
+        if std::mem::replace(&mut self.backlog, backlog) != backlog || awaits_client {
             self.hung_up_at = None;
         }
-        if matches!(state.pause, Pause::Lock(_) | Pause::Overload | Pause::Memory) {
+        if !awaits_client && !matches!(state.pause, Pause::Turn) {
+            self.note_hang_up(now);
+        }
+    }
+
+    /// Judges such a wait before any request goes on. It may have had no visit since it began.
+    #[inline]
+    pub(super) fn review_hang_up(&mut self, now: Instant) {
+        if self.hung_up_at.is_some() {
             self.note_hang_up(now);
         }
     }
 
     /// Tells the session once the client has long closed its side. Says when that will be.
     pub(super) fn note_hang_up(&mut self, now: Instant) -> Option<Instant> {
+        self.stream.look_for_end();
         let since = self.stream.has_seen_end().then(|| *self.hung_up_at.get_or_insert(now))?;
         let due = since + ABANDONED_POP_WAIT;
         self.entry.mailbox.has_hung_up.fetch_or(now >= due, Relaxed);
@@ -254,7 +265,7 @@ impl Link {
     }
 
     /// What the paused request waits for.
-    fn await_pause(&mut self, State { session, pause, .. }: &State, now: Instant) -> Next {
+    fn await_pause(&mut self, State { session, pause, .. }: &mut State, now: Instant) -> Next {
         let mut deadline = None;
         match *pause {
             Pause::Input => self.closing = self.takes_no_input() || session.has_lost_primary(),
@@ -266,6 +277,7 @@ impl Link {
             }
             Pause::Output | Pause::Memory => deadline = Some(now + MEMORY_POLL),
             Pause::Overload => deadline = Some(now + OVERLOAD_POLL),
+            Pause::Lock(_) if session.held_back.gets_seat(&self.waker) => return Next::Round,
             Pause::Lock(until) | Pause::Backups(until) => deadline = Some(until),
             Pause::Blocked(until) => deadline = until,
             Pause::Position(position, until) => return Next::Wait(Some(position), until),

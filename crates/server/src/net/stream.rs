@@ -71,6 +71,19 @@ impl Stream {
         self.socket.has_seen_end
     }
 
+    /// Has TLS decrypt what it has room for, while nothing is being read. A client may close its side
+    /// in TLS alone, of which the socket says nothing.
+    pub(super) fn look_for_end(&mut self) {
+        let Some(session) = &mut self.tls else { return };
+        while !self.socket.has_seen_end
+            && session.connection().read_tls(&mut self.socket).is_ok_and(|len| len > 0)
+        {
+            self.socket.is_reset |= self.socket.decrypt(session).is_err();
+            self.socket.has_seen_end |= self.socket.is_reset;
+            self.tls_has_input = true;
+        }
+    }
+
     pub(super) fn is_reset(&self) -> bool {
         self.socket.is_reset
     }
@@ -79,12 +92,13 @@ impl Stream {
     /// how many: 0 at the end of the input, and `None` if there are none yet.
     pub(super) fn read(&mut self, buffer: &mut Vec<u8>, limit: usize) -> io::Result<Option<usize>> {
         let limit = limit.min(buffer.capacity() - buffer.len());
-        let Some(tls) = self.tls.as_mut().map(Session::connection) else {
+        let Some(session) = &mut self.tls else {
             return unless_blocked(self.socket.append_to(buffer, limit));
         };
         let mut len = 0;
         self.tls_has_input = true;
         while len < limit {
+            let tls = session.connection();
             match tls.reader().into_first_chunk() {
                 Ok([]) => break,
                 Ok(chunk) => {
@@ -98,14 +112,12 @@ impl Stream {
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => break,
                 Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
                 Err(_) => {
-                    if unless_blocked(tls.read_tls(&mut self.socket))?.is_none() {
+                    let read = unless_blocked(tls.read_tls(&mut self.socket))?;
+                    // A failure that was met in looking for the end is repeated here.
+                    self.socket.decrypt(session)?;
+                    if read.is_none() {
                         self.tls_has_input = false;
                         return Ok((len > 0).then_some(len));
-                    }
-                    if let Err(error) = tls.process_new_packets() {
-                        // This sends the alert, if the socket has room for it.
-                        _ = tls.write_tls(&mut self.socket);
-                        return Err(io::Error::new(ErrorKind::InvalidData, error));
                     }
                 }
             }
@@ -145,6 +157,18 @@ fn attempt(
 }
 
 impl Socket {
+    /// Decrypts what `session` has read from it.
+    fn decrypt(&mut self, session: &mut Session) -> io::Result<()> {
+        let tls = session.connection();
+        let state = tls.process_new_packets().map_err(|error| {
+            // This sends the alert, if the socket has room for it.
+            _ = tls.write_tls(self);
+            io::Error::new(ErrorKind::InvalidData, error)
+        })?;
+        self.has_seen_end |= state.peer_has_closed();
+        Ok(())
+    }
+
     /// A shorter read than was `asked` for has emptied the socket, unless the end is still to be read.
     fn full_read(&self, asked: usize) -> usize {
         if self.has_seen_end { 0 } else { asked }

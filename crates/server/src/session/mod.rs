@@ -100,7 +100,7 @@ pub(crate) struct Session {
     /// How often the current request has been parked for the disk.
     parks: u8,
     max_wait: Duration,
-    held_back: HeldBack,
+    pub(crate) held_back: HeldBack,
     admission: Admission,
     /// The next so many bytes of input had come by that moment. So one check of the clock serves
     /// a whole pipeline, and more input does not put it off.
@@ -166,6 +166,7 @@ impl Session {
     pub(crate) fn work(&mut self, input: &mut Input, patience: IoMode) -> Pause {
         let pause = self.work_until_pause(input, patience);
         self.step_aside_during(&pause);
+        self.held_back.leave_seat_during(&pause);
         pause
     }
 

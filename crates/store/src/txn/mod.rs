@@ -7,6 +7,7 @@ pub(crate) mod hot_keys;
 mod indexed_record;
 mod live_keys;
 pub(crate) mod lock_set;
+pub(crate) mod obstacle;
 mod overlay;
 pub(crate) mod pins;
 pub(crate) mod reservations;

@@ -12,6 +12,8 @@
 //! A script may [widen](Reservation::widen) its reservation while it runs. Conflicts are then settled by
 //! *wait-die*: the older claim waits for the younger to let go, and the younger gives up its run and
 //! waits for the older. It keeps its age, so in the end it is the oldest, and nothing makes it give up.
+//!
+//! Each of these waits keeps a thread, so that thread's owner is [asked](super::obstacle) first.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -24,6 +26,7 @@ use abreast_view::Interrupted;
 use arc_swap::ArcSwap;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
+use super::obstacle::Obstacle;
 use crate::IoMode;
 use crate::key::{SHARDS, shard_of};
 use crate::mvcc::memory::Memory;
@@ -100,7 +103,7 @@ impl Reservation<'_> {
             if !younger.iter().any(|other| other.is_granted.load(Relaxed) && has_it(other)) {
                 break false;
             }
-            all.await_change(&mut changing, sequencer)?;
+            all.await_change(&mut changing, sequencer, Obstacle(Some(hash)))?;
         };
         own.is_granted.store(!is_lost, Relaxed);
         own.added.write().insert(hash);
@@ -123,16 +126,14 @@ impl Reservation<'_> {
             let claims = all.claims.load_full();
             let (older, younger) = around(&claims, own);
             let granted = younger.iter().filter(|other| other.is_granted.load(Relaxed));
-            let wants_one = |other: &Claim| {
-                other.wanted.lock().is_some_and(|hash| own.has_any_of(Some([hash].into_iter())))
+            let wanted_by = |other: &Claim| {
+                other.wanted.lock().and_then(|hash| own.first_of(Some([hash].into_iter())))
             };
-            let shares = |other: &Claim| own.has_added_by(other) || other.has_added_by(own);
-            if !older.iter().any(|it| wants_one(it))
-                && !older.iter().chain(granted).any(|it| shares(it))
-            {
-                break;
-            }
-            all.await_change(&mut changing, sequencer)?;
+            let shared_with = |other: &Claim| own.added_by(other).or_else(|| other.added_by(own));
+            let obstacle = (older.iter().find_map(|it| wanted_by(it)))
+                .or_else(|| older.iter().chain(granted).find_map(|it| shared_with(it)));
+            let Some(obstacle) = obstacle else { break };
+            all.await_change(&mut changing, sequencer, obstacle)?;
         }
         own.is_granted.store(true, Relaxed);
         drop(changing);
@@ -157,17 +158,22 @@ fn around<'a>(claims: &'a [Arc<Claim>], own: &Claim) -> (&'a [Arc<Claim>], &'a [
 impl Claim {
     /// With no `hashes`, the question is of every key.
     fn has_any_of(&self, hashes: Option<impl Iterator<Item = u64>>) -> bool {
-        let both = self.hashes.as_ref().zip(hashes);
-        both.is_none_or(|(own, mut hashes)| {
-            let added = self.added.read();
-            hashes.any(|hash| own.binary_search(&hash).is_ok() || added.contains(&hash))
-        })
+        self.first_of(hashes).is_some()
     }
 
-    /// Whether it has a key that `other` has added.
-    fn has_added_by(&self, other: &Self) -> bool {
+    /// The first of them that it has.
+    fn first_of(&self, hashes: Option<impl Iterator<Item = u64>>) -> Option<Obstacle> {
+        let Some(mut hashes) = hashes else { return Some(Obstacle(None)) };
+        let Some(own) = &self.hashes else { return Some(Obstacle(hashes.next())) };
+        let added = self.added.read();
+        let hash = hashes.find(|hash| own.binary_search(hash).is_ok() || added.contains(hash))?;
+        Some(Obstacle(Some(hash)))
+    }
+
+    /// One of its keys that `other` has added.
+    fn added_by(&self, other: &Self) -> Option<Obstacle> {
         let added = other.added.read();
-        !added.is_empty() && self.has_any_of(Some(added.iter().copied()))
+        if added.is_empty() { None } else { self.first_of(Some(added.iter().copied())) }
     }
 }
 
@@ -202,12 +208,14 @@ impl Reservations {
         let earlier = self.change(|claims| claims.push(Arc::clone(&claim)));
         let reservation = Reservation { all: self, claim, is_everything };
         let hashes = || reservation.claim.hashes.as_ref().map(|hashes| hashes.iter().copied());
-        for other in earlier.iter().filter(|other| other.has_any_of(hashes())) {
+        for other in earlier.iter() {
+            let Some(obstacle) = other.first_of(hashes()) else { continue };
             let mut has_ended = other.has_ended.lock();
             while !*has_ended {
                 if sequencer.is_closed() {
                     return Err(Interrupted::Closed);
                 }
+                obstacle.ask_to_wait()?;
                 other.ended.wait_for(&mut has_ended, CLOSED_POLL);
             }
         }
@@ -230,11 +238,19 @@ impl Reservations {
             })
     }
 
+    /// Whether a new reservation would have to wait for `obstacle`.
+    pub(crate) fn is_in_the_way(&self, Obstacle(hash): Obstacle) -> bool {
+        let hashes = || hash.map(std::iter::once);
+        self.claims.load().iter().any(|it| it.has_any_of(hashes()) || *it.wanted.lock() == hash)
+    }
+
     fn await_change(
         &self,
         changing: &mut MutexGuard<'_, ()>,
         sequencer: &Sequencer,
+        obstacle: Obstacle,
     ) -> Result<(), Interrupted> {
+        obstacle.ask_to_wait()?;
         self.changed.wait_for(changing, CLOSED_POLL);
         if sequencer.is_closed() { Err(Interrupted::Closed) } else { Ok(()) }
     }
