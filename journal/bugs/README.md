@@ -580,7 +580,7 @@
 | [B575](575-pipelined-pop-serves-closed-worker.md) | a pop behind a held-up write takes a job for a worker that has closed | mended | [1](../../tests/bugs/queues/pipelined_pop_serves_closed_worker.py) |
 | [B576](576-python-disowns-renamed-cluster.md) | the Python package disowns its cluster after a change of `--sentinel-name` | mended | [1](../../tests/bugs/clients/python_disowns_renamed_cluster.py) |
 | [B577](577-script-kill-hits-younger-script.md) | `SCRIPT KILL` hits a younger script | mended | [1](../../tests/bugs/scripting/script_kill_hits_younger_script.py) |
-| [B578](578-waiting-scripts-stop-large-writes.md) | slow writes that wait for one key take every thread for writes | **open** | [1](../../tests/bugs/requests/waiting_scripts_stop_large_writes.py) |
+| [B578](578-waiting-scripts-stop-large-writes.md) | slow writes that wait for one key take every thread for writes | mended | [1](../../tests/bugs/requests/waiting_scripts_stop_large_writes.py) |
 | [B579](579-stale-after-accepted-loss.md) | a backup stays stale after an accepted loss | mended | [1](../../tests/bugs/failover/backup_stays_stale_after_loss.py) |
 | [B580](580-own-new-epoch-counts-as-clones.md) | after `recover`, the cluster takes its own new epoch for a clone's | mended | [1](../../tests/bugs/data_loss/own_new_epoch_counts_as_clones.py) |
 | [B581](581-clone-vouches-for-itself.md) | a clone's folder with a higher epoch vouches for itself | mended | [1](../../tests/bugs/data_loss/clone_vouches_for_itself.py) |
@@ -605,5 +605,16 @@
 | [B600](600-swapped-keys-stay-the-imports.md) | keys that a client has swapped away from a dead import stay that import's | mended | [1](../../tests/bugs/migration/swapped_keys_stay_the_imports.py) |
 | [B601](601-silent-primary-stalls-import.md) | an import waits for hours on a primary that has fallen silent | mended | [1](../../tests/bugs/migration/silent_primary_stalls_import.py) |
 | [B602](602-followed-hex-score-is-left-out.md) | a followed command with a hexadecimal score or weight is left out | mended | [1](../../tests/bugs/migration/followed_hex_score_is_left_out.py) |
+| [B603](603-pop-behind-wait.md) | a pop behind `WAIT` or `AT` takes a job for a worker that has closed | mended | [1](../../tests/bugs/queues/pop_behind_wait.py) |
+| [B604](604-tls-close-pops-job.md) | a pop takes a job for a worker that has closed only in TLS | mended | [1](../../tests/bugs/queues/tls_close_pops_job.py) |
 | [B605](605-cut-over-from-silent-replica.md) | a cut-over from a replica that lags, or is cut off unawares, exits with 0 | mended | [1](../../tests/bugs/migration/cut_over_from_silent_replica.py) |
 | [B606](606-redis6-claim-drops-pending.md) | a followed claim of Redis 6 drops pending entries that the source keeps | mended | [1](../../tests/bugs/migration/redis6_claim_drops_pending.py) |
+| [B609](609-deaf-waiter-loses-its-place.md) | a waiter that has not read a large message is overtaken | mended | [1](../../tests/bugs/queues/deaf_waiter_loses_its_place.py) |
+| [B610](610-old-cursor-starts-again.md) | a cursor of 0.3 starts its scan again | mended | [1](../../tests/bugs/transactions/old_cursor_starts_again.py) |
+| [B611](611-script-age-restarts.md) | `SCRIPT KILL` spares the oldest script if that has paused between its runs | mended | [1](../../tests/bugs/scripting/script_kill_age_restarts.py) |
+| [B612](612-kill-in-block-kills-two.md) | one `SCRIPT KILL` in a transaction kills two scripts | mended | [1](../../tests/bugs/scripting/script_kill_in_block_kills_two.py) |
+| [B613](613-python-new-user-writes-twice.md) | the Python package applies a write twice if its user changes | mended | [1](../../tests/bugs/clients/python_new_user_writes_twice.py) |
+| [B614](614-held-pop-cuts-half-closed-pipeline.md) | a half-closed pipeline is cut off at a pop that need not block | **open** | [1](../../tests/bugs/queues/held_pop_cuts_half_closed_pipeline.py) |
+| [B615](615-overdue-pop-overtakes-held-waiter.md) | a pop that is 1 s past its timeout overtakes a waiter that is held up | **open** | [1](../../tests/bugs/queues/overdue_pop_overtakes_held_waiter.py) |
+| [B616](616-cache-keeps-unswept-key.md) | caches keep an expired key while its deletion is put off | mended | [1](../../tests/bugs/messages/cache_keeps_unswept_key.py) |
+| [B617](617-blocked-subscriber-misses-messages.md) | a connection that waits in a command is sent only the first of a burst of large pushes | mended | [1](../../tests/bugs/messages/blocked_subscriber_misses_messages.py) |

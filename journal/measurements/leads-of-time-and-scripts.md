@@ -29,3 +29,6 @@ What remains of B428, B430 and B481 is not about time or transactions.
 | Errors replace a key's bytes. | B595 |
 | The Python package's `CLIENT KILL`; one node's `AuthenticationError` | B596; B597 |
 | A stream differs after `RESTORE`. | No bug. 4,000 random streams each were restored from Redis 7.0, Redis 8 and Valkey, half with numbers near 2^63 and 2^64. No entry or summary of pending entries differed. A counter did only where the source's had overflowed, and was negative. Otherwise `lag` always matched 7.0's, which the later two compute differently, from each other too. |
+| Caches keep expired keys while a script reserves every key. | B616 |
+| A pop that is paused for the disk has no check for a closed client. | Not so, by reading: a wait for the disk is timed as one for a thread is. Other waits were not, which is B603. |
+| A request that is paused for its output keeps its waiting seat. | True, by reading, and mended with B578. No test shows it. |

@@ -19,10 +19,15 @@ BROKEN = (redis.ConnectionError, redis.TimeoutError)
 PROBE = 1.0
 
 
+def may_change_user(options: dict) -> bool:
+    """Whether connections that are made with these options may sign in as different users."""
+    return bool(options.get("credential_provider") or options.get("redis_connect_func"))
+
+
 class Node:
     def __init__(self, host: str, port: int, options: dict, identity: Identity | None = None):
         self.address = f"{host}:{port}"
-        greet = partial(_greet, options.get("redis_connect_func"), identity)
+        greet = partial(_greet, options.get("redis_connect_func"), identity, may_change_user(options))
         options = {**options, "redis_connect_func": greet}
         self.redis = redis.Redis(host, port, retry=Retry(NoBackoff(), 0), **options)
         # The threads that wait may have all the connections that are allowed.
@@ -34,11 +39,13 @@ class Node:
         requests: list[tuple],
         writes: bool = False,
         hold: tuple[float, Callable[[], None]] | None = None,
+        check_user: Callable[[bytes], None] | None = None,
     ):
         """Sends the requests once, and returns the last one's reply or raises the first error.
 
         The reply is left as bytes for `parse`, since decoding can fail after a block has run.
         `hold` has the seconds for which the node may hold it back, and what to call at each sign of life.
+        `check_user` is first shown the connection's user, which is known only if that `may_change_user`.
         """
         pool = self.redis.connection_pool
         try:
@@ -51,6 +58,8 @@ class Node:
         # The next session expects the connection in the database that it started in.
         selects = any(commands.name(request) == b"SELECT" for request in requests)
         try:
+            if check_user:
+                check_user(connection.abreast_user)
             return _exchange(connection, requests, wait, [("SELECT", connection.db or 0)] * selects)
         except (*BROKEN, redis.ResponseError) as error:
             what = f"{self.address}: {error}"
@@ -88,6 +97,7 @@ class Node:
 def _greet(
     log_in: Callable[[redis.Connection], None] | None,
     identity: Identity | None,
+    notes_user: bool,
     connection: redis.Connection,
 ) -> None:
     # The parser outlives a socket, and logging in needs its own classes of errors.
@@ -96,6 +106,9 @@ def _greet(
     (log_in or type(connection).on_connect)(connection)
     if identity:
         identity.check(connection)
+    if notes_user:
+        connection.send_command("ACL", "WHOAMI")
+        connection.abreast_user = connection.read_response(disable_decoding=True)
     # redis-py has no option for this. Its reader takes the function when it connects.
     parser = connection._parser
     parser.parse_error = partial(_as_reply, type(parser).parse_error)

@@ -4,6 +4,8 @@ import os
 import secrets
 from dataclasses import dataclass
 
+from redis.exceptions import DataError
+
 # A node remembers a write for ten minutes. This leaves one of them for the last attempt.
 SAFE_SECONDS = 540.0
 
@@ -15,6 +17,14 @@ class Ticket:
     client: str
     number: int
     process: int
+    # Who last sent it, if a cluster's connections may differ in that.
+    user: bytes | None = None
+
+    def send_as(self, user: bytes, is_in_doubt: bool) -> None:
+        """Each user has its own names, so a node would take another's repeat for a new write."""
+        if is_in_doubt and self.user not in (None, user):
+            raise DataError("the user has changed, so the write cannot be sent again safely")
+        self.user = user
 
 
 class Tickets:

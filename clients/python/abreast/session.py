@@ -1,6 +1,7 @@
 """Commands, and the position that ties them together."""
 
 import inspect
+from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from redis.client import EMPTY_RESPONSE
@@ -153,15 +154,17 @@ class Block(CoreCommands):
         if self._database != cluster.database:
             requests.insert(0, ("SELECT", self._database))
         patience = Patience(cluster.timeout)
-        waiting = {"hold": (wait, patience.renew)} if wait else {}
+        how: dict[str, Any] = {"hold": (wait, patience.renew)} if wait else {}
 
         def attempt(node: Node) -> tuple[Node, int, list]:
             if ticket and self._in_doubt and not patience.may_repeat():
                 raise UncertainWrite("it is too late to send the write again safely")
             # Any exception may interrupt a write that has been sent. Only a refusal ends the doubt.
             was_in_doubt, self._in_doubt = self._in_doubt, writes
+            if ticket and cluster.may_change_user:
+                how["check_user"] = partial(ticket.send_as, is_in_doubt=was_in_doubt)
             try:
-                position, replies = node.ask(requests, writes, **waiting)
+                position, replies = node.ask(requests, writes, **how)
             except NOT_RUN as error:
                 self._in_doubt = was_in_doubt
                 if wait and isinstance(error.__cause__, TryAgainError):

@@ -252,7 +252,10 @@ fn tidy(server: &Server) {
         std::thread::sleep(TIDY_INTERVAL);
         let service = server.node.service();
         server.tracking.invalidate_if_stale(server, service.as_deref());
-        service.inspect(|service| server.blocked.release_if_cut_off(service));
+        if let Some(service) = &service {
+            server.tracking.invalidate_overdue(server, service);
+            server.blocked.release_if_cut_off(service);
+        }
         server.tracking.table.lock().tidy();
         pubsub::feed::disconnect_if_full(server);
         let users = server.users.get();

@@ -264,6 +264,12 @@ pub trait View {
         Ok(&Catalog::INITIAL)
     }
 
+    /// Whether no node can have shown `database` in another space before this request came. A view that
+    /// may be behind others cannot tell, unless it is interrupted until it can.
+    fn has_never_moved(&mut self, _database: Database) -> Result<bool, Interrupted> {
+        Ok(false)
+    }
+
     /// Replaces the catalog, after it has been read.
     fn set_catalog(&mut self, _catalog: Catalog) -> Result<(), Interrupted> {
         panic!("this view cannot change the catalog")

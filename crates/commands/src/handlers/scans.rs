@@ -143,10 +143,13 @@ pub(crate) fn scan(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outco
     // Pairs are of use if one such page may not end the scan, but reaches a place that they can keep.
     let paired = KEYS_STEP..restart_keys * KEPT_PLACES * 5 / 8;
     let keeps_pairs = context.has_seen_move && paired.contains(&(view.totals().keys as usize));
-    let (cursor, restarts) = match context.scan_restart {
-        ScanRestart::Never => (Cursor::at(u64::from(bits) << u32::BITS, context.space), false),
-        _ => Cursor::resume(bits, context.space, keeps_pairs),
-    };
+    let (mut cursor, mut restarts) = Cursor::resume(bits, context.space, keeps_pairs);
+    // Only version 0.3, which has no marks, can have given out another mark for a database that has never moved.
+    if context.scan_restart == ScanRestart::Never
+        || restarts && view.has_never_moved(context.database)?
+    {
+        (cursor, restarts) = (Cursor::at(u64::from(bits) << u32::BITS, context.space), false);
+    }
     // The page ends a little before the step does, which usually costs it one key.
     options.count = if restarts { KEYS_STEP } else { options.count + 1 };
     let (mut steps, mut next, mut listed, mut bytes) = (Vec::new(), cursor.start(), 0, 0);

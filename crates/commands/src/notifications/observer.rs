@@ -128,6 +128,7 @@ impl View for Observer<'_> {
         fn is_provisional(self: &Self) -> bool;
         fn totals(self: &Self) -> Totals;
         fn catalog(self: &mut Self) -> Result<&Catalog, Interrupted>;
+        fn has_never_moved(self: &mut Self, database: Database) -> Result<bool, Interrupted>;
         fn set_catalog(self: &mut Self, catalog: Catalog) -> Result<(), Interrupted>;
         fn space_totals(self: &mut Self) -> Result<SpaceTotals, Interrupted>;
         fn skip_to_spaces(self: &mut Self, spaces: &[Space], cursor: u64) -> Result<Option<u64>, Interrupted>;

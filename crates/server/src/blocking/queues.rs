@@ -84,8 +84,6 @@ enum State {
     Parked,
     /// Its next turn is left to its own connection, which has been woken.
     HandedOver,
-    /// It has left its queues, since its connection could not take its turn.
-    Aside,
     /// It has a turn. If that is on another thread, its connection may want to hear of the end.
     Running {
         wake_after: bool,
@@ -121,8 +119,6 @@ pub(crate) enum Next {
     /// The same, even past its deadline: another thread is running its command.
     WaitForOutcome,
     Run(Turn),
-    /// Begin again, as a command that has just come.
-    Return,
     End(Ending),
 }
 
@@ -281,9 +277,7 @@ impl Queues {
 
     /// Whether one of a client's keys has been written, and it is not yet known whether it gets anything.
     pub(crate) fn may_soon_serve(&self, id: u64) -> bool {
-        self.waiters.get(&id).is_some_and(|waiter| {
-            waiter.state == State::Aside || self.queues_of(waiter).any(Queue::is_due)
-        })
+        self.waiters.get(&id).is_some_and(|waiter| self.queues_of(waiter).any(Queue::is_due))
     }
 
     /// A waiter's next turn. If it is only held up, it is listed for when that may have ended.
@@ -316,7 +310,7 @@ impl Queues {
                     return Some((Arc::clone(request), turn));
                 }
                 State::Parked => request.entry.mailbox.wake(),
-                State::HandedOver | State::Aside | State::Running { .. } => {}
+                State::HandedOver | State::Running { .. } => {}
             }
         }
         None
@@ -370,14 +364,10 @@ impl Queues {
         self.stop_running(id, State::HandedOver);
     }
 
-    /// Takes a waiter out of its queues if it holds them up: its connection `has_turn`, or is due one.
-    pub(crate) fn step_aside(&mut self, id: u64, has_turn: bool) {
+    /// Whether a waiter has a turn that nobody has begun.
+    pub(crate) fn is_due_a_turn(&mut self, id: u64) -> bool {
         let is_idle = |it: &Waiter| !matches!(it.state, State::Running { .. });
-        if has_turn || self.waiters.get(&id).is_some_and(is_idle) && self.turn_of(id).is_some() {
-            self.waiters.entry(id).and_modify(|waiter| waiter.state = State::Aside);
-            self.leave_queues(id);
-            self.wake_due();
-        }
+        self.waiters.get(&id).is_some_and(is_idle) && self.turn_of(id).is_some()
     }
 
     fn stop_running(&mut self, id: u64, next: State) {
@@ -419,9 +409,6 @@ impl Queues {
         if let State::Running { wake_after } = &mut waiter.state {
             *wake_after = true;
             return Next::WaitForOutcome;
-        }
-        if waiter.state == State::Aside && waiter.ending.is_none() {
-            return Next::Return;
         }
         waiter.state =
             if turn.is_some() { State::Running { wake_after: false } } else { State::Parked };

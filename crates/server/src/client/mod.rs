@@ -26,6 +26,7 @@ use crate::client::monitor::Monitor;
 use crate::client::registry::Entry;
 use crate::commands::sentinel::Port;
 use crate::pubsub::subscriptions::Subscriptions;
+use crate::scripting::EarlierRuns;
 use crate::tracking::commands::Tracker;
 
 /// The longest name that a connection can make the node remember.
@@ -88,6 +89,7 @@ pub(crate) struct Client {
     pub(crate) monitor: Option<Monitor>,
     /// It has matched its own `CLIENT KILL`, whose reply is its last.
     pub(crate) killed_itself: bool,
+    pub(crate) earlier_runs: EarlierRuns,
     /// Its place, if it came in by the lobby.
     pub(crate) pass: Option<Pass>,
 }
@@ -118,6 +120,7 @@ impl Client {
             tracker: None,
             monitor: None,
             killed_itself,
+            earlier_runs: EarlierRuns::default(),
             pass: None,
         }
     }

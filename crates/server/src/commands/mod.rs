@@ -27,6 +27,7 @@ use crate::client::{Client, Draft, changed};
 use crate::commands::sentinel::Port;
 use crate::commands::wait::Question;
 use crate::errors;
+use crate::scripting::EarlierRuns;
 
 /// The version that `HELLO` gives. redis-py switches its client-side cache on only from 7.4, though it
 /// needs nothing newer than 6.0. Clients that choose commands by version ask `INFO`, which says 7.0.
@@ -139,7 +140,9 @@ impl Client {
             }
             (ServerCommand::Describe, _) => describe(args, reply),
             (ServerCommand::Help, _) => help(args, reply),
-            (ServerCommand::KillScript(kind), _) => self.server.scripting.running.kill(kind, reply),
+            (ServerCommand::KillScript(kind), _) => {
+                self.server.scripting.running.kill(kind, (0, &EarlierRuns::default()), reply)
+            }
             (ServerCommand::ConfigGet, _) => {
                 let events = config::committed_notifications(&self.server);
                 config::get(&self.server, self.port, events, &args[2..], reply)

@@ -28,6 +28,7 @@ use abreast_view::{Interrupted, View};
 
 use crate::exec::admission::Admission;
 use crate::exec::backoff::poll_interval;
+use crate::tracking::reads::note_deadline;
 use crate::{errors, stats};
 
 /// A read that has outlasted a checkpoint this often reads the last checkpoint instead. That is no
@@ -45,6 +46,9 @@ const MAX_OVERDUE_MS: u64 = 2000;
 
 /// How long a patient job waits for a record to commit, before it does without.
 const COMMIT_WAIT: Duration = Duration::from_secs(2);
+
+/// How long a read that must know whether its backup is behind waits to find out. That takes a heartbeat.
+const CURRENCY_WAIT: Duration = Duration::from_millis(500);
 
 /// Something atomic to do with the data.
 ///
@@ -193,7 +197,7 @@ pub(crate) fn execute<J: Job>(
                 let mut read = |checkpoint: Option<&CheckpointSource<'_>>| {
                     read_from(
                         job,
-                        (store, checkpoint),
+                        (store, checkpoint, &|| is_current(service, arrival, io_mode)),
                         sequencer.as_deref(),
                         (now_ms, began_ms),
                         io_mode,
@@ -235,13 +239,28 @@ pub(crate) fn execute<J: Job>(
     }
 }
 
+/// Whether the node has all that was acknowledged by `arrival`. A quick read backs off while that may soon be so.
+#[cold]
+fn is_current(service: &Service, arrival: Moment, io_mode: IoMode) -> Result<bool, Interrupted> {
+    while !service.has_all_acknowledged_by(arrival) {
+        match io_mode {
+            _ if arrival.elapsed() >= CURRENCY_WAIT => return Ok(false),
+            IoMode::NonBlocking => return Err(Interrupted::Locked),
+            IoMode::Blocking => std::thread::sleep(poll_interval(arrival.elapsed())),
+        }
+    }
+    Ok(true)
+}
+
+type IsCurrent<'a> = &'a dyn Fn() -> Result<bool, Interrupted>;
+
 /// A snapshot judges deadlines by the log's time, which is a commit or more behind the clock. If that
 /// made a difference on the primary, the job runs again as a transaction, which logs the expiry.
 /// One that walks all the keys is not worth stopping every writer for. Nor is a slow one worth any
 /// locks: it has the log's time moved on to when its first attempt began, and reads a new snapshot.
 fn read_from<J: Job>(
     job: &J,
-    (store, checkpoint): (&Store, Option<&CheckpointSource<'_>>),
+    (store, checkpoint, is_current): (&Store, Option<&CheckpointSource<'_>>, IsCurrent<'_>),
     sequencer: Option<&Sequencer>,
     (now_ms, began_ms): (impl Fn() -> u64 + Copy, Option<u64>),
     io_mode: IoMode,
@@ -250,7 +269,8 @@ fn read_from<J: Job>(
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     let count_from_ms = || now_ms().max(clock.count_from_ms());
     let snapshot = checkpoint.map_or_else(|| store.snapshot(io_mode), CheckpointSource::snapshot);
-    let (start, mut snapshot) = (reply.mark(), snapshot.with_clock(&count_from_ms));
+    let mut snapshot = snapshot.with_clock(&count_from_ms).with_currency(is_current);
+    let start = reply.mark();
     stats::attempt::begin();
     let mut effect = match job.run(&mut snapshot, reply) {
         Err(Interrupted::WouldBlock) => return Ok(Outcome::WouldBlock(snapshot.into_misses())),
@@ -272,7 +292,7 @@ fn read_from<J: Job>(
             let limits = Limits { disks: None, clock };
             return transact(job, store, sequencer, now_ms, io_mode, limits, reply);
         }
-        snapshot = store.snapshot(io_mode).with_clock(&count_from_ms);
+        snapshot = store.snapshot(io_mode).with_clock(&count_from_ms).with_currency(is_current);
         stats::attempt::begin();
         effect = job.run(&mut snapshot, reply)?;
     }
@@ -285,6 +305,7 @@ fn read_from<J: Job>(
         let stale = Outcome::Refused(errors::unavailable(Unavailable::Stale, false));
         return Ok(if clock.is_long_stopped() { Outcome::ClockHeld } else { stale });
     }
+    note_deadline(snapshot.valid_before_ms());
     Ok(Outcome::Read(snapshot.end().position, effect))
 }
 
@@ -299,7 +320,15 @@ fn read<J: Job>(
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     let began_ms = (io_mode == IoMode::Blocking).then(now_ms);
-    read_from(job, (store, None), sequencer, (now_ms, began_ms), io_mode, clock, reply)
+    read_from(
+        job,
+        (store, None, &|| Ok(true)),
+        sequencer,
+        (now_ms, began_ms),
+        io_mode,
+        clock,
+        reply,
+    )
 }
 
 fn distrusted<E>(doubt: ClockDoubt) -> Outcome<E> {
@@ -345,6 +374,7 @@ fn commit<J: Job>(
     if let Err(doubt) = clock.admit(transaction.required_clock(), transaction.valid_before_ms()) {
         return Ok(distrusted(doubt));
     }
+    note_deadline(transaction.valid_before_ms());
     let full = disks.filter(|service| service.is_full());
     if disks.is_some_and(|it| full.is_some() || it.has_just_filled(transaction.memory_bytes())) {
         if !job.only_deletes() && !job.only_wipes() {

@@ -126,6 +126,8 @@ pub(crate) struct RequestFlags {
     pub(crate) misplaced: bool,
     /// If the service ends, the connection goes on with the node's next, rather than close.
     pub(crate) outlasts_service: bool,
+    /// Other blocked commands wait for it, so it does not wait for earlier replies to be sent.
+    pub(crate) is_turn_in_queue: bool,
 }
 
 impl RequestFlags {
@@ -412,7 +414,7 @@ impl Runner<'_> {
     ) -> Result<Option<(Done, J::Effect)>, Pause> {
         let (offset, drawn) = (self.output.end(), self.account.drawn());
         let (writes, own_writes) = (self.held_back.writes(job), self.output.last_held());
-        let must_drain = must_drain_first(self.account, self.output);
+        let must_drain = must_drain_first(self.account, self.output) && !how.is_turn_in_queue;
         if let Some(error) = self.refusal(writes, how)? {
             self.output.reply(self.protocol).error(error);
             return Ok(None);

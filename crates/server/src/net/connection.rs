@@ -177,6 +177,10 @@ impl Connection {
         }
         if sent > 0 {
             state.session.publish_activity(state.input.backlog(), blocked);
+            // Pushes may have been waiting for that room, while a request waits for something else.
+            if state.pause.repeats_request() && link.entry.mailbox.has_mail() {
+                link.waker.wake_by_ref();
+            }
         }
         state.session.output.set_aside();
         let has_room = state.account_for_input(link.time_unread(state, visit.now));

@@ -71,6 +71,7 @@ impl<'a> Calls<'a> {
         let result = run(&mut self);
         let Some(entry) = &self.entry else { return result };
         self.request.node().running.remove(entry);
+        self.request.client.earlier_runs.age.set(entry.since.elapsed());
         self.poll().map_err(E::from).and(result)
     }
 

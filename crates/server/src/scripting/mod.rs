@@ -23,6 +23,7 @@ use abreast_store::{LockSet, Store, Versioned};
 use abreast_view::Interrupted;
 
 pub(crate) use self::functions::write_libraries;
+pub(crate) use self::running::EarlierRuns;
 use self::running::Running;
 pub(crate) use self::scripts::CacheChanges;
 use crate::client::Client;
@@ -57,7 +58,7 @@ pub(crate) struct ScriptRequest<'a> {
     args: Args<'a>,
     client: &'a Client,
     node_state: NodeState,
-    /// When its first run on this thread began.
+    /// When it began, if it had not paused between its runs.
     began: std::time::Instant,
     /// Whether its job is being run as a write.
     writes: Cell<bool>,
@@ -74,7 +75,7 @@ impl<'a> ScriptRequest<'a> {
         let id = command.script().expect("other commands have other jobs");
         let request = Self {
             id,
-            began: std::time::Instant::now(),
+            began: std::time::Instant::now() - client.earlier_runs.age.get(),
             command,
             args,
             client,

@@ -1,5 +1,6 @@
 //! The scripts that have been running for a while, for `SCRIPT KILL` and `FUNCTION STATS`.
 
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -30,6 +31,15 @@ impl Entry {
     }
 }
 
+/// What the runs of a client's present request have done to the running scripts. It may run several times.
+#[derive(Default)]
+pub(crate) struct EarlierRuns {
+    /// For how long its scripts had run when the last of them ended.
+    pub(super) age: Cell<Duration>,
+    /// Whether each of its kills has found a script.
+    kills: RefCell<Vec<bool>>,
+}
+
 impl Running {
     pub(super) fn add(&self, kind: ScriptKind, args: &[&[u8]], since: Instant) -> Arc<Entry> {
         let words =
@@ -50,15 +60,24 @@ impl Running {
     }
 
     /// `SCRIPT KILL` or `FUNCTION KILL`. Unlike Redis's, they also stop one that has written.
-    pub(crate) fn kill(&self, kind: ScriptKind, reply: &mut Reply<'_>) {
-        // Under the lock, so that a run which is ending either sees this or is not found.
-        let entries = self.0.lock();
-        match busiest(&entries, kind) {
-            Some(entry) => {
-                entry.is_killed.store(true, Relaxed);
-                reply.ok();
-            }
-            None => reply.error("NOTBUSY No scripts in execution right now."),
+    /// It is the `nth` of its request, and does nothing more if an `earlier` run has come so far.
+    pub(crate) fn kill(
+        &self,
+        kind: ScriptKind,
+        (nth, earlier): (usize, &EarlierRuns),
+        reply: &mut Reply<'_>,
+    ) {
+        let mut kills = earlier.kills.borrow_mut();
+        if nth == kills.len() {
+            // Under the lock, so that a run which is ending either sees this or is not found.
+            let entries = self.0.lock();
+            kills.push(
+                busiest(&entries, kind).inspect(|it| it.is_killed.store(true, Relaxed)).is_some(),
+            );
+        }
+        match kills[nth] {
+            true => reply.ok(),
+            false => reply.error("NOTBUSY No scripts in execution right now."),
         }
     }
 }

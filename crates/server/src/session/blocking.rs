@@ -134,14 +134,20 @@ impl Session {
         )
     }
 
-    /// Lets later waiters go first if `pause` keeps the connection from its parked command. An attempt that
-    /// itself waits for memory keeps its turn.
-    pub(super) fn step_aside_during(&mut self, pause: &Pause) {
-        let Some(parked) = &mut self.parked else { return };
-        if matches!((pause, parked.turn), (Pause::Output, _) | (Pause::Memory, None)) {
-            let has_turn = parked.turn.take().is_some();
-            parked.server.blocked.lock().step_aside(self.client.entry.id, has_turn);
-        }
+    /// Whether later waiters need the connection to take its parked command's turn. That goes ahead of its
+    /// pushes, and does not wait for its client to read. It adds one reply at most.
+    pub(super) fn holds_up_queue(&self) -> bool {
+        self.parked.as_ref().is_some_and(|it| {
+            it.request.wait.label.is_some()
+                && (it.turn.is_some()
+                    || it.server.blocked.lock().is_due_a_turn(self.client.entry.id))
+        })
+    }
+
+    /// Whether it has begun such a turn.
+    #[inline]
+    pub(super) fn is_taking_turn(&self) -> bool {
+        self.parked.as_ref().is_some_and(|parked| parked.turn.is_some())
     }
 
     /// Makes an attempt. Unless that has answered the request, it returns where it found nothing.
@@ -267,18 +273,23 @@ impl Session {
                 return Err(Pause::Blocked(parked.deadline.into_iter().chain(poll).min()));
             }
             Next::WaitForOutcome => return Err(Pause::Blocked(None)),
-            Next::Run(_) | Next::Return | Next::End(Ending::TimedOut) if has_gone => {
+            Next::Run(_) | Next::End(Ending::TimedOut) if has_gone => {
                 self.parked = None;
                 return Err(Pause::Close);
             }
             Next::Run(turn) => {
-                parked.turn = Some(turn);
+                if parked.turn.replace(turn).is_none() {
+                    // Whatever memory the connection was waiting for, it can ask for again.
+                    self.wait_to_read(false);
+                    self.account.end_wait();
+                }
+                let flags = RequestFlags { is_turn_in_queue: true, ..flags };
                 self.take_turn_in_queue(&request, turn, load, flags)?;
             }
-            Next::Return => self.begin_again(&request, load, flags)?,
             // A read on a backup goes on waiting, on the node's next service.
             Next::End(Ending::Failed(DEMOTED)) if request.service.sequencer.is_none() => {
-                self.begin_again(&request, load, flags)?;
+                let context = Context { attempt: Attempt::First, ..self.client.context() };
+                request.with_job(context, |job| self.run_or_park(job, load, flags))?;
             }
             Next::End(Ending::TimedOut) if parked.may_have_item && !is_stale(&request.service) => {
                 parked.has_timed_out = true;
@@ -298,16 +309,6 @@ impl Session {
         }
         // It may have another turn already, but other connections come first.
         if self.parked.is_some() { Err(Pause::Blocked(Some(Instant::now()))) } else { Ok(()) }
-    }
-
-    fn begin_again(
-        &mut self,
-        request: &BlockedRequest,
-        load: Load,
-        flags: RequestFlags,
-    ) -> Handled {
-        let context = Context { attempt: Attempt::First, ..self.client.context() };
-        request.with_job(context, |job| self.run_or_park(job, load, flags))
     }
 
     /// Makes an attempt that overtakes all other waiters. They are stuck, and nil would be a wrong answer.

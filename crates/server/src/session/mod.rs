@@ -46,7 +46,7 @@ use crate::exec::admission::Admission;
 use crate::exec::jobs::{Queue, Watched};
 use crate::exec::misses::MAX_PARKS;
 use crate::exec::runner::{HeldBack, Pause, Prefixes, RequestFlags};
-use crate::scripting::NodeState;
+use crate::scripting::{EarlierRuns, NodeState};
 use crate::stats::counters::count_error;
 
 /// A request with more arguments or more bytes is too much work for a thread that
@@ -165,7 +165,6 @@ impl Session {
     /// Answers requests from `input` until something is in the way.
     pub(crate) fn work(&mut self, input: &mut Input, patience: IoMode) -> Pause {
         let pause = self.work_until_pause(input, patience);
-        self.step_aside_during(&pause);
         self.held_back.leave_seat_during(&pause);
         pause
     }
@@ -178,6 +177,7 @@ impl Session {
         let when_idle = match self.take_mail(patience) {
             Ok(()) => Pause::Input,
             Err(Pause::Output) => Pause::Output,
+            Err(Pause::Memory) if self.holds_up_queue() => Pause::Turn,
             Err(Pause::Close) => {
                 self.abandon(crate::errors::ORPHANED);
                 return Pause::Close;
@@ -211,6 +211,7 @@ impl Session {
             late,
             misplaced,
             outlasts_service,
+            is_turn_in_queue: false,
         };
         let turn = if patience == IoMode::NonBlocking { QUICK_TURN } else { PATIENT_TURN };
         let _reports = OwnReports::keep();
@@ -238,12 +239,12 @@ impl Session {
             if self.account.drawn() > 0 || self.account.is_queued() {
                 self.settle();
                 self.pass_turn(input);
-                if self.waits_to_read || self.must_repay_reserve() {
+                if (self.waits_to_read || self.must_repay_reserve()) && !self.holds_up_queue() {
                     return Pause::Output;
                 }
             }
             let backlog = self.output.backlog() + self.output.write_bytes();
-            if !memory::may_queue_replies(&self.account, backlog) {
+            if !memory::may_queue_replies(&self.account, backlog) && !self.holds_up_queue() {
                 return Pause::Output;
             }
             if input.needs_parsing() {
@@ -283,6 +284,7 @@ impl Session {
             self.arrived.0 -= input.skip(before_last + usize::from(is_answered));
             if is_answered {
                 self.held_back.end_request();
+                self.client.earlier_runs = EarlierRuns::default();
                 (self.deadline, self.parks, flags.may_park) = (None, 0, true);
                 (self.waiting_since, self.lapse_place) = (None, None);
                 self.account.end_wait();

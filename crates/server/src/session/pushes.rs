@@ -58,6 +58,10 @@ impl Session {
         }
         needs_thread(bytes > memory::QUICK_LIMIT, io_mode)?;
         if bytes > FREE_BYTES {
+            // The account has one place in the queue for memory.
+            if self.is_taking_turn() && self.account.is_queued() {
+                return Err(Pause::Memory);
+            }
             self.reserve(bytes + memory::KEEP_BYTES).map_err(|_| Pause::Memory)?;
             self.account.end_wait();
         }

@@ -29,6 +29,8 @@ pub(crate) struct Reads {
     bytes: usize,
     /// A write has followed a read, so the request may have changed what it has read.
     pub(super) then_wrote: bool,
+    /// The earliest that any of its keys may have.
+    pub(super) deadline_ms: Option<u64>,
 }
 
 thread_local! {
@@ -50,6 +52,14 @@ pub(crate) fn note(client: Author, name: &[u8], hashed: HashedKey<'_>, writes: b
             reads.keys.push(ReadKey { name, stored, hash: hashed.hash() });
         }
     });
+}
+
+/// Notes the earliest deadline, if any, that a run on this thread has found to lie ahead.
+#[inline]
+pub(crate) fn note_deadline(deadline_ms: Option<u64>) {
+    if deadline_ms.is_some() {
+        READS.with_borrow_mut(|reads| reads.deadline_ms = deadline_ms);
+    }
 }
 
 /// Notes that `client` has been given an old reply, and nobody knows of which keys.

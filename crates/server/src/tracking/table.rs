@@ -2,18 +2,22 @@
 //!
 //! The table has a share of the node's memory. When that is full, keys are invalidated early, in the order
 //! of their hashes. A client that has gone stays in its keys' entries until then, or until they are written.
+//!
+//! The deletion of an expired key is such a write. But a slow script or an import can put that off, so a key
+//! is also invalidated once it is well past the deadline that it had when it was read.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 
 use abreast_cluster::Service;
+use abreast_commands::stored_expiry;
 use abreast_log::Position;
-use abreast_store::{KeyId, Store, Written};
+use abreast_store::{IoMode, KeyId, Store, Written};
 use abreast_view::Author;
 use bytes::Bytes;
 
 use super::Recipient;
-use super::reads::Reads;
+use super::reads::{ReadKey, Reads};
 use crate::Server;
 use crate::key_changes::newest_position;
 
@@ -21,11 +25,22 @@ use crate::key_changes::newest_position;
 const MEMORY_SHARE: u64 = 32;
 /// What an entry takes besides its key's name, in a tree whose nodes may be half empty.
 const ENTRY_BYTES: usize = 128;
+/// What a deadline adds to that.
+const DEADLINE_BYTES: usize = 64;
+/// How long after its deadline a key has usually been deleted.
+const SWEEP_MS: u64 = 1000;
 
 struct Cached {
     name: Bytes,
     /// Where the client first read it. Only later writes concern the client.
     read_at: Position,
+    deadline_ms: Option<u64>,
+}
+
+impl Cached {
+    fn bytes(&self) -> usize {
+        ENTRY_BYTES + self.name.len() + self.deadline_ms.map_or(0, |_| DEADLINE_BYTES)
+    }
 }
 
 #[derive(Default)]
@@ -33,6 +48,7 @@ pub(crate) struct Table {
     /// Every client that has tracking on, in any mode.
     clients: HashMap<Author, Recipient>,
     entries: BTreeMap<(KeyId, Author), Cached>,
+    deadlines: BTreeSet<(u64, (KeyId, Author))>,
     bytes: usize,
     /// The entry that was last dropped to make room.
     hand: Option<(KeyId, Author)>,
@@ -62,11 +78,21 @@ impl Table {
         }
     }
 
+    /// Invalidates the key that expired first, if it should have been deleted by now. Says whether it has.
+    pub(super) fn invalidate_overdue(&mut self, server: &Server, service: &Service) -> bool {
+        let first = self.deadlines.first().copied();
+        let overdue = first.filter(|(ms, _)| ms.saturating_add(SWEEP_MS) <= service.now_ms());
+        let Some((_, entry)) = overdue else { return false };
+        self.invalidate(server, entry, service.store.readable().position);
+        true
+    }
+
     /// Shows `tell` an entry's name and client, while the key is still awaited. So a client's own write
     /// either is reported, or finds that invalidation in the mailbox.
     fn remove(&mut self, entry: (KeyId, Author), tell: impl FnOnce(Bytes, &Recipient)) {
         let Some(cached) = self.entries.remove(&entry) else { return };
-        self.bytes -= ENTRY_BYTES + cached.name.len();
+        self.bytes -= cached.bytes();
+        cached.deadline_ms.inspect(|&ms| _ = self.deadlines.remove(&(ms, entry)));
         self.clients.get(&entry.1).inspect(|recipient| tell(cached.name, recipient));
         self.store.upgrade().inspect(|store| store.awaited().remove(entry.0));
     }
@@ -101,12 +127,13 @@ impl Table {
             if !self.entries.is_empty() {
                 self.invalidate_all(server, Position::ZERO);
             }
-            (self.entries, self.bytes, self.store) =
-                (BTreeMap::new(), 0, Arc::downgrade(&service.store));
+            (self.entries, self.deadlines, self.bytes) = Default::default();
+            self.store = Arc::downgrade(&service.store);
         }
         self.entries.entry(entry).or_insert_with(|| {
             service.store.awaited().add(entry.0);
-            self.bytes += ENTRY_BYTES + cached.name.len();
+            self.bytes += cached.bytes();
+            self.deadlines.extend(cached.deadline_ms.map(|ms| (ms, entry)));
             cached
         });
         while self.bytes as u64 > server.memory / MEMORY_SHARE {
@@ -135,15 +162,21 @@ pub(super) fn remember(
     let unchanged_since = Position(position.0.saturating_sub(reads.then_wrote.into()));
     for key in &reads.keys {
         let entry = (key.hashed().into(), client);
-        table.lock().add(
-            server,
-            service,
-            entry,
-            Cached { name: key.name.clone(), read_at: position },
-        );
+        let deadline_ms = deadline_of(key, &reads, &service.store);
+        let cached = Cached { name: key.name.clone(), read_at: position, deadline_ms };
+        table.lock().add(server, service, entry, cached);
         if service.store.may_have_changed(key.hashed(), unchanged_since) {
             let newest = newest_position(service);
             table.lock().invalidate(server, entry, newest);
         }
     }
+}
+
+/// The deadline of one of the keys of `reads`, or an earlier time if its header is not at hand.
+fn deadline_of(key: &ReadKey, reads: &Reads, store: &Store) -> Option<u64> {
+    if reads.deadline_ms.is_none() || reads.keys.len() == 1 {
+        return reads.deadline_ms;
+    }
+    let expiry = stored_expiry(&mut store.snapshot(IoMode::NonBlocking), key.hashed());
+    expiry.map_or(reads.deadline_ms, |expiry| expiry.map(|it| it.deadline_ms))
 }

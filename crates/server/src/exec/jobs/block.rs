@@ -236,7 +236,7 @@ impl Block<'_> {
         }
         reply.array(self.plan.steps.len() + self.queue.packed_count());
         let (mut draft, mut places) = (self.client.draft(), early_places.iter());
-        let mut scripts = CacheChanges::default();
+        let (mut scripts, mut kills) = (CacheChanges::default(), 0);
         self.try_each(|command, request| {
             let (caller, start) = ((Caller::Block, draft.database), reply.mark());
             if let Some(Some(place)) = places.next() {
@@ -257,7 +257,13 @@ impl Block<'_> {
                     Ok(abreast_budget::step()?)
                 }
                 Access::Server => {
-                    self.client.answer_in(view, &mut draft, (command, args), reply)?;
+                    if let Some(ServerCommand::KillScript(kind)) = command.server() {
+                        let Client { server, earlier_runs, .. } = self.client;
+                        server.scripting.running.kill(kind, (kills, earlier_runs), reply);
+                        kills += 1;
+                    } else {
+                        self.client.answer_in(view, &mut draft, (command, args), reply)?;
+                    }
                     Ok(abreast_budget::step()?)
                 }
                 Access::Read

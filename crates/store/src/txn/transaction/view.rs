@@ -284,6 +284,10 @@ impl View for Transaction<'_> {
         self.catalog.get(self.reader.store, self.reader.position)
     }
 
+    fn has_never_moved(&mut self, database: Database) -> Result<bool, Interrupted> {
+        Ok(self.reader.store.catalogs.has_never_moved(database))
+    }
+
     fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
         self.declare_name(Catalog::KEY)?;
         self.write_catalog(catalog);

@@ -1,0 +1,25 @@
+# B614: a half-closed pipeline is cut off at a pop that need not block
+
+Found by a review of the edits to tests and promises. It is open, and is the price of the fixes of [B537](537-locked-pop-serves-closed-worker.md) and [B603](603-pop-behind-wait.md).
+
+## How it showed
+
+A client sent `RPUSH`, a `WAIT` of 1 s, `BLPOP` and `SET`, and closed its sending side. It got two replies, and the end of the connection. Q7 promises four.
+
+## Cause
+
+P172 promises that a client which has closed takes nothing. Both clients send the same bytes and the same FIN. After a wait of 0.5 s the node takes either for gone, since the other mistake loses a job.
+
+## Fix
+
+None is possible that keeps both promises. Only a byte that is sent tells the two apart, by drawing a reset from a closed socket. These were worked out, and not built:
+
+| probe | why not |
+| --- | --- |
+| a keep-alive | The kernel answers it for a closed socket too, for a minute. |
+| an urgent byte, or the reply's first | A proxy acknowledges it for a client that has gone, and the manual recommends one. The first byte also depends on whether the pop commits. |
+| pop, and put the job back at a reset | Others have seen the list without it, and a client that did read the job can cause a reset too. |
+
+## Test
+
+`tests/bugs/queues/held_pop_cuts_half_closed_pipeline.py`, which is expected to fail.

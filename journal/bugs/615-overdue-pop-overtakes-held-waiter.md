@@ -1,0 +1,26 @@
+# B615: a pop that is 1 s past its timeout overtakes a waiter that is held up
+
+Found by a review of the edits to tests and promises. It is open, and is the price of [B509](509-reserved-destination-stalls-queue.md)'s fix.
+
+## How it showed
+
+A worker waited in `BLMOVE jobs working`, and a slow script had reserved `working`. A later `BLPOP jobs 0.1` got the first job, and the worker the second.
+
+## Cause
+
+The earlier waiter cannot write until the script ends. The later one has to be answered by 1 s past its timeout, and the list is not empty.
+
+## Fix
+
+Each other answer breaks another promise, and does more harm. These were worked out, and not built:
+
+| the node could | but then |
+| --- | --- |
+| answer nil | A full list is said to be empty, which is B509. |
+| have the pop wait for the script | One client's script holds a queue that it never touches, for up to 30 s past every timeout. B509's test forbids that. |
+| refuse the earlier waiter | Workers end at errors that they do not expect (B428). |
+| let the earlier waiter spoil the script's run | The reservation is what makes a slow script end. Workers that come back would spoil each run. |
+
+## Test
+
+`tests/bugs/queues/overdue_pop_overtakes_held_waiter.py`, which is expected to fail.

@@ -1,0 +1,32 @@
+"""A cursor that release 0.3 gave out starts its scan again, though its database has never been swapped or flushed.
+
+commands.md: a cursor "is valid on any node, and never expires". Those of 0.3 have no mark of their space in their low
+bits. Here one is made from this release's, by taking off 1, which is the place just before. The scan goes on at each
+node, by itself, in a block and in a script. It must list just the keys that are left.
+
+With `control` the cursor is left as it is.
+
+usage: old_cursor_starts_again.py ABREAST [control]
+"""
+
+from cluster import Cluster
+from scenes import main
+
+KEYS = sorted(b"album:%d" % n for n in range(2000))
+
+
+def scene(program: str, is_control: bool) -> tuple[object, str]:
+    cluster = Cluster(program, 7000)
+    primary, wrong = cluster.conn(cluster.ready()), []
+    primary.pipe([*(("SET", key, "v") for key in KEYS), ("WAIT", 2, 10_000)])
+    cursor, first_page = primary("SCAN", 0, "COUNT", 1000)
+    scan = ["SCAN", int(cursor) - (not is_control), "COUNT", 2000]
+    for node in map(cluster.conn, range(3)):
+        in_block = node.pipe([["MULTI"], scan, ["EXEC"]])[-1][0]
+        for _, page in node(*scan), in_block, node("EVAL", "return redis.call(unpack(ARGV))", 0, *scan):
+            if sorted(first_page + page) != KEYS:
+                wrong.append(len(first_page + page))
+    return wrong, f"scans that did not list each of {len(KEYS)} keys once, by their length: {wrong}"
+
+
+main(scene)
