@@ -609,6 +609,8 @@
 | [B604](604-tls-close-pops-job.md) | a pop takes a job for a worker that has closed only in TLS | mended | [1](../../tests/bugs/queues/tls_close_pops_job.py) |
 | [B605](605-cut-over-from-silent-replica.md) | a cut-over from a replica that lags, or is cut off unawares, exits with 0 | mended | [1](../../tests/bugs/migration/cut_over_from_silent_replica.py) |
 | [B606](606-redis6-claim-drops-pending.md) | a followed claim of Redis 6 drops pending entries that the source keeps | mended | [1](../../tests/bugs/migration/redis6_claim_drops_pending.py) |
+| [B607](607-dropped-witness-is-forgotten.md) | the sync set drops the only witness of earlier writes | mended | [1](../../tests/bugs/data_loss/dropped_witness_is_forgotten.py) |
+| [B608](608-fitful-witness-stalls-writes.md) | a witness that answers once a second stops writes for half of the time | mended | [1](../../tests/bugs/failover/fitful_witness_stalls_writes.py) |
 | [B609](609-deaf-waiter-loses-its-place.md) | a waiter that has not read a large message is overtaken | mended | [1](../../tests/bugs/queues/deaf_waiter_loses_its_place.py) |
 | [B610](610-old-cursor-starts-again.md) | a cursor of 0.3 starts its scan again | mended | [1](../../tests/bugs/transactions/old_cursor_starts_again.py) |
 | [B611](611-script-age-restarts.md) | `SCRIPT KILL` spares the oldest script if that has paused between its runs | mended | [1](../../tests/bugs/scripting/script_kill_age_restarts.py) |
@@ -618,3 +620,4 @@
 | [B615](615-overdue-pop-overtakes-held-waiter.md) | a pop that is 1 s past its timeout overtakes a waiter that is held up | **open** | [1](../../tests/bugs/queues/overdue_pop_overtakes_held_waiter.py) |
 | [B616](616-cache-keeps-unswept-key.md) | caches keep an expired key while its deletion is put off | mended | [1](../../tests/bugs/messages/cache_keeps_unswept_key.py) |
 | [B617](617-blocked-subscriber-misses-messages.md) | a connection that waits in a command is sent only the first of a burst of large pushes | mended | [1](../../tests/bugs/messages/blocked_subscriber_misses_messages.py) |
+| [B619](619-deleted-key-ends-compaction.md) | a foreign key that was once in etcd ends its compaction for good | mended | [1](../../tests/bugs/failover/deleted_key_ends_compaction.py) |

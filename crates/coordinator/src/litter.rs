@@ -20,6 +20,8 @@ const MAX_LOTS: usize = 1000;
 const SPARING_INTERVAL: Duration = Duration::from_secs(1);
 /// The ranges of keys on either side of `/abreast/`.
 const OTHERS_KEYS: [(&str, &str); 2] = [("\0", "/abreast/"), ("/abreast0", "\0")];
+/// Another user's keys may come and go, so etcd counts as shared for this many looks after the last.
+const LOOKS_AFTER_SHARING: u32 = 5;
 /// The code that gRPC has for a revision that is compacted.
 const OUT_OF_RANGE: i32 = 11;
 
@@ -33,7 +35,10 @@ struct State {
     written_at: Option<Instant>,
     /// The last revision of each lot that may still be there, oldest first.
     lots: VecDeque<i64>,
-    is_shared: bool,
+    /// The key of another user that was last found.
+    others_key: Option<Vec<u8>>,
+    /// How many more looks must find no such key.
+    looks_due: u32,
 }
 
 impl Litter {
@@ -74,14 +79,29 @@ impl Litter {
     }
 
     async fn compact_unless_shared(&self, client: &mut Client, revision: i64) -> Result<(), Error> {
-        for (from, to) in OTHERS_KEYS {
-            let any = GetOptions::new().with_range(to).with_count_only();
-            let is_shared = self.state().is_shared;
-            if is_shared || client.get(from, Some(any)).await?.count() > 0 {
-                self.state().is_shared = true;
-                return Ok(());
-            }
-        }
-        client.compact(revision, None).await.map(drop)
+        let known = self.state().others_key.clone();
+        let found = find_others_key(client, known).await?;
+        let is_shared = {
+            let mut state = self.state();
+            let looks_due = if found.is_some() { LOOKS_AFTER_SHARING + 1 } else { state.looks_due };
+            (state.others_key, state.looks_due) = (found, looks_due.saturating_sub(1));
+            looks_due > 0
+        };
+        if is_shared { Ok(()) } else { client.compact(revision, None).await.map(drop) }
     }
+}
+
+/// Any key outside `/abreast/`. The `known` one is tried first, since etcd counts all those of a range.
+async fn find_others_key(
+    client: &mut Client,
+    known: Option<Vec<u8>>,
+) -> Result<Option<Vec<u8>>, Error> {
+    let ranges = OTHERS_KEYS.map(|(from, to)| (Vec::from(from), GetOptions::new().with_range(to)));
+    for (key, options) in known.map(|key| (key, GetOptions::new())).into_iter().chain(ranges) {
+        let answer = client.get(key, Some(options.with_keys_only().with_limit(1))).await?;
+        if let Some(found) = answer.kvs().first() {
+            return Ok(Some(found.key().to_vec()));
+        }
+    }
+    Ok(None)
 }

@@ -107,6 +107,10 @@ pub struct Config {
     /// The latest floors before it, oldest first and with none left out.
     #[serde(default)]
     pub earlier_floors: Vec<LogId>,
+    /// A committed record after the floor, which had no other witness when the sync set last changed.
+    /// It counts as the watermark does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub saved: Option<LogId>,
     /// The last that an operator has accepted.
     #[serde(default)]
     pub accepted_loss: Option<AcceptedLoss>,
@@ -170,6 +174,7 @@ impl Config {
             leader: None,
             floor: LogId::default(),
             earlier_floors: Vec::new(),
+            saved: None,
             accepted_loss: None,
             losses: BTreeMap::new(),
             recorded_since: None,
@@ -304,7 +309,7 @@ impl Config {
 
     /// Notes that the leader whose first record is `first` has taken office.
     pub(crate) fn raise_floor(&mut self, first: LogId) {
-        self.recovery = None;
+        (self.recovery, self.saved) = (None, None);
         self.vouched_epochs.clear();
         let earlier = std::mem::replace(&mut self.floor, first);
         if earlier != LogId::default() {

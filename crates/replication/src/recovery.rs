@@ -23,7 +23,7 @@ pub(crate) const GAP: u64 = 1_000_000;
 pub struct Recovery {
     /// The newest copy that has been found. The members are taken from it.
     pub basis: Edition,
-    /// The highest floor of any copy. No log below it is elected, unless a loss is accepted.
+    /// The highest floor or saved record of any copy. No log below it is elected, unless a loss is accepted.
     pub floor: LogId,
 }
 
@@ -74,6 +74,7 @@ impl Config {
             leader: None,
             floor: LogId::default(),
             earlier_floors: Vec::new(),
+            saved: None,
             accepted_loss: None,
             losses: Default::default(),
             recorded_since: None,
@@ -165,6 +166,7 @@ impl Config {
 
     /// What a recovery from this value alone would be based on.
     fn origin(&self) -> Recovery {
-        self.recovery.unwrap_or(Recovery { basis: self.edition(), floor: self.floor })
+        let floor = self.floor.max(self.saved.unwrap_or_default());
+        self.recovery.unwrap_or(Recovery { basis: self.edition(), floor })
     }
 }

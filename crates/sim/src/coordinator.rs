@@ -143,6 +143,7 @@ impl World {
         let is_excused = self.checker.copies[record.write].count_ones() >= 3
             || self.coordinator.highest_watermark >= record.id
             || self.settings.weakening.is_some()
+            || self.settings.is_unwitnessed
             || self.status(primary).is_some_and(|it| it.troubles.contains(&Trouble::NoWitness));
         let how = || format!("{:?} has no third record, and nobody says so", record.id);
         self.checker.require(is_excused, Promise::Witnessed, how);

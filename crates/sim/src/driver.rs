@@ -123,6 +123,9 @@ impl World {
         if let Some(weakening) = self.settings.weakening {
             node.weaken(weakening, machine.disk.config.clone());
         }
+        if self.settings.is_unwitnessed {
+            node.weaken(Mutation::CommitUnwitnessed, None);
+        }
         if self.coordinator.is_believed {
             node.weaken(Mutation::ElectWithoutWitnesses, None);
         }

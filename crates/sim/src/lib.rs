@@ -38,6 +38,6 @@ mod zones;
 
 pub use checker::{Promise, Violation};
 pub use fault::{Defect, Fault, Loss};
-pub use run::{Failure, ZONED_SEEDS, run_seed, run_seeds};
+pub use run::{Failure, ZONED_SEEDS, run_seed, run_seed_with, run_seeds};
 pub use settings::Settings;
 pub use world::{Counts, World, name_of};

@@ -28,8 +28,17 @@ pub struct Failure {
 /// Runs one seed, printing what happens if `tracing`. If it damages a log, it runs a second time with
 /// holes in that place, so that neither fault makes the other rarer. The counts are the first run's.
 pub fn run_seed(seed: u64, weakening: Option<Mutation>, tracing: bool) -> Result<Counts, Failure> {
+    run_seed_with(seed, |drawn| Settings { weakening, ..drawn }, tracing)
+}
+
+/// As [`run_seed`], with some of the seed's settings changed.
+pub fn run_seed_with(
+    seed: u64,
+    change: impl FnOnce(Settings) -> Settings,
+    tracing: bool,
+) -> Result<Counts, Failure> {
     let rng = &mut SmallRng::seed_from_u64(!seed);
-    let settings = Settings { weakening, ..Settings::draw(rng) };
+    let settings = change(Settings::draw(rng));
     let settings = if seed >= ZONED_SEEDS { settings.draw_zones(rng) } else { settings };
     let new_world = |has_holes| {
         let mut world = World::new(seed, settings.clone());

@@ -41,6 +41,8 @@ pub struct Settings {
     pub drift: u64,
     /// A rule to break on every node.
     pub weakening: Option<Mutation>,
+    /// Writes wait for no witness either. That wait makes what some weakenings cost far rarer.
+    pub is_unwitnessed: bool,
 }
 
 impl Default for Settings {
@@ -61,6 +63,7 @@ impl Default for Settings {
             clients: ms(10),
             drift: 1,
             weakening: None,
+            is_unwitnessed: false,
         }
     }
 }
@@ -93,6 +96,7 @@ impl Settings {
             clients: ms(one_of(rng, &[40, 120, 400])),
             drift: one_of(rng, &[0, 50]),
             weakening: None,
+            is_unwitnessed: false,
         }
     }
 }

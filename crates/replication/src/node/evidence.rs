@@ -128,7 +128,9 @@ impl Node {
     /// The record that the next leader's log must reach.
     pub(super) fn saved(&self) -> LogId {
         let recovery = self.config.recovery.filter(|_| !self.is_weakened(Mutation::ForgetOldFloor));
-        let committed = self.last_committed().max(recovery.map(|it| it.floor).unwrap_or_default());
+        let saved = self.config.saved.filter(|_| !self.is_weakened(Mutation::IgnoreWatermark));
+        let recorded = recovery.map(|it| it.floor).max(saved);
+        let committed = self.last_committed().max(recorded.unwrap_or_default());
         self.config.loss_since(committed.epoch).map_or(committed, |loss| loss.kept.min(committed))
     }
 

@@ -200,7 +200,8 @@ impl Node {
             name != self.name && !(next.contains(&name) && placement.are_apart(self.name, name))
         });
         let doubts = &leaving - &leader.doubted;
-        if self.swap(|config| (config.sync_set, config.placement) = (next, placement)) {
+        let saved = self.left_to_config();
+        if self.swap(|it| (it.sync_set, it.placement, it.saved) = (next, placement, saved)) {
             self.coordinator.doubts = match self.is_weakened(Mutation::ForgetEarlierDoubts) {
                 false => doubts,
                 true => leaving.clone(),

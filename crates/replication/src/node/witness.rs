@@ -20,6 +20,10 @@ use crate::{LogId, Output, Time};
 /// A second backup whose trail is longer than this holds writes up, so the coordinator is asked too.
 const SLOW: Time = Time::from_millis(15);
 
+/// Witnesses that fall behind again so soon after catching up must keep up for as long, before writes
+/// wait for them. Or each of their rare answers would stop writes anew.
+const PROBATION: Time = Time::from_secs(5);
+
 /// How long a witness has lately taken over a paired record.
 #[derive(Clone, Copy, Debug, Default)]
 struct Delay {
@@ -62,6 +66,32 @@ pub(super) struct Witnesses {
     needs_coordinator_until: Time,
     /// What it was last asked for, and when.
     asked: (Position, Time),
+    /// They were a lease behind at the last look.
+    are_behind: bool,
+    /// When one last caught up after that.
+    caught_up: Option<Time>,
+    /// They last fell behind within the [`PROBATION`].
+    are_fitful: bool,
+}
+
+impl Witnesses {
+    fn note(&mut self, now: Time, witnessed: Position, lease: Time) {
+        self.any.note(now, witnessed, self.paired);
+        let are_behind = self.any.is_longer_than(lease, now);
+        match (std::mem::replace(&mut self.are_behind, are_behind), are_behind) {
+            (false, true) => self.are_fitful = self.are_on_probation(now),
+            (true, false) => self.caught_up = Some(now),
+            _ => {}
+        }
+    }
+
+    fn are_on_probation(&self, now: Time) -> bool {
+        self.caught_up.is_some_and(|then| now < then + PROBATION)
+    }
+
+    fn are_lacking(&self, lease: Time, now: Time) -> bool {
+        self.any.is_longer_than(lease, now) || self.are_fitful && self.are_on_probation(now)
+    }
 }
 
 impl Node {
@@ -85,28 +115,24 @@ impl Node {
 
     /// Whether this node leads, and has stopped waiting for witnesses.
     pub(super) fn lacks_witness(&self) -> bool {
-        self.leader().is_some_and(|it| it.witnesses.any.is_longer_than(self.timing.lease, self.now))
+        self.leader().is_some_and(|it| it.witnesses.are_lacking(self.timing.lease, self.now))
+    }
+
+    /// What a swap of the sync set must leave as [`Config::saved`](crate::Config::saved). A backup that
+    /// it drops may be the only witness of the writes from before this leader stopped waiting for one.
+    pub(super) fn left_to_config(&self) -> Option<LogId> {
+        let committed = LogId { epoch: self.config.epoch, position: self.log.committed };
+        let is_needed = self.witnessed() < committed.position && !self.drops_witnesses();
+        is_needed.then_some(committed).or(self.config.saved)
+    }
+
+    fn drops_witnesses(&self) -> bool {
+        self.is_weakened(Mutation::DropLastWitness) || self.is_weakened(Mutation::CommitUnwitnessed)
     }
 
     /// Whether the backups that are leaving the sync set have stopped being the only witnesses of a write.
     pub(super) fn can_spare_witnesses(&self) -> bool {
-        self.witnessed() >= self.log.committed
-            || self.lacks_witness()
-            || self.is_weakened(Mutation::DropLastWitness)
-            || self.ignores_witnesses()
-    }
-
-    /// The wait for a witness would all but hide what the later ones cost a cluster that has none.
-    fn ignores_witnesses(&self) -> bool {
-        [
-            Mutation::CommitUnwitnessed,
-            Mutation::CommitInOwnZone,
-            Mutation::CountUntilTick,
-            Mutation::ElectLongest,
-            Mutation::PromiseFromDisk,
-        ]
-        .into_iter()
-        .any(|mutation| self.is_weakened(mutation))
+        self.witnessed() >= self.log.committed || self.lacks_witness() || self.drops_witnesses()
     }
 
     /// Seeks a witness for the records that are `paired`, and gives how far they may commit.
@@ -121,7 +147,7 @@ impl Node {
             witnesses.backups_delay.begin(now, paired);
         }
         witnesses.backups.note(now, on_backups, witnesses.paired);
-        witnesses.any.note(now, witnessed, witnesses.paired);
+        witnesses.note(now, witnessed, timing.lease);
         witnesses.backups_delay.note(now, on_backups);
         witnesses.coordinators_delay.note(now, in_coordinator);
         if !has_two_backups
@@ -130,7 +156,7 @@ impl Node {
         {
             witnesses.needs_coordinator_until = now + timing.lease / 2;
         }
-        if self.ignores_witnesses() {
+        if self.is_weakened(Mutation::CommitUnwitnessed) {
             return paired;
         }
         self.ask_coordinator_to_witness(witnessed);

@@ -2,7 +2,7 @@
 
 use abreast_replication::{Command, CommandError, Mutation};
 use abreast_sim::Fault::*;
-use abreast_sim::{Defect, Promise, World, name_of};
+use abreast_sim::{Defect, Fault, Promise, World, name_of};
 
 use crate::defects::{Outcome, expect, inject, ms};
 use crate::handovers::longest_gap;
@@ -93,20 +93,22 @@ fn the_last_member_of_a_zone_is_removed_though_the_backup_that_stays_is_slower()
 
 #[test]
 fn the_last_member_of_a_zone_saves_no_write_once_the_swap_that_drops_it_is_sent() {
-    let tell = |world: &mut World| {
+    let tell = |world: &mut World, fault: Fault| {
         inject(world, [HoldStreams(1, ms(1000)), Command(0, remove(2))]);
         world.run_for(ms(100))?;
         if world.outcome != Some(Ok(())) {
             return Ok(());
         }
-        inject(world, [LoseDisk(0, abreast_sim::Loss::Empty), BreakConnections(1), Start(0)]);
+        inject(world, [LoseDisk(0, abreast_sim::Loss::Empty), fault, Start(0), Start(1)]);
         world.run_until_whole().map(drop)
     };
-    let failures = |weakening| {
+    let failures = |weakening, fault: Fault| {
+        let tell = |world: &mut World| tell(world, fault.clone());
         (0..300).filter(|seed| crate::zones::run(*seed, "112", weakening, tell).is_err()).count()
     };
-    assert_eq!(failures(None), 0);
-    assert!(failures(Some(Mutation::CountUntilTick)) > 0);
+    assert_eq!([BreakConnections(1), PowerCut(1)].map(|fault| failures(None, fault)), [0, 0]);
+    // The watermark then names a record that the sync set has on one disk.
+    assert!(failures(Some(Mutation::CountUntilTick), PowerCut(1)) > 0);
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod clones;
 mod copies;
 mod offers;
 mod recovery;
+mod stale_nodes;
 mod witnesses;
 
 use std::ops::Range;

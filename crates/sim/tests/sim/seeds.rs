@@ -1,7 +1,7 @@
 //! Random faults: the rules keep the promises, and no weaker rules do.
 
 use abreast_replication::Mutation;
-use abreast_sim::{Promise, ZONED_SEEDS, run_seed, run_seeds};
+use abreast_sim::{Promise, Settings, ZONED_SEEDS, run_seed, run_seed_with, run_seeds};
 
 #[test]
 fn the_promises_hold_under_random_faults() {
@@ -31,9 +31,20 @@ fn a_seed_always_gives_the_same_run() {
 /// Some seed must break this very promise with the weakening, and nothing without it. The search
 /// begins at the seed that did when this was written, and goes on if the code has changed since.
 fn breaks(weakening: Mutation, promise: Promise, from: u64) {
-    let is_broken = |&seed: &u64| {
-        run_seed(seed, Some(weakening), false).is_err_and(|f| f.violation.promise == promise)
-    };
+    breaks_with(weakening, promise, from, |drawn| drawn);
+}
+
+/// The same as while no witness answers, which random faults seldom bring about. `losses::stale_nodes`
+/// catches these weakenings by themselves.
+fn breaks_unwitnessed(weakening: Mutation, promise: Promise, from: u64) {
+    breaks_with(weakening, promise, from, |drawn| Settings { is_unwitnessed: true, ..drawn });
+}
+
+fn breaks_with(weakening: Mutation, promise: Promise, from: u64, change: fn(Settings) -> Settings) {
+    let run =
+        |seed, weakening| run_seed_with(seed, |it| Settings { weakening, ..change(it) }, false);
+    let is_broken =
+        |&seed: &u64| run(seed, Some(weakening)).is_err_and(|f| f.violation.promise == promise);
     let search = |first: u64| {
         std::thread::scope(|scope| {
             let parts = [0, 1, 2, 3, 4, 5, 6, 7].map(|part| first + part * 25);
@@ -45,7 +56,7 @@ fn breaks(weakening: Mutation, promise: Promise, from: u64) {
     let seed = seed.or_else(|| (from..from + 100_000).step_by(200).find_map(search));
     let seed = seed.expect("the simulator notices");
     println!("{weakening:?} breaks {promise:?} with seed {seed}");
-    run_seed(seed, None, false).unwrap();
+    run(seed, None).unwrap();
 }
 
 #[test]
@@ -55,7 +66,7 @@ fn trusting_a_restarted_node_loses_a_write() {
 
 #[test]
 fn electing_the_longest_log_loses_a_write() {
-    breaks(Mutation::ElectLongest, Promise::Saved, 51412);
+    breaks_unwitnessed(Mutation::ElectLongest, Promise::Saved, 51412);
 }
 
 #[test]
@@ -65,7 +76,7 @@ fn electing_with_two_missing_loses_a_write() {
 
 #[test]
 fn taking_the_promise_from_disk_loses_a_write() {
-    breaks(Mutation::PromiseFromDisk, Promise::Saved, 60118);
+    breaks_unwitnessed(Mutation::PromiseFromDisk, Promise::Saved, 60118);
 }
 
 #[test]

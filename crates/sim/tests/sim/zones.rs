@@ -115,9 +115,20 @@ fn a_zone_that_is_cut_off_before_it_is_lost_takes_no_saved_write_with_it() {
         recovers_within(world, 0)
     };
     for zones in ["1123", "11223", "112233"] {
-        needs(Mutation::CommitInOwnZone, Promise::TwoZones, zones, tell);
         needs(Mutation::LeaseFromOwnZone, Promise::OneWriter, zones, tell);
         needs(Mutation::ElectWithoutZones, Promise::Recovers, zones, tell);
+    }
+}
+
+#[test]
+fn a_witness_does_not_stand_in_for_a_backup_in_another_zone() {
+    for zones in ["1123", "11223", "112233"] {
+        needs(Mutation::CommitInOwnZone, Promise::TwoZones, zones, |world| {
+            world.inject(Isolate(0b11));
+            world.run_for(ms(5000))?;
+            each(world, &[0, 1], burn);
+            recovers_within(world, 0)
+        });
     }
 }
 

@@ -60,6 +60,29 @@ fn the_coordinator_stands_in_for_a_third_member_from_the_moment_that_it_fails() 
 }
 
 #[test]
+fn it_stands_in_for_one_whose_disk_is_stuck() {
+    for (members, span) in [3, 4].into_iter().flat_map(|it| [(it, ms(0)), (it, ms(3000))]) {
+        needs((Mutation::CommitUnwitnessed, Promise::Saved), members, |world| {
+            each(world, 2..members, |machine| StickDisk(machine, ms(4000)));
+            assert!(longest_gap(world, span)? < ms(100));
+            each(world, 0..2, CopyDisk);
+            assert!(longest_gap(world, ms(200))? < ms(100));
+            let committed = world.status(0).unwrap().members[0].report.unwrap().committed;
+            let is_witnessed = world.watermark() >= committed;
+            each(world, 2..members, |machine| LoseDisk(machine, Loss::Seen));
+            roll_back(world, [0, 1])?;
+            // Writes that were never synced may have outlasted the power cut.
+            if world.status(0).unwrap().troubles.iter().any(|it| it.loss_after().is_some()) {
+                assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
+                accept_loss(world, 0)?;
+            }
+            world.run_until_whole()?;
+            crate::defects::expect(is_witnessed, "the coordinator was not the witness")
+        });
+    }
+}
+
+#[test]
 fn two_last_writes_that_vanish_without_a_trace_stop_the_cluster() {
     story(2, Some(Mutation::WitnessOnlyOnBackups), |world| {
         let watermark = world.watermark();
@@ -73,21 +96,58 @@ fn two_last_writes_that_vanish_without_a_trace_stop_the_cluster() {
     });
 }
 
+/// Machine 2 is the only witness of some writes, and dies. Machine 3 gets them after so long a `delay`.
+/// Two disks go back as soon as the sync set has dropped machine 2.
+fn lose_the_only_witness(world: &mut World, delay: Duration) -> Outcome {
+    world.inject(RefuseWatermarks);
+    each(world, 0..2, CopyDisk);
+    world.inject(HoldStreams(3, delay));
+    world.run_for(ms(100))?;
+    world.inject(Kill(2));
+    // Its last message may come after the news that its connection has closed.
+    world.run_for(ms(2))?;
+    world.inject(BreakConnections(2));
+    world.run_until(|world| !world.config().sync_set.contains(&name_of(2)))?;
+    world.inject(LoseDisk(3, Loss::Seen));
+    each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
+    inject(world, [0, 1, 3].map(Start));
+    world.run_for(ms(5000))
+}
+
 #[test]
 fn a_backup_leaves_only_once_its_writes_have_another_witness() {
-    let tell = |world: &mut World| {
-        world.inject(RefuseWatermarks);
-        each(world, 0..2, CopyDisk);
-        world.inject(HoldStreams(3, ms(150)));
-        world.run_for(ms(100))?;
-        world.inject(Kill(2));
-        world.run_until(|world| world.config().sync_set.len() == 3)?;
-        world.inject(LoseDisk(3, Loss::Seen));
-        each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
-        inject(world, [0, 1, 3].map(Start));
-        world.run_for(ms(5000))
-    };
-    needs((Mutation::DropLastWitness, Promise::Saved), 4, tell);
+    story(4, Some(Mutation::DropLastWitness), |world| {
+        lose_the_only_witness(world, ms(150))?;
+        assert!(world.primary().is_some());
+        Ok(())
+    });
+}
+
+#[test]
+fn if_no_other_comes_the_swap_that_drops_it_is_their_witness() {
+    story(4, Some(Mutation::DropLastWitness), |world| {
+        lose_the_only_witness(world, ms(2000))?;
+        assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
+        accept_loss(world, 0)?;
+        world.inject(Start(2));
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn a_witness_that_answers_only_now_and_then_counts_as_none() {
+    story(2, None, |world| {
+        for tick in 0..100 {
+            world.inject(CoordinatorDown(tick % 5 != 0));
+            let gap = longest_gap(world, ms(200))?;
+            let is_steady = gap < ms(100) && says(world, 1, &Trouble::NoWitness);
+            assert!(tick < 15 || is_steady, "a gap of {gap:?} at tick {tick}");
+        }
+        world.inject(CoordinatorDown(false));
+        world.run_for(ms(5500))?;
+        assert!(!says(world, 1, &Trouble::NoWitness));
+        Ok(())
+    });
 }
 
 #[test]

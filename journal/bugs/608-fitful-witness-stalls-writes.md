@@ -1,0 +1,24 @@
+# B608: a witness that answers once a second stops writes for half of the time
+
+A tester of the witness saw the warning flap. A tester of the core found the stalls, after a million writes to a shared etcd that was not compacted.
+
+## How it showed
+
+At that limit a node raises the watermark only once a second. All writes then stopped for 0.5 s in every second. The line in `status` came and went as often, so an alert that waits for two minutes never fired.
+
+## Cause
+
+One answer was enough for writes to wait for a witness again.
+
+## Fix
+
+Witnesses that fall behind again within 5 s of catching up must then keep up for 5 s. Until then writes do not wait, and `status` says so. After a single outage they wait again at once, as before.
+
+## Test
+
+`tests/bugs/failover/fitful_witness_stalls_writes.py`, which fails without the fix. It uses a folder that refuses watermarks most of the time, since the tester's scene takes a quarter of an hour.
+The simulator has `a_witness_that_answers_only_now_and_then_counts_as_none`, which was not run without the fix.
+
+## Cost
+
+For 5 s after the second of two close outages, a write may be acknowledged a moment before its witness has it.
