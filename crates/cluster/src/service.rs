@@ -27,6 +27,11 @@ const LARGE_RECORD_BYTES: usize = 4 << 20;
 /// How long such a record waits for the reserves to grow.
 const RESERVE_WAIT: Duration = Duration::from_secs(3);
 
+/// With more room for a wipe than this, deletions are refused only until merges have caught up.
+const LAST_ROOM_TO_WIPE: u64 = 15 << 20;
+/// About how often a [`TRICKLE`] is given.
+const TRICKLE_INTERVAL: Duration = Duration::from_millis(100);
+
 /// Why a request must be refused. Nothing was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unavailable {
@@ -91,6 +96,8 @@ pub struct Service {
     /// What is left of the [allowance](crate::space::accounting::DiskSpace::allowance) on a nearly full disk.
     allowance: AtomicU64,
     room_to_wipe: AtomicU64,
+    /// See [`Self::borrow_from_trickle`].
+    trickle_repaid_at: Mutex<Time>,
     ballast: Option<Arc<Ballast>>,
     pub(crate) in_flight: Box<InFlight>,
     progress: watch::Sender<Progress>,
@@ -252,6 +259,17 @@ impl Service {
         self.allowance.fetch_update(SeqCst, SeqCst, take).is_ok()
     }
 
+    /// Lets in a record of background deletions that is larger than the trickle that is left, and so
+    /// would never fit. The next has to wait until as much has trickled.
+    pub fn borrow_from_trickle(&self, bytes: usize) -> bool {
+        let (mut repaid_at, now) = (self.trickle_repaid_at.lock(), clock::now());
+        let may = (2..=TRICKLE).contains(&self.allowance.load(SeqCst)) && now >= *repaid_at;
+        if may {
+            *repaid_at = now + TRICKLE_INTERVAL * (bytes as u64).div_ceil(TRICKLE) as u32;
+        }
+        may
+    }
+
     /// Gives back what [`Self::take_room`] took for a deletion that was not logged after all.
     pub fn return_room(&self, bytes: usize) {
         // The allowance may have been set anew since, and these values are not amounts.
@@ -314,6 +332,18 @@ impl Service {
     /// How many bytes a wipe may log beyond that.
     pub fn room_to_wipe(&self) -> usize {
         self.room_to_wipe.load(SeqCst) as usize
+    }
+
+    /// Takes up to `bytes` of that, and says how many more are needed.
+    pub fn take_room_to_wipe(&self, bytes: usize) -> usize {
+        let take = |left: u64| Some(left.saturating_sub(bytes as u64));
+        let (Ok(had) | Err(had)) = self.room_to_wipe.fetch_update(SeqCst, SeqCst, take);
+        bytes.saturating_sub(had as usize)
+    }
+
+    /// Whether this is a primary whose disks have no more left of their reserves than the log's share.
+    pub fn has_lost_reserve(&self) -> bool {
+        self.is_full() && self.room_to_wipe.load(SeqCst) < LAST_ROOM_TO_WIPE
     }
 
     pub(crate) fn set_room_to_wipe(&self, bytes: u64) {
@@ -437,6 +467,7 @@ impl Services {
             admit_below: u64::MAX.into(),
             allowance: allowance.into(),
             room_to_wipe: 0.into(),
+            trickle_repaid_at: Mutex::default(),
             ballast: self.ballast.get().cloned(),
             in_flight: Box::default(),
             progress: watch::Sender::new(progress),

@@ -46,6 +46,8 @@ pub enum ScanRestart {
 pub struct FullDisk {
     /// How many bytes of deletions the log has room for at a time.
     pub room_bytes: u32,
+    /// How many it has for a record that deletes everything.
+    pub wipe_bytes: u32,
     /// Which clients of `ONCE` [are idle](abreast_view::OnceHead::is_idle). There may have been no room
     /// to delete them.
     pub once_idle_before: u64,

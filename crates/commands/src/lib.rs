@@ -50,6 +50,7 @@ pub use handlers::import::libraries::{
     SHARED_LIBRARY, forget_imported_libraries, is_imported_library, note_imported_library,
 };
 pub use handlers::import::{IMPORT_LANES, import_lane};
+pub use handlers::wipe::finish_flush;
 pub use layout::{
     Key, deadline, delete_stored, export_key, key_name, likely_expiry, name_in_write,
     stored_expiry, stored_key,

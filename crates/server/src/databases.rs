@@ -2,17 +2,21 @@
 //!
 //! `FLUSHDB` leaves its database's keys in a space that no database has. Nobody can reach them, and
 //! the primary deletes them a few at a time. The counts show which spaces those are, so a new primary
-//! goes on where the last one stopped.
+//! goes on where the last one stopped. If a full disk has no room even for that, and no other keys are
+//! left, it deletes them [all at once](standstill).
+
+mod standstill;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use abreast_cluster::Service;
-use abreast_commands::delete_stored;
+use abreast_commands::{FullDisk, delete_stored};
 use abreast_store::{IoMode, Versioned};
 use abreast_view::{Catalog, Database, Interrupted, Space, View};
 
+use self::standstill::Standstill;
 use crate::Server;
 use crate::exec::expiry::{commit_deletions, wait_for_admission};
 
@@ -65,7 +69,7 @@ impl SpaceGuesses {
 /// Runs on every node, for as long as the process.
 pub(crate) fn run(server: &Arc<Server>) {
     let (mut next_count, mut flushed, mut cursor) = (Instant::now(), Vec::new(), 0);
-    let mut first_catalog = None;
+    let (mut first_catalog, mut standstill) = (None, None);
     loop {
         if let Some(service) = server.node.service() {
             first_catalog.take_if(|_| server.node.has_member_without_marks());
@@ -75,6 +79,9 @@ pub(crate) fn run(server: &Arc<Server>) {
                 flushed = flushed_spaces(&service).unwrap_or_default();
                 next_count = Instant::now() + COUNT_INTERVAL;
             }
+            standstill = (!flushed.is_empty())
+                .then(|| Standstill::follow(standstill, server, &service))
+                .flatten();
             if !flushed.is_empty() && wait_for_admission(&service) {
                 match sweep(&service, &flushed, cursor) {
                     Ok(next @ 1..) => {
@@ -89,6 +96,16 @@ pub(crate) fn run(server: &Arc<Server>) {
         }
         std::thread::sleep(PAUSE);
     }
+}
+
+/// What a flush has to know, if the disks are nearly full.
+#[inline]
+pub(crate) fn full_disk(server: &Server, service: &Service) -> Option<FullDisk> {
+    service.room_to_delete().map(|bytes| FullDisk {
+        room_bytes: bytes.try_into().unwrap_or(u32::MAX),
+        wipe_bytes: service.room_to_wipe().try_into().unwrap_or(u32::MAX),
+        once_idle_before: server.once_idle_before.load(Relaxed),
+    })
 }
 
 /// The spaces that have keys and no database.

@@ -28,7 +28,7 @@ pub(crate) mod sort;
 pub(crate) mod sorted_sets;
 pub(crate) mod streams;
 pub(crate) mod strings;
-mod wipe;
+pub(crate) mod wipe;
 
 use abreast_resp::{Protocol, Reply};
 use abreast_view::{Direction, View};

@@ -5,9 +5,9 @@
 //! primary deletes the old keys in the background.
 //!
 //! Those deletions take room before they give any, so on a nearly full disk much more is written again.
-//! If another program has also taken the reserve, those of a large store may have no room at all. Then, and only if the
-//! tables have none either, it keeps just each client's [head](OnceHead). That is enough to refuse every
-//! number that may have been used.
+//! If another program has also taken the reserve, they may turn out to have no room at all. The primary then
+//! [finishes](finish_flush) the flush. Only if the tables have no room either, it keeps just each client's
+//! [head](OnceHead). That is enough to refuse every number that may have been used.
 
 use std::borrow::Cow;
 use std::ops::Bound::Unbounded;
@@ -24,43 +24,74 @@ use crate::failure::Outcome;
 
 /// The most of `ONCE`'s tables that is written again while the disks have room. All writers wait for that.
 const MAX_ONCE_BYTES: usize = 256 << 10;
-/// The same on a nearly full disk, where the log's share of the reserve has to hold it twice: in the
-/// log and in the store. A head takes about 30 bytes.
+/// The same on a nearly full disk whose reserve is whole. Without that, only the room is the limit.
 const MAX_ONCE_BYTES_IF_FULL: usize = 5 << 20;
-/// And once that share is so nearly used up that no deletion is taken.
-const MAX_ONCE_BYTES_AT_LAST: usize = 2 << 20;
 /// With less room for deletions than this, the reserve is not whole.
 const LEAST_ROOM_TO_DELETE: u32 = 1 << 20;
-/// The log's share of it still holds the names in one partition of so many keys, which is what a merge needs.
-const MOST_KEYS_WITHOUT_RESERVE: i64 = 2_000_000;
 
 pub(super) fn delete_all_keys(view: &mut dyn View, context: &Context) -> Outcome {
-    let (mut kept, mut uses_once) = (Kept::default(), false);
+    // With no keys and no room to delete, nothing but the replies can give any back.
+    let may_forget =
+        context.full_disk.is_some_and(|it| it.room_bytes <= 1 && view.totals().keys == 0);
+    if wipe(view, context.full_disk, may_forget)? { Ok(()) } else { move_every_database(view) }
+}
+
+/// Deletes at once the keys that flushes have left to the background, which has found no room for that.
+/// False if a database has keys, or what must be kept does not fit either. Unless it `may_forget`, that
+/// is every saved reply.
+pub fn finish_flush(
+    view: &mut dyn View,
+    disk: FullDisk,
+    may_forget: bool,
+) -> Result<bool, Interrupted> {
+    let (totals, catalog) = (view.space_totals()?, view.catalog()?);
+    let is_all_flushed = totals.keys().all(|space| catalog.database_of(*space).is_none());
+    Ok(is_all_flushed && !totals.is_empty() && wipe(view, Some(disk), may_forget)?)
+}
+
+/// False if there is too much to write again. It has then written nothing.
+fn wipe(
+    view: &mut dyn View,
+    full_disk: Option<FullDisk>,
+    may_forget: bool,
+) -> Result<bool, Interrupted> {
+    let (mut kept, mut bytes, mut uses_once) = (Kept::default(), 0, false);
     for table in SYSTEM_TABLES {
-        uses_once |= kept.copy(view, table, Keep::All, usize::MAX)? > 0 && table == ONCE_IN_USE;
+        let its_bytes = kept.copy(view, table, Keep::All, usize::MAX)?;
+        uses_once |= its_bytes > 0 && table == ONCE_IN_USE;
+        bytes += its_bytes;
     }
-    let once = match context.full_disk {
+    let room = full_disk.map_or(usize::MAX, |disk| disk.wipe_bytes.max(disk.room_bytes) as usize);
+    let Some(room) = room.checked_sub(bytes) else { return Ok(false) };
+    let once = match full_disk {
         _ if !uses_once => Some(Kept::default()),
         None => Kept::of_once(view, Keep::All, MAX_ONCE_BYTES)?,
-        Some(disk) => once_on_full_disk(view, disk)?,
+        // Flush after flush would use up the room, and free nothing.
+        Some(_) if !may_forget && view.totals().keys == 0 => {
+            Kept::of_once(view, Keep::All, MAX_ONCE_BYTES.min(room))?
+        }
+        // A head has about 30 bytes, and the log adds a few to each.
+        Some(disk) => once_on_full_disk(view, disk, room / 4 * 3)?
+            .filter(|it| may_forget || !it.drops_replies),
     };
-    let Some(once) = once else { return move_every_database(view) };
+    let Some(once) = once else { return Ok(false) };
     view.clear_all();
     for [table, field, value] in kept.members.iter().chain(&once.members) {
         view.put(table, field, value);
     }
-    Ok(())
+    Ok(true)
 }
 
-fn once_on_full_disk(view: &mut dyn View, disk: FullDisk) -> Result<Option<Kept>, Interrupted> {
-    let max_bytes =
-        if disk.room_bytes > 1 { MAX_ONCE_BYTES_IF_FULL } else { MAX_ONCE_BYTES_AT_LAST };
+fn once_on_full_disk(
+    view: &mut dyn View,
+    disk: FullDisk,
+    room: usize,
+) -> Result<Option<Kept>, Interrupted> {
+    let has_reserve = disk.room_bytes >= LEAST_ROOM_TO_DELETE;
+    let max_bytes = if has_reserve { room.min(MAX_ONCE_BYTES_IF_FULL) } else { room };
     match Kept::of_once(view, Keep::All, max_bytes)? {
-        None if disk.room_bytes < LEAST_ROOM_TO_DELETE => {
-            let heads =
-                Kept::of_once(view, Keep::Heads { idle_before: disk.once_idle_before }, max_bytes)?;
-            let can_wait = disk.room_bytes > 1 && view.totals().keys <= MOST_KEYS_WITHOUT_RESERVE;
-            Ok(heads.filter(|heads| !(heads.drops_replies && can_wait)))
+        None if !has_reserve => {
+            Kept::of_once(view, Keep::Heads { idle_before: disk.once_idle_before }, max_bytes)
         }
         whole => Ok(whole),
     }

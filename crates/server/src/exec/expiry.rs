@@ -122,6 +122,6 @@ fn sweep(service: &Service, shard: IndexShard, io_mode: IoMode) -> Result<bool, 
 pub(crate) fn commit_deletions(service: &Service, transaction: Transaction<'_>) -> bool {
     let bytes = if service.is_full() { transaction.record_bytes() } else { 0 };
     transaction.check_reservations().is_ok()
-        && service.take_room(bytes)
+        && (service.take_room(bytes) || service.borrow_from_trickle(bytes))
         && transaction.commit().inspect_err(|_| service.return_room(bytes)).is_ok()
 }

@@ -387,8 +387,8 @@ fn commit<J: Job>(
     // A wipe writes the system tables again, and those of `ONCE`. It may have all the room that there is
     // for that, or a full disk could refuse the one command that frees it.
     let bytes = full.map_or(0, |service| {
-        let free = if job.only_wipes() { service.room_to_wipe() } else { 0 };
-        transaction.record_bytes().saturating_sub(free)
+        let bytes = transaction.record_bytes();
+        if job.only_wipes() { service.take_room_to_wipe(bytes) } else { bytes }
     });
     if full.is_some_and(|service| !service.take_room(bytes)) {
         return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));

@@ -90,10 +90,27 @@ impl Primary {
     }
 
     fn flush_full_disk(&self, room_bytes: u32) {
-        let full_disk = Some(FullDisk { room_bytes, once_idle_before: self.idle_before });
+        self.flush_with_room(room_bytes, if room_bytes > 1 { 7 << 20 } else { 3 << 20 });
+    }
+
+    fn flush_with_room(&self, room_bytes: u32, wipe_bytes: u32) {
+        let full_disk =
+            Some(FullDisk { room_bytes, wipe_bytes, once_idle_before: self.idle_before });
         let (words, context) = ([&b"FLUSHALL"[..]], Context { full_disk, ..Context::PUBLIC });
         let flush = Single { args: Args::new(&words, &context), ..Single::of(&words) };
         self.log_in(IoMode::Blocking, &Once::new(&flush, &ticket("flusher", 10)));
+        self.commit();
+    }
+
+    fn finish_flush(&self) {
+        let disk =
+            FullDisk { room_bytes: 1, wipe_bytes: 3 << 20, once_idle_before: self.idle_before };
+        let mut locks = self.store.lock_set();
+        locks.add_everything();
+        let mut transaction =
+            self.store.begin(&self.sequencer, locks, self.now_ms, IoMode::Blocking).unwrap();
+        abreast_commands::finish_flush(&mut transaction, disk).unwrap();
+        transaction.commit().unwrap();
         self.commit();
     }
 
@@ -282,7 +299,9 @@ fn a_flush_with_no_room_at_all_drops_older_replies_and_lets_no_write_run_twice()
     (2..=40).for_each(|number| drop(primary.once("long", number, "GET k")));
 
     primary.flush_full_disk(1);
-    assert_eq!(primary.objects(), 3);
+    assert_eq!(primary.once("other", 7, "INCR n"), ":7");
+    primary.finish_flush();
+    assert_eq!((primary.store.readable().totals.keys, primary.objects()), (0, 3));
 
     assert_eq!(primary.once("other", 20, "INCR n"), ":1");
     for (client, number) in [("other", 7), ("flusher", 7), ("long", 39), ("long", 40)] {
@@ -296,4 +315,26 @@ fn a_flush_with_no_room_at_all_drops_older_replies_and_lets_no_write_run_twice()
     primary.wait(11 * MINUTE_MS);
     primary.sweep();
     assert_eq!(primary.objects(), 0);
+}
+
+#[test]
+fn a_flush_with_no_reserve_writes_again_all_that_the_log_has_room_for() {
+    let primary = Primary::new();
+    primary.once("c", 1, &format!("SET k {}", "x".repeat(200_000)));
+    let replies = || Vec::from_iter((2..=40).map(|number| primary.once("c", number, "GET k")));
+    let first = replies();
+    primary.flush_with_room(1, 12 << 20);
+    assert!(replies() == first);
+    assert_eq!(primary.store.readable().totals.keys, 0);
+}
+
+#[test]
+fn a_flush_is_not_finished_at_once_while_a_database_has_keys() {
+    let primary = Primary::new();
+    primary.once("c", 1, &format!("SET k {}", "x".repeat(100_000)));
+    (2..=40).for_each(|number| drop(primary.once("c", number, "GET k")));
+    primary.flush_full_disk(1);
+    primary.once("c", 41, "INCR n");
+    primary.finish_flush();
+    assert_eq!(primary.once("c", 42, "INCR n"), ":2");
 }

@@ -23,12 +23,11 @@ mod subscribing;
 mod sync;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use abreast_budget::Account;
 use abreast_cluster::{Moment, Service};
-use abreast_commands::{Command, Context, FullDisk, ServerCommand, Subscription};
+use abreast_commands::{Command, Context, ServerCommand, Subscription};
 use abreast_log::Position;
 use abreast_resp::Reply;
 use abreast_store::{IoMode, OwnReports};
@@ -350,11 +349,10 @@ impl Session {
     /// The client's context, and what only the service knows.
     #[inline]
     fn context(&self) -> Context {
-        let room = self.service.as_deref().and_then(Service::room_to_delete);
-        let full_disk = room.map(|bytes| FullDisk {
-            room_bytes: bytes.try_into().unwrap_or(u32::MAX),
-            once_idle_before: self.client.server.once_idle_before.load(Relaxed),
-        });
+        let full_disk = self
+            .service
+            .as_deref()
+            .and_then(|it| crate::databases::full_disk(&self.client.server, it));
         Context { full_disk, ..self.client.context() }
     }
 
