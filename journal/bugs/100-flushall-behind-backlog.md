@@ -39,4 +39,6 @@ and every node was back, and agreed, within 4 s of it. Nothing was found. A back
 ## The script no longer guards this
 
 Since [B103's third fix](103-lost-reserve.md#a-third-fix-deletions-go-ahead), deletions make their own room, so the original scene never gets its refusal. The scene that replaced it is weaker:
-deletions are refused for room before any backlog forms, and it passes with this bug planted. Only the unit tests guard a wipe's way past the backlog. A scene with a lasting backlog of new data is still wanted.
+deletions are refused for room before any backlog forms, and it passes with this bug planted.
+
+`flush_with_little_room.py backlog` guards it instead. There the store alone finds the disk full until writes of new data get "overloaded". With a wipe admitted as any write is, `FLUSHALL` got that error too.

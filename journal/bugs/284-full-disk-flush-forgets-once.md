@@ -33,3 +33,8 @@ If saved replies are what has filled the disk, `FLUSHALL` does not free them: th
 
 Background deletions now [get by without the reserve](374-many-once-clients-block-flushall.md#later-the-background-finds-room), if the names in one partition fit in the log's share. So with up to two million keys a flush forgets nothing, unless even small deletions are refused.
 The unit test has that case. Beyond it the choice stands as above.
+
+## Later: only when all else has failed
+
+Since [B588](588-flush-with-long-replies-frees-nothing.md), replies are given up only once the background has been seen to get nowhere, whatever the number of keys, and only if they exceed the room that is left.
+What remains has no fix. Replies lie in every partition, so no room comes back until those of one have been written again, and a disk may have less than that. Either they go, or the disk stays full.

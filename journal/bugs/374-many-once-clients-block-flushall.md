@@ -32,3 +32,8 @@ Such a flush holds other writers while it copies up to 5 MiB. Not measured.
 The background deletions stuck for the reasons of [B103](103-lost-reserve.md#a-third-fix-deletions-go-ahead): their log and their checkpoint took the room of the merges. They also went on to other keys when they were refused, and so emptied no partition.
 With both mended, the script's mode `more`, with 300,000 clients, has half of its room back in about 20 s. On a build with only the first half of that fix it had none after 60.
 What remains is B103's limit on merges: a store of many millions of keys, with that many clients and no reserve.
+
+## Later: no second flush is needed
+
+Since [B588](588-flush-with-long-replies-frees-nothing.md), a wipe writes again as many heads as fit, which in the log's share is about 300,000. The primary finishes a flush by itself, at the latest when enough clients are idle.
+`more` may now be a wipe, so `flush_with_little_room.py long` guards the background's way.

@@ -86,11 +86,13 @@ def main() -> None:
         ask("DEL", "n")
         time.sleep(3)
     leave_of_reserve(8 if "scripts" in words else 16 if "repeated" in words else 10)
-    flag.unlink(missing_ok=True)
+    if "once" in words:  # The room then comes and goes with each attempt at a checkpoint.
+        flag.unlink(missing_ok=True)
     time.sleep(1)
 
     before, began = store_mib(), time.time()
     replies = [rig.conn(i).pipe([("FLUSHALL",)] * (10 if "repeated" in words else 1)) for i in rig.p]
+    flag.unlink(missing_ok=True)
     if not any("OK" in its for its in replies):
         verdict(1, f"FLUSHALL got {replies}")
     if "squeezed" in words:
