@@ -26,6 +26,8 @@ use crate::failure::Outcome;
 const MAX_ONCE_BYTES: usize = 256 << 10;
 /// The same on a nearly full disk whose reserve is whole. Without that, only the room is the limit.
 const MAX_ONCE_BYTES_IF_FULL: usize = 5 << 20;
+/// About what the log adds to each member.
+const FRAMING_BYTES: usize = 4;
 /// With less room for deletions than this, the reserve is not whole.
 const LEAST_ROOM_TO_DELETE: u32 = 1 << 20;
 
@@ -70,9 +72,9 @@ fn wipe(
         Some(_) if !may_forget && view.totals().keys == 0 => {
             Kept::of_once(view, Keep::All, MAX_ONCE_BYTES.min(room))?
         }
-        // A head has about 30 bytes, and the log adds a few to each.
-        Some(disk) => once_on_full_disk(view, disk, room / 4 * 3)?
-            .filter(|it| may_forget || !it.drops_replies),
+        Some(disk) => {
+            once_on_full_disk(view, disk, room)?.filter(|it| may_forget || !it.drops_replies)
+        }
     };
     let Some(once) = once else { return Ok(false) };
     view.clear_all();
@@ -168,7 +170,7 @@ impl Kept {
                 }
                 Keep::Heads { .. } => OnceHead::trim(value).into(),
             };
-            bytes += field.len() + value.len();
+            bytes += field.len() + value.len() + FRAMING_BYTES;
             if bytes > max_bytes || self.charge.add(field.len() + value.len()).is_err() {
                 return ControlFlow::Break(());
             }
