@@ -132,9 +132,21 @@ impl Error {
         matches!(self, Self::Halted(Halt::Recovered | Halt::WentBack))
     }
 
+    /// Whether a file of the log or of the store was deleted just as it was needed.
+    fn is_about_lost_name(&self) -> bool {
+        match self {
+            Self::Log(error) => {
+                matches!(&**error, DiskError::Io(it) if it.kind() == io::ErrorKind::NotFound)
+            }
+            Self::Store(error) => error.is_missing_file(),
+            _ => false,
+        }
+    }
+
     /// Whether this node's data is at fault. Its next start puts that right.
     pub fn is_damage(&self) -> bool {
         match self {
+            _ if self.is_about_lost_name() => true,
             Self::Log(error) => matches!(**error, DiskError::Damaged { .. }),
             Self::Store(error) => error.is_damage() || error.must_reopen(),
             Self::StoreIsBack | Self::LogIsBack | Self::LogIsStranded => true,

@@ -41,6 +41,11 @@ impl Error {
         matches!(self, Self::Engine(abreast_engine::Error::Corrupt(_)) | Self::WrongSecret)
     }
 
+    /// Whether a file or folder was deleted just as it was needed.
+    pub fn is_missing_file(&self) -> bool {
+        matches!(self, Self::Engine(abreast_engine::Error::Io(error)) if error.kind() == std::io::ErrorKind::NotFound)
+    }
+
     /// Whether the files are sound, and only have to be opened again.
     pub fn must_reopen(&self) -> bool {
         matches!(self, Self::Engine(abreast_engine::Error::MustReopen) | Self::Overtaken)

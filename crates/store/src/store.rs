@@ -415,6 +415,11 @@ impl Store {
         digest_all(&*engine.snapshot(), self.hash_secret(), &pace).map(drop)
     }
 
+    /// Writes again those of its files that have been deleted or renamed. It does so by itself within a second.
+    pub fn put_back_files(&self) -> Result<(), Error> {
+        Ok(self.shared.engine.load_full().ok_or(Error::Closed)?.put_back_files()?)
+    }
+
     /// Whether [`Self::close`] has been called. It waits for whoever has a checkpoint pinned.
     pub fn is_closed(&self) -> bool {
         self.shared.check_open().is_err()

@@ -9,9 +9,14 @@ use crate::{BLOCK, File, FileId, Open, Vfs};
 impl dyn Vfs {
     /// Whether there is a file or folder at `path`. A failure of the disk is not taken for a no.
     pub fn exists(&self, path: &Path) -> io::Result<bool> {
+        Ok(self.size_if_there(path)?.is_some())
+    }
+
+    /// The size of a file, or None if there is none.
+    pub fn size_if_there(&self, path: &Path) -> io::Result<Option<u64>> {
         match self.size(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-            found => found.map(|_| true),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            found => found.map(Some),
         }
     }
 
@@ -62,11 +67,10 @@ impl dyn Vfs {
     }
 
     /// Gives `path` a copy of a `file` that is still open but has lost that name, durably and atomically.
-    /// Zeros are left as holes. Its folder is made again if need be, but none above that.
+    /// Zeros are left as holes. Its folder is made again if need be.
     pub fn put_back(&self, file: &dyn File, path: &Path) -> io::Result<()> {
         const STEP_BYTES: usize = 128 << 10;
-        self.size(parent(parent(path)))?;
-        self.ensure_dir(parent(path))?;
+        self.put_back_dir(parent(path))?;
         let draft = path.with_extension("new");
         let mut room = vec![0; STEP_BYTES + BLOCK];
         // It may have direct I/O.
@@ -87,6 +91,12 @@ impl dyn Vfs {
         write_draft().inspect_err(|_| _ = self.remove_file(&draft))?;
         self.rename(&draft, path)?;
         self.sync_dir(parent(path))
+    }
+
+    /// Makes a folder again if it has gone, but none above it.
+    pub fn put_back_dir(&self, dir: &Path) -> io::Result<()> {
+        self.size(parent(dir))?;
+        self.ensure_dir(dir)
     }
 
     /// Creates `dir` and the folders above it, where they are missing, and makes their names durable.

@@ -52,6 +52,7 @@ def main() -> None:
     def leave_of_reserve(mib: int) -> None:
         for i in rig.p:
             rig.p[i].send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, rig.p[i].pid, os.WSTOPPED)
         for i in rig.p:
             reserve = f"{rig.folder(i)}/reserve"
             os.truncate(reserve, min(mib << 20, os.path.getsize(reserve)))

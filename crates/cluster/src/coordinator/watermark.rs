@@ -84,6 +84,7 @@ async fn raise_watermark(
 
 fn remember(shared: &Shared, seen: Seen) -> std::io::Result<()> {
     let vfs = &shared.options.storage.vfs;
+    shared.folder.check_in_place()?;
     shared.folder.set_seen(vfs, shared.identity.cluster, seen)?;
     let config = shared.evidence.config.lock().clone();
     let mut saved = shared.evidence.saved_config.lock();

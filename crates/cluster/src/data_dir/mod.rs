@@ -3,6 +3,7 @@
 mod config_copy;
 pub(crate) mod format;
 mod json;
+mod keeper;
 mod label;
 mod log_loss;
 mod note;
@@ -15,11 +16,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use abreast_replication::{Config, Name};
-use abreast_vfs::{File, Open, TempDir, Vfs};
+use abreast_vfs::{Anchor, File, Open, TempDir, Vfs};
 use abreast_view::HashSecret;
+use parking_lot::Mutex;
 
 pub(crate) use self::config_copy::Remains;
 pub(crate) use self::json::write_json;
+pub(crate) use self::keeper::Keeper;
 use self::label::Label;
 pub(crate) use self::log_loss::{Extent, Loss, Restoration, WayBack};
 use self::recognize::{strange_entry, was_used};
@@ -56,7 +59,8 @@ const KEPT: &str = "kept";
 pub(crate) struct DataDir {
     vfs: Arc<dyn Vfs>,
     dir: PathBuf,
-    lock: Box<dyn File>,
+    anchor: Anchor,
+    lock: Mutex<Box<dyn File>>,
     /// The checksum of its label, once it has been claimed.
     label: OnceLock<u64>,
 }
@@ -71,11 +75,28 @@ impl DataDir {
             return Err(Error::NotDataFolder(dir.to_owned(), entry));
         }
         vfs.ensure_dir(dir)?;
-        let lock = vfs.open(&dir.join(LOCK), Open::Write)?;
-        if !lock.try_lock()? {
-            return Err(Error::FolderInUse(dir.to_owned()));
+        let (lock, dir) = (take_lock(&**vfs, dir)?.into(), vfs.canonicalize(dir)?);
+        let anchor = Anchor::new(&**vfs, &dir);
+        Ok(Self { vfs: Arc::clone(vfs), dir, anchor, lock, label: OnceLock::new() })
+    }
+
+    /// Fails if the folder itself has been moved or deleted. Nothing may be written under its path then.
+    pub(crate) fn check_in_place(&self) -> io::Result<()> {
+        self.anchor.check()
+    }
+
+    /// Locks the folder anew through `vfs`, if the file that is locked has lost its name.
+    pub(crate) fn put_back_lock(&self, vfs: &dyn Vfs) -> Result<(), Error> {
+        let mut lock = self.lock.lock();
+        if lock.has_lost_name(&self.dir.join(LOCK)) {
+            *lock = take_lock(vfs, &self.dir)?;
         }
-        Ok(Self { vfs: Arc::clone(vfs), dir: vfs.canonicalize(dir)?, lock, label: OnceLock::new() })
+        Ok(())
+    }
+
+    /// Has the `keeper` remember the small files. They must all be written through it.
+    pub(crate) fn entrust_to(&self, keeper: &Keeper) {
+        keeper.begin(&self.dir, &[OWNER, SEEN, CONFIG_COPY, LOSS, RESTORED]);
     }
 
     pub(crate) fn vfs(&self) -> &Arc<dyn Vfs> {
@@ -83,7 +104,7 @@ impl DataDir {
     }
 
     pub(crate) fn unlock(&self) -> io::Result<()> {
-        self.lock.unlock()
+        self.lock.lock().unlock()
     }
 
     /// Checks that the folder is new or this member's, and finishes what a crash interrupted.
@@ -161,6 +182,11 @@ impl DataDir {
         tracing::warn!(path = %path.display(), "keeping old data for inspection");
         Ok(path)
     }
+}
+
+fn take_lock(vfs: &dyn Vfs, dir: &Path) -> Result<Box<dyn File>, Error> {
+    let lock = vfs.open(&dir.join(LOCK), Open::Write)?;
+    if lock.try_lock()? { Ok(lock) } else { Err(Error::FolderInUse(dir.to_owned())) }
 }
 
 /// None if there is no such folder.

@@ -53,7 +53,7 @@ pub(super) fn strange_entry(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option
 }
 
 /// Whether a store has files of this name, or writes drafts under it.
-fn is_store_file(name: &str) -> bool {
+pub(super) fn is_store_file(name: &str) -> bool {
     let known = ["manifest", "pool", HEALTH, VERDICT, LINEAGE, COVERAGE, CASE, WAY_BACK, CONDEMNED];
     let is_draft_of = |file: &&str| Path::new(file).with_extension("new") == Path::new(name);
     let is_id = |id: &str| id.len() >= 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());

@@ -12,10 +12,11 @@ use abreast_vfs::Vfs;
 use crate::admin::hold_log::HoldLog;
 use crate::backup::{anew, log_receiver};
 use crate::digests::Jury;
+use crate::node::files;
 use crate::peers::notes::{Gossip, Note};
 use crate::runtime::shared::Shared;
 use crate::space::accounting::DiskSpace;
-use crate::{clock, transfer};
+use crate::{Error, clock, transfer};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 
@@ -23,18 +24,27 @@ const INTERVAL: Duration = Duration::from_millis(100);
 type Held = HashMap<Name, Position>;
 
 pub(crate) async fn run(shared: &Arc<Shared>) {
-    let mut held = Held::new();
+    let (mut held, mut was_missing) = (Held::new(), false);
     while shared.is_running() {
-        do_all(shared, &mut held).unwrap_or_else(|error| shared.fail(error.into()));
+        match do_all(shared, &mut held) {
+            Ok(()) => was_missing = false,
+            // It may have been deleted in this very round, and the next puts it back.
+            Err(Error::DataDir(error))
+                if error.kind() == io::ErrorKind::NotFound && !was_missing =>
+            {
+                was_missing = true
+            }
+            Err(error) => shared.fail(error),
+        }
         tokio::time::sleep(INTERVAL).await;
     }
 }
 
-fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
+fn do_all(shared: &Arc<Shared>, held: &mut Held) -> Result<(), Error> {
     let _swapping = shared.swapping.lock();
+    files::put_back(shared)?;
     let status = shared.machine(|it| it.status());
     watch_room(shared)?;
-    put_back_deleted_log(shared)?;
     anew::begin_if_needed(shared).unwrap_or_else(|error| shared.fail(error));
     compare_digests(shared, &status)?;
     if let Some(own) = report_of(&status, shared.name).filter(|own| own.trusted) {
@@ -49,7 +59,7 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
     if status.primary.is_some() && shared.folder.has_torn_write()? {
         shared.folder.forget_loss()?;
     }
-    trim(shared, &status, held)
+    Ok(trim(shared, &status, held)?)
 }
 
 fn watch_room(shared: &Arc<Shared>) -> io::Result<()> {
@@ -69,19 +79,6 @@ fn watch_room(shared: &Arc<Shared>) -> io::Result<()> {
         }
     });
     Ok(())
-}
-
-/// This thread also makes room, so it must not wait for any, and tries again instead.
-fn put_back_deleted_log(shared: &Shared) -> io::Result<()> {
-    let checkpoint = shared.store().checkpointed().position;
-    if !shared.tail.log.has_deleted_segment(checkpoint) {
-        return Ok(());
-    }
-    tracing::warn!("files of the log have been deleted: writing them again");
-    match shared.disk.writer.lock().put_back_segments(&shared.ballast.drawing_vfs(), checkpoint) {
-        Err(error) if abreast_vfs::is_no_room(&error) => Ok(()),
-        outcome => outcome,
-    }
 }
 
 fn report_of(status: &Status, name: Name) -> Option<Report> {

@@ -1,6 +1,7 @@
 //! A node's life, from its start to its stop, and what the server can ask of it.
 
 pub(crate) mod audit;
+pub(crate) mod files;
 pub(crate) mod listener;
 pub(crate) mod maintenance;
 pub(crate) mod sensors;
@@ -24,7 +25,7 @@ use crate::admin::{trust, verify};
 use crate::backup::replayer::Replayer;
 use crate::balancer::Balancers;
 use crate::coordinator::watermark;
-use crate::data_dir::{DataDir, Loss};
+use crate::data_dir::{DataDir, Keeper, Loss};
 use crate::driver::{self, Driver, Senders};
 use crate::link::Identity;
 use crate::primary::group_commit;
@@ -71,8 +72,9 @@ impl Node {
     /// Opens the data folder and joins the cluster; [`Self::service`] says when it can serve.
     /// Blocks, for as long as the coordinator is down or the disk is full, and must
     /// not be called from a runtime's thread.
-    pub fn start(options: Options) -> Result<Arc<Self>, Error> {
+    pub fn start(mut options: Options) -> Result<Arc<Self>, Error> {
         let name: Name = options.name.parse()?;
+        let keeper = Keeper::interpose(&mut options.storage.vfs);
         let ballast = Ballast::new(&options.storage.vfs, &options.dir);
         let folder = DataDir::lock(&ballast.retrying_vfs(), &options.dir)?;
         ballast.discard_if_hollow();
@@ -83,6 +85,7 @@ impl Node {
             coordinator::read_at_start(&options.coordinator, &folder)?;
         admit(&config, name, &options)?;
         folder.claim(&config, name, hash_secret)?;
+        folder.entrust_to(&keeper);
         let balancers = Balancers::new(&options.dir);
 
         let events = Arc::<Events>::default();
@@ -132,6 +135,7 @@ impl Node {
             },
             hash_secret,
             folder,
+            keeper,
             edition_at_start,
             clock: Arc::new(ClusterClock::new(writer.end())),
             control_lines: Default::default(),
@@ -165,13 +169,8 @@ impl Node {
         DiskSpace::measure(&shared)?;
         shared.replayer.start(&shared.launcher, &store);
         drop(doorman);
-        let workers = start_threads(&shared, listener, calls);
-        Ok(Arc::new(Self {
-            shared,
-            workers: Some(workers).into(),
-            balancers,
-            loss_shown: Mutex::default(),
-        }))
+        let workers = Some(start_threads(&shared, listener, calls)).into();
+        Ok(Arc::new(Self { shared, workers, balancers, loss_shown: Mutex::default() }))
     }
 
     /// What clients can use now. None while the node is loading, is rebuilt or has diverged.
@@ -381,6 +380,13 @@ impl Node {
         let error = failure.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
         let error = error.expect("the node outlives this call");
         self.shared.ballast.stop_waiting();
+        if matches!(error, Error::DataDir(_) | Error::Log(_) | Error::Store(_)) {
+            // A restart would make a new folder, or use another's.
+            if let Err(moved) = self.shared.folder.check_in_place() {
+                return moved.into();
+            }
+            files::put_back_at_last(&self.shared);
+        }
         if matches!(&error, Error::Store(error) if error.is_damage())
             && let Err(error) = self.shared.folder.condemn_store()
         {
@@ -401,6 +407,7 @@ impl Node {
         let (done, finished) = std::sync::mpsc::channel();
         std::thread::spawn(move || {
             if hand_over {
+                files::wait_for_whole_log(&shared);
                 block_on(hand_over_to_any(&shared));
             }
             shared.stopping.store(true, Ordering::SeqCst);
@@ -408,6 +415,7 @@ impl Node {
             let senders = shared.stop_driver();
             workers.into_iter().chain(senders).for_each(Worker::join);
             if hand_over {
+                files::put_back_at_last(&shared);
                 watermark::leave(&shared);
             }
             let store = shared.store();
@@ -461,7 +469,9 @@ fn start_threads(
         shared.spawn("compressor", group_commit::run_compressor),
         shared.spawn("log-writer", flush::run_writer),
         shared.spawn("scribe", watermark::keep_remembering),
-        shared.spawn("chores", maintenance::run),
+        shared.spawn("chores", async |shared| {
+            tokio::join!(maintenance::run(shared), files::keep_passing_holes(shared));
+        }),
         shared.spawn("restorer", log_repair::keep_searching),
         shared.spawn("auditor", audit::keep_auditing),
         shared.spawn("herald", async |shared| {

@@ -63,6 +63,10 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
 pub(crate) async fn run_writer(shared: &Arc<Shared>) {
     while shared.is_running() {
         flush(shared, None);
+        if shared.tail.log.ends_in_truncated_segment() {
+            let outcome = shared.disk.writer.lock().leave_truncated_segment();
+            outcome.unwrap_or_else(|error| shared.fail(error.into()));
+        }
         shared.disk.wake_writer.notified().await;
     }
 }

@@ -22,6 +22,8 @@ pub(crate) struct Disk {
     /// Bounded on the primary by overload, and on a backup by not reading while it writes.
     jobs: Mutex<Vec<Job>>,
     pub(crate) wake_writer: Notify,
+    /// Fires while a start would need a segment that has been [truncated](crate::node::files).
+    pub(crate) has_hole: Notify,
     /// Where the last sync ended. It only times the primary's seals.
     synced: Mutex<Position>,
     has_synced: Condvar,
@@ -30,8 +32,8 @@ pub(crate) struct Disk {
 
 impl Disk {
     pub(crate) fn new(writer: Writer) -> Self {
-        let (jobs, wake_writer, synced, has_synced, syncs) = Default::default();
-        Self { writer: writer.into(), jobs, wake_writer, synced, has_synced, syncs }
+        let (jobs, wake_writer, has_hole, synced, has_synced, syncs) = Default::default();
+        Self { writer: writer.into(), jobs, wake_writer, has_hole, synced, has_synced, syncs }
     }
 
     pub(crate) fn queue_batch(&self, batch: Batch) {

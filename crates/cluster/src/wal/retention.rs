@@ -17,7 +17,6 @@ const DEFAULT_BYTES: u64 = 1 << 30;
 pub(crate) struct Retention {
     chosen_bytes: Option<u64>,
     has_consumers: AtomicBool,
-    is_saved: AtomicBool,
     vfs: Arc<dyn Vfs>,
     dir: PathBuf,
 }
@@ -28,15 +27,8 @@ impl Retention {
         dir: &Path,
         chosen_bytes: Option<u64>,
     ) -> io::Result<Self> {
-        let is_saved = vfs.exists(&dir.join(FILE))?;
-        let (has_consumers, is_saved) = (is_saved.into(), is_saved.into());
-        Ok(Self {
-            chosen_bytes,
-            has_consumers,
-            is_saved,
-            vfs: Arc::clone(vfs),
-            dir: dir.to_owned(),
-        })
+        let has_consumers = vfs.exists(&dir.join(FILE))?.into();
+        Ok(Self { chosen_bytes, has_consumers, vfs: Arc::clone(vfs), dir: dir.to_owned() })
     }
 
     pub(crate) fn note_consumer(&self) {
@@ -54,10 +46,9 @@ impl Retention {
 
     /// Creates the file, if that is due. It may wait for the disk.
     pub(crate) fn save(&self) -> io::Result<()> {
-        if self.has_consumers() && !self.is_saved.load(Relaxed) {
+        if self.has_consumers() && !self.vfs.exists(&self.dir.join(FILE))? {
             self.vfs.open(&self.dir.join(FILE), Open::Write)?;
             self.vfs.sync_dir(&self.dir)?;
-            self.is_saved.store(true, Relaxed);
         }
         Ok(())
     }

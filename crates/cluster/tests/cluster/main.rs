@@ -149,8 +149,9 @@ fn a_stopping_primary_hands_over() {
 fn a_primary_whose_log_fails_stops_and_gives_way() {
     let mut cluster = Cluster::start();
     let (primary, service) = cluster.primary();
-    // Its next segment cannot be made.
-    fs::rename(cluster.dir(primary).join("log"), cluster.dir(primary).join("away")).unwrap();
+    // Its next segment cannot be made. It would put back a folder that was merely gone.
+    let log = cluster.dir(primary).join("log");
+    eventually(|| fs::remove_dir_all(&log).and_then(|()| fs::write(&log, "")).ok());
     cluster.write(2000);
     let error = cluster.failure(primary);
     assert!(matches!(error, Error::Log(_) | Error::DataDir(_)), "{error}");

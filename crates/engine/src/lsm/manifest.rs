@@ -115,8 +115,10 @@ impl Manifest {
         [MAGIC, &xxh3_64(&body).to_le_bytes(), &body[..]].concat()
     }
 
-    /// The runs that it names must be synced already.
-    pub(super) fn save(&self, vfs: &(dyn Vfs + 'static), dir: &Path) -> Result<()> {
-        Ok(vfs.write_atomically(&dir.join(FILE), &self.encode())?)
+    /// The runs that it names must be synced already. Returns the file's size.
+    pub(super) fn save(&self, vfs: &(dyn Vfs + 'static), dir: &Path) -> Result<u64> {
+        let bytes = self.encode();
+        vfs.write_atomically(&dir.join(FILE), &bytes)?;
+        Ok(bytes.len() as u64)
     }
 }

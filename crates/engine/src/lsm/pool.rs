@@ -21,6 +21,8 @@
 //! reader, an export, and the tree itself on behalf of the manifest on disk. The old blocks in a
 //! reused extent are intact, so each block's checksum covers its run and its place.
 
+mod names;
+
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -29,7 +31,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use abreast_vfs::{BLOCK, File, FileId, Open, Vfs};
+use abreast_vfs::{Anchor, BLOCK, File, Open, Vfs};
 use abreast_view::prefetch::prefetch;
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
@@ -66,7 +68,8 @@ pub(super) struct Pool {
     dir: PathBuf,
     /// An export has none.
     file: Option<Box<dyn File>>,
-    file_id: Option<FileId>,
+    /// The folder that holds `dir`.
+    home: Anchor,
     is_put_back: AtomicBool,
     /// The file has lost its name, and there was no room to put it back.
     is_stranded: AtomicBool,
@@ -137,7 +140,7 @@ impl Pool {
             vfs: Arc::clone(vfs),
             dir: dir.to_owned(),
             file,
-            file_id: vfs.file_id(&dir.join(FILE)),
+            home: Anchor::new(&**vfs, dir.parent().unwrap_or(dir)),
             is_put_back: false.into(),
             is_stranded: false.into(),
             reading: if how == Open::Write { Open::Read } else { how },
@@ -245,53 +248,6 @@ impl Pool {
         self.syncs.time(|| self.file().sync()).map_err(Error::Io)?;
         *has_failed = false;
         Ok(())
-    }
-
-    /// Whether the file has been deleted, and [`Self::put_back`] has yet to be tried, or now has room.
-    pub(super) fn is_put_back_due(&self) -> bool {
-        match self.is_stranded.load(Relaxed) {
-            true => self.has_room_for_copy(),
-            false => self.file().is_deleted(),
-        }
-    }
-
-    fn bytes_of_copy(&self) -> u64 {
-        let free = self.free();
-        (u64::from(free.end) - free.holes.len() as u64) * self.extent_bytes
-    }
-
-    fn has_room_for_copy(&self) -> bool {
-        !self.vfs.free_bytes(&self.dir).is_ok_and(|room| room < self.bytes_of_copy())
-    }
-
-    /// Copies the file back under its name if it has been deleted or replaced, and says whether it had.
-    /// Those of the `runs` that went with it are copied too. Nothing that is written afterwards reaches that copy,
-    /// so every later call fails.
-    pub(super) fn put_back(&self, runs: &[Arc<RunFile>]) -> Result<bool> {
-        if self.is_put_back.load(Relaxed) {
-            return Err(Error::MustReopen);
-        }
-        let path = self.dir.join(FILE);
-        let ids = self.vfs.file_id(&path).zip(self.file_id);
-        if ids.is_some_and(|(found, own)| found.is_copy_of(own)) || !self.vfs.exists(&path)? {
-            // Checkpoints go on in the open file, so that an archive can still rescue it.
-            if !self.has_room_for_copy() {
-                if !self.is_stranded.swap(true, Relaxed) {
-                    tracing::error!(
-                        path = %path.display(),
-                        bytes = self.bytes_of_copy(),
-                        "this file has been deleted, and there is no room to write it again: make room \
-                         or an archive, and stop this node only once `verify` passes"
-                    );
-                }
-                return Ok(false);
-            }
-            tracing::error!(path = %path.display(), "this file has been deleted or replaced: writing it again");
-            runs.iter().try_for_each(|run| run.put_back())?;
-            self.vfs.put_back(self.file(), &path)?;
-            self.is_put_back.store(true, Relaxed);
-        }
-        Ok(self.is_put_back.load(Relaxed))
     }
 
     /// Makes every extent stale: the spare ones now, and the others when they become free.
@@ -464,16 +420,6 @@ impl RunFile {
         };
         let file = open_if_there(&*self.pool.vfs, path, how)?;
         file.ok_or_else(|| Error::corrupt(format!("{} is missing", path.display())))
-    }
-
-    /// Copies its own file back under its name, if that has been deleted and is still open.
-    pub(super) fn put_back(&self) -> Result<()> {
-        match &self.place {
-            Place::OwnFile(path, Some(file)) if !self.pool.vfs.exists(path)? => {
-                Ok(self.pool.vfs.put_back(&**file, path)?)
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Whether it lies in a deleted pool, which no compaction mends. That is counted as hidden damage.

@@ -33,6 +33,7 @@ mod remains;
 mod remnant;
 mod spares;
 mod trailer;
+mod truncated;
 mod writer;
 
 use std::collections::VecDeque;
@@ -130,6 +131,8 @@ struct Segment {
     epochs: Vec<(Epoch, EpochId, Position)>,
     /// The size of the file, while `groups` is empty because only its header has been read.
     unscanned: Option<u64>,
+    /// Another program has [cut the file short](truncated).
+    is_truncated: bool,
 }
 
 impl Segment {
@@ -144,6 +147,7 @@ impl Segment {
             groups,
             epochs,
             unscanned: None,
+            is_truncated: false,
         }
     }
 

@@ -203,7 +203,10 @@ impl Writer {
         })
     }
 
-    fn change(&mut self, work: impl FnOnce(&mut Self) -> io::Result<()>) -> Result<(), DiskError> {
+    pub(super) fn change(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> io::Result<()>,
+    ) -> Result<(), DiskError> {
         if self.failed {
             return Err(io::Error::other("an earlier write or sync failed").into());
         }
@@ -216,13 +219,15 @@ impl Writer {
         work(self.log.segments.lock().back_mut().expect("a log has a segment"))
     }
 
-    /// Begins a segment if the last is full, and says how large the next group may grow.
-    fn make_room(&mut self) -> io::Result<usize> {
+    /// Begins a segment if the last is full or truncated, and says how large the next group may grow.
+    pub(super) fn make_room(&mut self) -> io::Result<usize> {
         let segment_bytes = match self.log.is_short_of_space.load(Ordering::Relaxed) {
             true => self.segment_bytes.min(SMALL_SEGMENT),
             false => self.segment_bytes,
         };
-        if self.with_last(|last| last.size() >= segment_bytes) {
+        let file_size = self.with_last(|last| Arc::clone(&last.file)).size()?;
+        self.with_last(|last| last.is_truncated |= file_size < last.size());
+        if self.with_last(|last| last.is_truncated || last.size() >= segment_bytes) {
             self.begin_segment(self.end(), &[])?;
         }
         let left = segment_bytes.saturating_sub(self.with_last(|last| last.size()));

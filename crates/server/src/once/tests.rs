@@ -109,7 +109,7 @@ impl Primary {
         locks.add_everything();
         let mut transaction =
             self.store.begin(&self.sequencer, locks, self.now_ms, IoMode::Blocking).unwrap();
-        abreast_commands::finish_flush(&mut transaction, disk).unwrap();
+        abreast_commands::finish_flush(&mut transaction, disk, true).unwrap();
         transaction.commit().unwrap();
         self.commit();
     }

@@ -68,6 +68,10 @@ impl Vfs for Retrying<Arc<dyn Vfs>> {
         self.inner.size(path)
     }
 
+    fn has_holes(&self, path: &Path) -> bool {
+        self.inner.has_holes(path)
+    }
+
     fn file_id(&self, path: &Path) -> Option<abreast_vfs::FileId> {
         self.inner.file_id(path)
     }
@@ -125,10 +129,6 @@ impl File for Retrying<Box<dyn File>> {
 
     fn size(&self) -> io::Result<u64> {
         self.inner.size()
-    }
-
-    fn is_deleted(&self) -> bool {
-        self.inner.is_deleted()
     }
 
     fn has_lost_name(&self, path: &Path) -> bool {

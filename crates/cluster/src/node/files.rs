@@ -1,0 +1,106 @@
+//! Keeps the data folder fit for the next start, while other programs delete, rename or truncate its files.
+//!
+//! | what | is made good by |
+//! | --- | --- |
+//! | the lock | locking a new file |
+//! | small files | writing them again from [memory](crate::data_dir::Keeper) |
+//! | a segment of the log, or a file of the store | copying the open file. The store looks after its own. |
+//! | a truncated segment | going on in a new one, and a checkpoint past the old |
+//! | the folder itself | nothing. The node stops, and a folder that was moved has all its data. |
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_log::Position;
+
+use crate::admin::archive;
+use crate::runtime::shared::Shared;
+use crate::{Error, clock};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// How long a node that is about to end goes on trying, since whatever deletes its files may still be at work.
+const LAST_TRIES: Duration = Duration::from_secs(3);
+
+/// Puts back all but the store's own files. False if it has to be tried again. The caller holds `swapping`.
+/// It waits for no room, since its thread also makes that.
+pub(crate) fn put_back(shared: &Shared) -> Result<bool, Error> {
+    match try_to_put_back(shared) {
+        Err(Error::DataDir(error))
+            if abreast_vfs::is_no_room(&error) || error.kind() == ErrorKind::NotFound =>
+        {
+            Ok(false)
+        }
+        outcome => outcome,
+    }
+}
+
+fn try_to_put_back(shared: &Shared) -> Result<bool, Error> {
+    let (vfs, checkpoint) = (shared.ballast.drawing_vfs(), shared.store().checkpointed().position);
+    shared.folder.check_in_place()?;
+    shared.folder.put_back_lock(&*vfs)?;
+    let small_files = shared.keeper.put_back().inspect_err(|error| {
+        shared.ballast.ask_for_slice();
+        tracing::debug!(
+            "a deleted file could not be written again, and will be tried again: {error}"
+        );
+    });
+    if !matches!(small_files, Ok(false)) {
+        // A `seen.json` that has been put back would make the folder pass for a copy.
+        shared.evidence.seen.send_modify(|_| {});
+    }
+    if shared.tail.log.has_deleted_segment(checkpoint) {
+        tracing::warn!("files of the log have been deleted: writing them again");
+        shared.disk.writer.lock().put_back_segments(&vfs, checkpoint)?;
+    }
+    if truncated_through(shared)?.is_some() {
+        shared.disk.wake_writer.notify_one();
+        shared.disk.has_hole.notify_one();
+    }
+    Ok(small_files.is_ok())
+}
+
+fn truncated_through(shared: &Shared) -> std::io::Result<Option<Position>> {
+    shared.tail.log.truncated_through(shared.store().checkpointed().position)
+}
+
+/// Has the primary mark a checkpoint whenever a start would need a truncated segment.
+pub(crate) async fn keep_passing_holes(shared: &Arc<Shared>) {
+    let mut passed = Position::ZERO;
+    loop {
+        shared.disk.has_hole.notified().await;
+        let Ok(Some(through)) = truncated_through(shared) else { continue };
+        if through > std::mem::replace(&mut passed, through) {
+            tracing::error!(%through, "a file of the log has been cut short: taking a checkpoint past it");
+        }
+        // The checkpoint is of use only if replay has got past the hole, from memory.
+        if shared.store().readable().position >= through
+            && shared.store().checkpointed().position < through
+        {
+            _ = archive::fresh_checkpoint(shared).await;
+        }
+    }
+}
+
+/// Waits a little for that checkpoint, before a clean stop.
+pub(crate) fn wait_for_whole_log(shared: &Shared) {
+    keep_trying(|| !shared.is_running() || !matches!(truncated_through(shared), Ok(Some(_))));
+}
+
+/// Puts everything back, before the open files end with the process.
+pub(crate) fn put_back_at_last(shared: &Shared) {
+    keep_trying(|| {
+        let Some(_swapping) = shared.swapping.try_lock_for(INTERVAL) else { return false };
+        let Ok(is_done) = put_back(shared) else { return true };
+        // After any other failure, trying again is of no use.
+        let is_store_done = !shared.store().put_back_files().is_err_and(|it| it.is_missing_file());
+        is_done && is_store_done
+    });
+}
+
+fn keep_trying(is_done: impl Fn() -> bool) {
+    let deadline = clock::now() + LAST_TRIES;
+    while !is_done() && clock::now() < deadline {
+        std::thread::sleep(INTERVAL / 10);
+    }
+}
