@@ -4,7 +4,7 @@ Found by a comparison of the manual with that of 0.3.0. The fix of [B338](338-re
 
 ## How it showed
 
-An archive is restored to a point just after a flush that deletes in the background. Two seconds after the new cluster has started, `verify` prints another digest. No client can see a difference in the data, and the restore says that this will happen.
+An archive is restored to a point just after a flush that deletes in the background. Two seconds after the new cluster has started, `verify` prints another digest. No client can see a difference in the data.
 
 ## Cause
 
@@ -12,11 +12,15 @@ The digest covers all that is stored, and the new primary goes on deleting the f
 
 ## Fix
 
-**It is open,** and the promise has its old words back. No fix was built, for lack of time.
+A restore marks its checkpoint's metadata. Copies inherit the mark, and the first record that writes anything ends it. Until then the primary deletes no flushed keys and forgets no clients, unless a disk is nearly full.
 
 ## Test
 
-`tests/bugs/archives/restore_counts_flushed_keys.py digest`, which is expected to fail.
+`restore_counts_flushed_keys.py digest`, and `restored_cluster_tidies_up.py`, which adds a switchover, a restart and a write. Both fail on the build before. Nothing tests the clients of `ONCE`, which takes eleven minutes.
+
+## Cost
+
+A restored cluster that is only read keeps the room of those keys. The metadata has one more field until the first write. 0.3 ignores it.
 
 ## On the way
 
@@ -27,4 +31,4 @@ These were weighed by reading.
 | the restore deletes those keys | the data would not be the archive's, against P71 |
 | the digest leaves them out | it would not be 0.3's, so it needs a format level, and every archive's digest would change |
 | no primary sweeps until a client has written in its epoch | a full disk takes no write, so after a failover it would never get its room back |
-| a restored cluster does not sweep until a client has written, or its disk is full | the one to try. The metadata must record the restore, and the primary must clear that at the first write |
+| a restored cluster does not sweep until a client has written, or its disk is full | chosen |

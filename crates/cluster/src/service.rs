@@ -317,6 +317,12 @@ impl Service {
         self.admit_below.store(filled_bytes, SeqCst);
     }
 
+    /// Whether to delete what no client can see any more. A restored cluster keeps its archive's digest
+    /// until the first write, unless it needs the room.
+    pub fn may_tidy_up(&self) -> bool {
+        !self.store.is_as_restored() || self.is_full()
+    }
+
     /// Whether only deletions are taken, by the last measurement of the disks.
     #[inline]
     pub fn is_full(&self) -> bool {

@@ -82,7 +82,7 @@ pub(crate) fn run(server: &Arc<Server>) {
             standstill = (!flushed.is_empty())
                 .then(|| Standstill::follow(standstill, server, &service))
                 .flatten();
-            if !flushed.is_empty() && wait_for_admission(&service) {
+            if !flushed.is_empty() && service.may_tidy_up() && wait_for_admission(&service) {
                 match sweep(&service, &flushed, cursor) {
                     Ok(next @ 1..) => {
                         cursor = next;

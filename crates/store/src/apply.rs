@@ -101,6 +101,9 @@ impl Store {
 
     fn follow_up(&self, batch: &BatchHeader, publishing: MutexGuard<'_, ()>) {
         let published_bytes = self.shared.queue.publish(batch.batch_size() as u64);
+        if batch.has_writes() {
+            self.is_as_restored.store(false, Ordering::Relaxed);
+        }
         if batch.point == Point::Verify {
             self.shared.last_to_verify.store(batch.end.position.0, Ordering::Relaxed);
             self.shared.underway.add(batch.end.position);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -32,6 +32,7 @@ pub struct Store {
     pub(crate) earlier_checkpoints: Vec<Checkpoint>,
     /// The record up to which the engine had deletions ahead of its checkpoint, when it was opened.
     pub(crate) deleted_through: Option<(Epoch, Position)>,
+    pub(crate) is_as_restored: AtomicBool,
     /// Held while a batch is published. Whoever sees it readable may publish the next, on another
     /// thread, and must not overtake its checkpoint.
     pub(crate) publishing: Mutex<()>,
@@ -60,7 +61,7 @@ impl Store {
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Arc<Self>, Error> {
         let engine = backend.open(dir, key::hasher(options.hash_secret))?;
-        let Metadata { mark, recent, has_catalog, deleted_through, .. } =
+        let Metadata { mark, recent, has_catalog, deleted_through, is_as_restored, .. } =
             Metadata::load(&*engine, &options.hash_secret)?;
         let oldest_readable = deleted_through.map_or(mark.position, |(_, position)| position).0;
         let budget = options.budget(mark.position);
@@ -138,6 +139,7 @@ impl Store {
         let store = Self {
             shared,
             deleted_through,
+            is_as_restored: is_as_restored.into(),
             earlier_checkpoints,
             publishing,
             published,
@@ -418,6 +420,11 @@ impl Store {
     /// Writes again those of its files that have been deleted or renamed. It does so by itself within a second.
     pub fn put_back_files(&self) -> Result<(), Error> {
         Ok(self.shared.engine.load_full().ok_or(Error::Closed)?.put_back_files()?)
+    }
+
+    /// Whether nothing has been written since its data was [restored](crate::note_restored) from an archive.
+    pub fn is_as_restored(&self) -> bool {
+        self.is_as_restored.load(Ordering::Relaxed)
     }
 
     /// Whether [`Self::close`] has been called. It waits for whoever has a checkpoint pinned.

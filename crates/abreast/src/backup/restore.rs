@@ -79,11 +79,6 @@ pub(super) fn restore(args: Args) -> anyhow::Result<()> {
         println!("position {until}: {} keys at {time}", end.keys);
         println!("digest {}", end.digest);
     }
-    if end.keys < end.mark.totals.keys {
-        println!(
-            "A flush before this point has left data to delete, which will change the digest."
-        );
-    }
     println!("Restored and checked. Start {first} on that folder, and the rest on empty ones.");
     Ok(())
 }

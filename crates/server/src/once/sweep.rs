@@ -59,6 +59,7 @@ pub(crate) fn run(server: &Arc<Server>) {
         // Only a primary that has served for the whole pause sweeps. So clients that have been
         // retrying through a long outage get their answers first.
         if let Some(service) = earlier.and_then(|service| service.upgrade())
+            && service.may_tidy_up()
             && wait_for_admission(&service)
             && history::is_in_use(&mut service.store.snapshot(IoMode::Blocking)) == Ok(true)
         {

@@ -83,6 +83,16 @@ pub fn mend(backend: &dyn Backend, dir: &Path, secret: &HashSecret) -> Result<()
     Ok(())
 }
 
+/// Marks the copy in `dir` as what a restore has made. Its copies inherit that, until the first write.
+pub fn note_restored(backend: &dyn Backend, dir: &Path, secret: &HashSecret) -> Result<(), Error> {
+    let engine = backend.open(dir, hasher(*secret))?;
+    let mut metadata = Metadata::load(&*engine, secret)?;
+    metadata.is_as_restored = true;
+    let ingest = engine.begin(metadata.encode())?;
+    (0..engine.partitions()).try_for_each(|at| ingest.writer(at, false)?.finish())?;
+    Ok(ingest.commit()?)
+}
+
 fn has_damage(engine: &dyn Engine) -> Result<bool, Error> {
     Ok(engine.export()?.iter().any(ExportedFile::is_damaged))
 }

@@ -28,6 +28,9 @@ pub(crate) struct Metadata {
     /// The engine lacks objects that the log deletes after `mark`, up to this record: see [`ahead`](super::ahead).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) deleted_through: Option<(Epoch, Position)>,
+    /// See [`Store::is_as_restored`](crate::Store::is_as_restored).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_as_restored: bool,
 }
 
 impl Metadata {
@@ -39,6 +42,7 @@ impl Metadata {
             is_unmarked: false,
             has_catalog: false,
             deleted_through: None,
+            is_as_restored: false,
         }
     }
 
@@ -55,6 +59,7 @@ impl Metadata {
             // Its batch was replayed [directly](super::direct).
             return None;
         }
+        self.is_as_restored &= digest == Digest::default();
         self.deleted_through.take_if(|(_, position)| *position <= mark.position);
         let was_unmarked = std::mem::replace(&mut self.is_unmarked, point == Point::Plain);
         if was_unmarked || self.is_unmarked {

@@ -82,6 +82,8 @@ pub(crate) fn restore_folder(
         Some(roll_forward) => roll_forward.apply(storage, copy.path(), manifest.hash_secret)?,
         None => of_copy.clone(),
     };
+    abreast_store::note_restored(&*storage.engine, copy.path(), &manifest.hash_secret)
+        .map_err(Error::from)?;
 
     folder.claim(config, config.members[0].name, manifest.hash_secret)?;
     folder.swap_store(copy.path())?;
