@@ -60,9 +60,10 @@ impl Access {
         };
         // The library counts its own lookup against the limit, so that gets as long as this one takes.
         let began = Instant::now();
-        drop(address.to_socket_addrs());
+        let peers = Vec::from_iter(address.to_socket_addrs().into_iter().flatten());
         let within = ANSWER_WITHIN + began.elapsed();
         let mut connection = despite_pauses(|| client.get_connection_with_timeout(within))?;
+        crate::keepalive::watch_connections_to(&peers);
         connection.set_read_timeout(Some(ANSWER_WITHIN))?;
         greet(&mut connection)?;
         connection.set_read_timeout(limit).map(|()| connection)

@@ -13,6 +13,7 @@ mod allocator;
 mod backup;
 mod cgroup;
 mod config;
+mod keepalive;
 mod logging;
 mod machine;
 mod migrate;

@@ -8,7 +8,7 @@ use abreast_cluster::{
 };
 use abreast_commands::Database;
 use anstream::println;
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 
@@ -86,14 +86,33 @@ pub(super) fn restore(args: Args) -> anyhow::Result<()> {
 pub(super) fn check(folder: &Path) -> anyhow::Result<()> {
     let storage = Storage::default();
     let copy = Manifest::read(&storage, folder)?;
-    describe(&copy, &copy.check(&storage, folder)?);
-    let log = ArchivedLog::open(&storage, folder, &copy)?;
+    let (found, blemish) = copy.inspect(&storage, folder)?;
+    describe(&copy, &found);
+    let log = match ArchivedLog::open(&storage, folder, &copy) {
+        Err(damage @ BackupError::Damaged(_)) => {
+            let log = ArchivedLog::find_end(&storage, folder, &copy)?;
+            _ = check_log(&log, false);
+            bail!(
+                "{damage}. It can be restored up to position {0}, with `--until {0}`",
+                log.coverage.positions[1]
+            );
+        }
+        opened => opened?,
+    };
+    check_log(&log, true)?;
+    blemish.map_or(Ok(()), |name| Err(BackupError::Blemished(name)))?;
+    println!("The backup is whole.");
+    Ok(())
+}
+
+/// Lists the log's flushes and, if it can be read and its end `is_known`, what it covers.
+fn check_log(log: &ArchivedLog, is_known: bool) -> Result<(), BackupError> {
     let [start, end] = log.coverage.positions;
     let bar = progress("Checking", end.0 - start.0);
     let mut flushes = Vec::new();
     let outcome = log.check(&mut flushes, &|position| bar.set_position(position.0 - start.0));
     drop(bar);
-    if outcome.is_ok() {
+    if is_known && matches!(outcome, Ok(()) | Err(BackupError::Blemished(_))) {
         println!("It covers {}.", log.coverage);
     }
     for Flush { position, time, databases } in flushes {
@@ -105,9 +124,7 @@ pub(super) fn check(folder: &Path) -> anyhow::Result<()> {
         };
         println!("Record {position}, at {time}, {what}.");
     }
-    outcome?;
-    println!("The backup is whole.");
-    Ok(())
+    outcome
 }
 
 fn progress(doing: &str, records: u64) -> ProgressBar {

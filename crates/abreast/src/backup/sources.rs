@@ -5,7 +5,7 @@
 //! *refusals*, which asking again will not change: a trimmed log, another history, another cluster, a
 //! wrong password, or a certificate that it does not trust.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -32,6 +32,8 @@ pub(super) struct Sources<'a> {
     access: WatchedAccess<'a>,
     /// The first is the one in use.
     addresses: VecDeque<String>,
+    /// Those that the cluster no longer lists. They may be another's by now, so their refusals do not count.
+    former: BTreeSet<String>,
     connection: Option<Connection>,
     /// It looks for another node that answers, and gives its address.
     scout: Option<JoinHandle<Option<(String, Connection)>>>,
@@ -65,6 +67,7 @@ impl<'a> Sources<'a> {
         Self {
             access,
             addresses: [address.to_owned()].into_iter().chain(rest).collect(),
+            former: BTreeSet::new(),
             connection: None,
             scout: None,
             has_begun: false,
@@ -94,7 +97,9 @@ impl<'a> Sources<'a> {
             Ok(piece) => piece,
             Err(failure) => return self.move_on(failure).map(|()| false),
         };
+        self.former.extend(writer.addresses().iter().cloned());
         writer.append(&piece).context(CANNOT_WRITE)?;
+        self.former.retain(|it| !writer.addresses().contains(it));
         let behind = || Failure { why: "it is behind".to_owned(), is_refusal: false };
         let (now, Some(end)) = (Instant::now(), writer.end()) else {
             return self.move_on(behind()).map(|()| false);
@@ -179,9 +184,13 @@ impl<'a> Sources<'a> {
         let checked = writer.check(&piece);
         if checked != Err(CannotFollow::OtherCluster) {
             self.has_begun = true;
-            if writer.addresses().is_empty() {
-                self.learn(&piece.addresses);
+            if !writer.addresses().is_empty() {
+                // The node may be stale, and they count only once a fresh one has listed them.
+                self.former.extend(
+                    piece.addresses.iter().filter(|it| !self.addresses.contains(it)).cloned(),
+                );
             }
+            self.learn(&piece.addresses);
         }
         checked.map_err(|why| Failure { why: why.to_string(), is_refusal: true })?;
         Ok(piece)
@@ -212,7 +221,8 @@ impl<'a> Sources<'a> {
     }
 
     /// Turns to the next node, or fails if that is of no use.
-    fn move_on(&mut self, failure: Failure) -> anyhow::Result<()> {
+    fn move_on(&mut self, mut failure: Failure) -> anyhow::Result<()> {
+        failure.is_refusal &= !self.former.contains(&self.addresses[0]);
         // The address that the user gave must be right, though its node need not have the most log.
         let is_mistake = !self.has_begun && self.failures.is_empty();
         self.failures.insert(self.addresses[0].clone(), (failure, Instant::now()));

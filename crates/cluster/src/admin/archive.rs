@@ -36,8 +36,7 @@ use serde::{Deserialize, Serialize};
 use self::coverage::{Coverage, TimeOfDay, Until};
 use self::log_source::CannotFollow;
 use crate::admin::{requests, verify};
-use crate::data_dir::format;
-use crate::data_dir::write_json;
+use crate::data_dir::{checksum_of, format, write_json};
 use crate::runtime::shared::Shared;
 use crate::transfer::send::wait_until_mended;
 use crate::{Error, RequestError, Storage, Verification, clock};
@@ -122,6 +121,9 @@ pub struct Manifest {
     /// The time of the batch that ends at `mark`, if the log's time was behind that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     true_time: Option<TimeOfDay>,
+    /// Of the fields that the files do not bear out. 0.3 did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    checksum: Option<u64>,
 }
 
 impl Manifest {
@@ -132,13 +134,31 @@ impl Manifest {
         hash_secret: HashSecret,
         files: Vec<(String, u64)>,
     ) -> Self {
-        let (cluster, true_time) = (None, None);
-        Self { format: level.0, mark, digest, confirmed_by, hash_secret, files, cluster, true_time }
+        let (cluster, true_time, checksum) = (None, None, None);
+        Self {
+            format: level.0,
+            mark,
+            digest,
+            confirmed_by,
+            hash_secret,
+            files,
+            cluster,
+            true_time,
+            checksum,
+        }
+    }
+
+    fn own_checksum(&self) -> u64 {
+        checksum_of(&(self.format, &self.confirmed_by, self.cluster, self.true_time))
+    }
+
+    fn is_intact(&self) -> bool {
+        self.checksum.is_none_or(|checksum| checksum == self.own_checksum())
     }
 
     /// It has every write that was acknowledged before this time, and none that was sent after it.
     fn time(&self) -> TimeOfDay {
-        self.true_time.unwrap_or(TimeOfDay::of(self.mark))
+        self.true_time.filter(|_| self.is_intact()).unwrap_or(TimeOfDay::of(self.mark))
     }
 
     /// Reads the manifest of the backup in `dir`.
@@ -164,6 +184,16 @@ impl Manifest {
     /// Reads every byte of the files in `dir`, and changes none. A restore makes the same check of
     /// its copy, which has only the files that are listed here, so the list is checked too.
     pub fn check(&self, storage: &Storage, dir: &Path) -> Result<Inspection, BackupError> {
+        let (found, blemish) = self.inspect(storage, dir)?;
+        blemish.map_or(Ok(found), |name| Err(BackupError::Blemished(name)))
+    }
+
+    /// The same, but it only names a file that is [blemished](BackupError::Blemished).
+    pub fn inspect(
+        &self,
+        storage: &Storage,
+        dir: &Path,
+    ) -> Result<(Inspection, Option<String>), BackupError> {
         let found = abreast_store::inspect(&*storage.engine, dir, &self.hash_secret)
             .map_err(|e| BackupError::Damaged(e.to_string()))?;
         if (found.mark, found.digest) != (self.mark, self.digest) {
@@ -181,10 +211,9 @@ impl Manifest {
         if let Some(name) = unlisted.first() {
             return Err(BackupError::Damaged(format!("{MANIFEST} does not list {name}")));
         }
-        found
-            .damaged_file()
-            .map(str::to_owned)
-            .map_or(Ok(found), |name| Err(BackupError::Blemished(name)))
+        let blemish =
+            found.damaged_file().or((!self.is_intact()).then_some(MANIFEST)).map(str::to_owned);
+        Ok((found, blemish))
     }
 
     /// Makes the empty folder `dir` a backup, if its files pass the check. `fetch` gives the bytes
@@ -198,7 +227,9 @@ impl Manifest {
         self.copy_files(storage, dir, fetch)?;
         let found = self.check(storage, dir)?;
         let vfs = &storage.vfs;
-        let finish = write_json(vfs, &dir.join(MANIFEST), self).and_then(|()| vfs.ensure_dir(dir));
+        let sealed = Self { checksum: Some(self.own_checksum()), ..self.clone() };
+        let finish =
+            write_json(vfs, &dir.join(MANIFEST), &sealed).and_then(|()| vfs.ensure_dir(dir));
         Ok(finish.map(|()| found).map_err(BackupError::from)?)
     }
 
@@ -288,7 +319,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
             if files.iter().any(ExportedFile::is_damaged) {
                 drop(files);
                 let store = shared.store();
-                wait_until_mended(&store).await.map_err(Error::from)?;
+                wait_until_mended(&store).await?;
                 continue;
             }
             let sizes = files.iter().map(|file| (file.name.clone(), file.size)).collect();

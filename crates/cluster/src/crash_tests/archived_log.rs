@@ -287,3 +287,13 @@ fn a_node_that_has_not_shown_the_copys_history_does_not_give_the_log_its_cluster
     writer.append(&LogPiece { cluster: 2, ..piece(COPY, Vec::new()) }).unwrap();
     assert_eq!(append(&mut writer, 1).unwrap(), COPY + 1);
 }
+
+#[test]
+fn damage_in_the_log_from_before_the_copy_costs_no_later_record() {
+    let (source, vfs) = (Source::new(), SimDisk::new(1).vfs());
+    let log = source.archive(&vfs);
+    let segment = Path::new(ARCHIVE).join("log/00000000000000000002.log");
+    vfs.open(&segment, Open::Write).unwrap().write_all_at(&[0; 512], 0).unwrap();
+    assert!(matches!(log.check(&mut Vec::new(), &|_| {}), Err(BackupError::Blemished(_))));
+    assert_eq!(source.restore(&vfs, 8).unwrap(), manifest_of(&checkpoint_files(8)).digest);
+}

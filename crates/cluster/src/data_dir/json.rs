@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
 
-pub(super) fn checksum_of(value: &impl Serialize) -> u64 {
+pub(crate) fn checksum_of(value: &impl Serialize) -> u64 {
     xxh3_64(&serde_json::to_vec(value).expect("plain data"))
 }
 

@@ -21,7 +21,7 @@ use abreast_view::HashSecret;
 use parking_lot::Mutex;
 
 pub(crate) use self::config_copy::Remains;
-pub(crate) use self::json::write_json;
+pub(crate) use self::json::{checksum_of, write_json};
 pub(crate) use self::keeper::Keeper;
 use self::label::Label;
 pub(crate) use self::log_loss::{Extent, Loss, Restoration, WayBack};

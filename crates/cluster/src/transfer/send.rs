@@ -21,6 +21,8 @@ use crate::runtime::shared::Shared;
 use crate::runtime::worker::Worker;
 
 const MENDING_PAUSE: Duration = Duration::from_millis(100);
+/// A rewrite that has found the disk full for so long has had all that the reserve can lend.
+const MENDING_WITHOUT_ROOM: Duration = Duration::from_secs(10);
 
 /// One round of a transfer, which must not take the disk and the network that writes need.
 pub(super) struct Round<'a> {
@@ -121,7 +123,7 @@ async fn send(
     store: &Arc<Store>,
     (lineage, case): (Lineage, Case),
 ) -> io::Result<()> {
-    wait_until_mended(store).await.map_err(io::Error::other)?;
+    wait_until_mended(store).await?;
     let (mut link, _loan) = reverse_dial::connect(shared, to, Flow::Checkpoint).await?;
     link.sender.send(&(stream, lineage, case)).await?;
     if let Receipt::WantsObjects = link.receiver.receive().await? {
@@ -165,9 +167,16 @@ async fn send(
 }
 
 /// Waits while the store rewrites files that it has found damaged, of which no copy is wanted.
-pub(crate) async fn wait_until_mended(store: &Store) -> Result<(), abreast_store::Error> {
-    while store.export()?.has_damage() {
+pub(crate) async fn wait_until_mended(store: &Store) -> io::Result<()> {
+    let mut full_for = Duration::ZERO;
+    while store.export().map_err(io::Error::other)?.has_damage() {
         tokio::time::sleep(MENDING_PAUSE).await;
+        full_for += MENDING_PAUSE * store.is_out_of_space().into();
+        if full_for > MENDING_WITHOUT_ROOM {
+            return Err(io::Error::other(
+                "this node has no room to rewrite a damaged file: make room, or use another",
+            ));
+        }
     }
     Ok(())
 }

@@ -5,8 +5,8 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use abreast_log::{Batch, Mark, Position, Write};
-use abreast_vfs::{File, Open, Vfs};
+use abreast_log::{Batch, BatchHeader, Mark, Position, Write};
+use abreast_vfs::{BLOCK, File, Open, Vfs};
 use abreast_view::{Database, DatabaseMap};
 use bytes::Bytes;
 
@@ -62,6 +62,13 @@ impl ArchivedLog {
         let coverage =
             Coverage { positions: [start.position, end.max(start.position)], times: [from; 2] };
         Self { vfs: Arc::clone(&storage.vfs), dir: dir.to_owned(), start, coverage }
+    }
+
+    /// For a log whose state is damaged: takes it to end where it can no longer be read.
+    pub fn find_end(storage: &Storage, dir: &Path, copy: &Manifest) -> Result<Self, BackupError> {
+        let endless = Self::assume_end(storage, dir, copy, Position::MAX);
+        let last = endless.batches()?.map_while(Result::ok).last();
+        Ok(Self::assume_end(storage, dir, copy, last.map_or(copy.mark, |it| it.end()).position))
     }
 
     /// The position that `until` stands for. To find that of a time, it reads the whole log.
@@ -217,7 +224,14 @@ impl Batches<'_> {
                 "there is a gap after {place}: positions {next} to {last} are missing"
             )));
         };
-        match segment.read_group() {
+        // A follower begins its log before it takes its copy, and nothing depends on that part.
+        let is_spare =
+            |segment: &mut Segment| self.end == self.log.start && segment.skip_damage_before(next);
+        let outcome = match segment.read_group() {
+            Err(_) if is_spare(segment) => Ok((Vec::new(), true)),
+            outcome => outcome,
+        };
+        match outcome {
             Ok((batches, is_blemished)) => {
                 self.blemished =
                     is_blemished.then(|| segment.name.clone()).or(self.blemished.take());
@@ -240,6 +254,20 @@ impl Batches<'_> {
 }
 
 impl Segment {
+    /// Moves on to the next block that begins with a batch, unless that comes after `position`.
+    fn skip_damage_before(&mut self, position: Position) -> bool {
+        let first_at = |offset| {
+            let mut bytes = [0; GROUP_HEADER_SIZE + BatchHeader::SIZE];
+            self.file.read_exact_at(&mut bytes, offset).ok()?;
+            Some((offset, BatchHeader::decode(&bytes[GROUP_HEADER_SIZE..]).ok()?.first()))
+        };
+        let found = (self.offset..self.size).step_by(BLOCK).skip(1).find_map(first_at);
+        found
+            .filter(|(_, first)| *first <= position)
+            .map(|(offset, _)| self.offset = offset)
+            .is_some()
+    }
+
     /// The batches of the next group, and whether its padding is damaged.
     fn read_group(&mut self) -> Result<(Vec<Batch>, bool), Box<dyn std::error::Error>> {
         let mut header = [0; GROUP_HEADER_SIZE];

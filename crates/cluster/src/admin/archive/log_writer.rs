@@ -142,7 +142,7 @@ impl LogWriter {
     pub fn check(&self, piece: &LogPiece) -> Result<Mark, CannotFollow> {
         if self.state.as_ref().is_some_and(|state| state.cluster != piece.cluster)
             || self.copy.as_ref().is_some_and(|copy| {
-                copy.cluster.is_some_and(|cluster| cluster != piece.cluster)
+                copy.cluster.is_some_and(|cluster| cluster != piece.cluster && copy.is_intact())
                     || copy.hash_secret.fingerprint() != piece.hash_fingerprint
             })
         {
