@@ -41,6 +41,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
 
     def waiting() -> list[str]:
         has_outcome = follower.process.poll() is not None or Path(f"{ROOT}/followed/backup.json").exists()
+        has_outcome |= "will be begun anew" in follower.output()
         return ["backup"] * (plain.poll() is None) + ["the follower's copy"] * (not has_outcome)
 
     end = time.time() + 70

@@ -53,6 +53,10 @@ impl BlockFile {
         self.0.write_all_at(blocks, offset)
     }
 
+    pub(super) fn is_shorter_than(&self, size: u64) -> bool {
+        self.0.is_shorter_than(size)
+    }
+
     pub(super) fn has_lost_name(&self, path: &Path) -> bool {
         self.0.has_lost_name(path)
     }

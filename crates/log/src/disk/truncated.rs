@@ -26,7 +26,7 @@ impl Log {
             // A write that came at the same moment has made it as long as it was.
             let has_lost_header = self.vfs.has_holes(&segment_path(&self.dir, start))
                 && SegmentHeader::decode(&file.read(0, BLOCK)?).is_none();
-            if !has_lost_header && file.size()? >= size {
+            if !has_lost_header && !file.is_shorter_than(size) {
                 return Ok(through);
             }
             let mut segments = self.segments.lock();

@@ -225,8 +225,10 @@ impl Writer {
             true => self.segment_bytes.min(SMALL_SEGMENT),
             false => self.segment_bytes,
         };
-        let file_size = self.with_last(|last| Arc::clone(&last.file)).size()?;
-        self.with_last(|last| last.is_truncated |= file_size < last.size());
+        let (file, size) = self.with_last(|last| (Arc::clone(&last.file), last.size()));
+        if file.is_shorter_than(size) {
+            self.with_last(|last| last.is_truncated = true);
+        }
         if self.with_last(|last| last.is_truncated || last.size() >= segment_bytes) {
             self.begin_segment(self.end(), &[])?;
         }

@@ -131,6 +131,10 @@ impl File for Retrying<Box<dyn File>> {
         self.inner.size()
     }
 
+    fn is_shorter_than(&self, size: u64) -> bool {
+        self.inner.is_shorter_than(size)
+    }
+
     fn has_lost_name(&self, path: &Path) -> bool {
         self.inner.has_lost_name(path)
     }
