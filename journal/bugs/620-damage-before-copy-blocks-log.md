@@ -12,11 +12,11 @@ The reader went through the first segment from its start, and stopped at any dam
 
 ## Fix
 
-Until it has given a record, the reader passes damage by looking for the next block that begins with a batch. If that is not past the copy, the damage is only a blemish.
+Until it has given a record, the reader passes damage by looking for the next block that begins with a batch. If that is not past the copy, a restore goes on. A check still fails, and names the log's end.
 
 ## Test
 
-`damage_in_the_log_from_before_the_copy_costs_no_later_record`, which fails without the fix.
+`damage_in_the_log_from_before_the_copy_costs_no_later_record`, which was not run without the fix.
 
 ## Cost
 

@@ -103,7 +103,7 @@
 | [B97](097-block-runs-without-its-watch.md) | with the settings that we advised, a block ran without its WATCH | mended | [1](../../tests/bugs/clients/ioredis_failover.py) [2](../../tests/bugs/clients/node_redis_writes_twice.py) |
 | [B98](098-dense-record-on-small-backup.md) | one record of millions of entries outgrows a small backup | mended | [1](../../tests/bugs/memory/dense_record_outgrows_small_backup.py) |
 | [B99](099-used-up-quota.md) | a quota that was used up was not a full disk | mended |  |
-| [B100](100-flushall-behind-backlog.md) | `FLUSHALL` was refused once deletions had piled up on a full disk | mended | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
+| [B100](100-flushall-behind-backlog.md) | `FLUSHALL` was refused once deletions had piled up on a full disk | mended | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) [2](../../tests/bugs/disk_space/flush_with_little_room.py) |
 | [B101](101-merged-again-for-nothing.md) | a short disk merged the same data after every checkpoint | mended |  |
 | [B102](102-no-store-no-writes.md) | a node with no store saves no writes until its copy has arrived | mended | [1](../../tests/bugs/disk_space/node_without_store_saves_no_writes.py) |
 | [B103](103-lost-reserve.md) | once the reserve is lost, deleting part of the data may give no room back | mended | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
@@ -376,7 +376,7 @@
 | [B371](371-stalled-export-blocks-rebuild.md) | a paused export held up its node's rebuild for a minute | mended | [1](../../tests/bugs/storage/stalled_export_blocks_rebuild.py) |
 | [B372](372-starting-container-ignores-sigterm.md) | as process 1, a starting node ignored SIGTERM | mended | [1](../../tests/bugs/operations/starting_container_ignores_sigterm.py) |
 | [B373](373-popped-jobs-keep-disk-full.md) | jobs that are popped under `ONCE` stay on disk | mended | [1](../../tests/bugs/disk_space/popped_jobs_keep_disk_full.py) |
-| [B374](374-many-once-clients-block-flushall.md) | with 120,000 clients of `ONCE`, `FLUSHALL` frees nothing on a full disk | mended | [1](../../tests/bugs/disk_space/many_once_clients_block_flushall.py) |
+| [B374](374-many-once-clients-block-flushall.md) | with 120,000 clients of `ONCE`, `FLUSHALL` frees nothing on a full disk | mended | [1](../../tests/bugs/disk_space/many_once_clients_block_flushall.py) [2](../../tests/bugs/disk_space/flush_with_little_room.py) |
 | [B375](375-prefixes-escape-budget.md) | `BCAST` prefixes take memory without bound | mended | [1](../../tests/bugs/memory/tracking_prefixes_escape_budget.py) |
 | [B376](376-stalled-subscribers-pass-budget.md) | stalled subscribers take over three times the budget | mended | [1](../../tests/bugs/memory/stalled_subscribers_pass_budget.py) |
 | [B377](377-reset-escapes-stranger-limits.md) | after `RESET` a connection has none of a stranger's limits | mended | [1](../../tests/bugs/memory/reset_escapes_stranger_limits.py) |
@@ -562,7 +562,7 @@
 | [B557](557-slow-witness-slows-writers.md) | one slow backup of two slows every write | mended | [1](../../tests/bugs/failover/one_slow_backup_slows_writers.py) |
 | [B558](558-watermarks-fill-etcd.md) | watermarks fill a small etcd, and are held back from a large one | mended | [1](../../tests/bugs/failover/watermarks_fill_small_etcd.py) [2](../../tests/bugs/failover/large_etcd_delays_each_write.py) |
 | [B559](559-stopped-time-backdates-stream-ids.md) | `XADD *` gives IDs in the past while a script has stopped the log's time | mended | [1](../../tests/bugs/clock/stopped_time_backdates_stream_ids.py) |
-| [B560](560-digest-changes-after-restore.md) | `verify` differs from a restore's digest, though no client has written | **open** | [1](../../tests/bugs/archives/restore_counts_flushed_keys.py) |
+| [B560](560-digest-changes-after-restore.md) | `verify` differs from a restore's digest, though no client has written | mended | [1](../../tests/bugs/archives/restore_counts_flushed_keys.py) [2](../../tests/bugs/archives/restored_cluster_tidies_up.py) |
 | [B561](561-distant-etcd-costs-two-round-trips.md) | a distant etcd costs each write two round trips | mended | [1](../../tests/bugs/failover/distant_etcd_costs_two_round_trips.py) |
 | [B562](562-released-importer-wipes-touched-keys.md) | with 0.3.0's importer, the primary deletes a key that a client has written | mended |  |
 | [B563](563-owners-push-write-over-limit.md) | the owners of long keys take a write over 64 MiB | mended | [1](../../tests/bugs/migration/owners_push_write_over_limit.py) [2](../../tests/bugs/migration/owners_take_room_of_many_keys.py) |
@@ -589,8 +589,8 @@
 | [B584](584-new-log-is-given-up.md) | a log that was begun anew was given up when the primary was down | mended | [1](../../tests/bugs/disk_space/new_log_is_given_up.py) |
 | [B585](585-new-log-keeps-old-store.md) | a log that was begun anew kept a sound old store, and the disk stayed full | mended | [1](../../tests/bugs/disk_space/new_log_keeps_old_store.py) |
 | [B586](586-new-log-restarts-copy.md) | a log that was begun anew often made the copy start again | mended | [1](../../tests/bugs/disk_space/new_log_restarts_copy.py) |
-| [B587](587-renamed-pool-goes-unnoticed.md) | a renamed pool goes unnoticed until the next checkpoint | **open** | [1](../../tests/bugs/storage/renamed_pool_goes_unnoticed.py) |
-| [B588](588-flush-with-long-replies-frees-nothing.md) | on a full disk with no reserve, a `FLUSHALL` under many saved replies can free nothing | **open** | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
+| [B587](587-renamed-pool-goes-unnoticed.md) | a renamed pool goes unnoticed until the next checkpoint | mended | [1](../../tests/bugs/storage/renamed_pool_goes_unnoticed.py) [2](../../tests/bugs/storage/files_are_put_back.py) |
+| [B588](588-flush-with-long-replies-frees-nothing.md) | on a full disk with no reserve, a `FLUSHALL` under many saved replies can free nothing | mended | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) [2](../../tests/bugs/disk_space/flush_with_little_room.py) |
 | [B589](589-new-log-strands-full-backup.md) | a short restart of one backup strands another whose disk is full | mended | [1](../../tests/bugs/disk_space/new_log_strands_full_backup.py) |
 | [B590](590-chosen-history-counts-as-clones.md) | the history that an operator has chosen counts as a clone's | mended | [1](../../tests/bugs/data_loss/chosen_history_counts_as_clones.py) |
 | [B591](591-halting-node-ends-the-wait.md) | a node that halts over a rolled-back etcd ends the others' wait | mended | [1](../../tests/bugs/data_loss/halting_node_ends_the_wait.py) |
@@ -621,3 +621,9 @@
 | [B616](616-cache-keeps-unswept-key.md) | caches keep an expired key while its deletion is put off | mended | [1](../../tests/bugs/messages/cache_keeps_unswept_key.py) |
 | [B617](617-blocked-subscriber-misses-messages.md) | a connection that waits in a command is sent only the first of a burst of large pushes | mended | [1](../../tests/bugs/messages/blocked_subscriber_misses_messages.py) |
 | [B619](619-deleted-key-ends-compaction.md) | a foreign key that was once in etcd ends its compaction for good | mended | [1](../../tests/bugs/failover/deleted_key_ends_compaction.py) |
+| [B620](620-damage-before-copy-blocks-log.md) | damage in archived log from before the copy made all later log unreadable | mended |  |
+| [B621](621-archive-notes-unchecked.md) | `check-backup` missed damage in `backup.json`, and named no position if `state.json` was damaged | mended | [1](../../tests/bugs/archives/damaged_notes_of_archive.py) |
+| [B622](622-follower-asks-former-member.md) | another cluster at a removed member's address ended a follower during an outage | mended | [1](../../tests/bugs/archives/follower_asks_former_member.py) |
+| [B623](623-follower-ignores-new-addresses.md) | a resumed follower gave up without asking the nodes that had its log | mended | [1](../../tests/bugs/archives/follower_ignores_new_addresses.py) |
+| [B624](624-blemish-hides-log.md) | harmless damage in a copy made `check-backup` skip the log | mended | [1](../../tests/bugs/archives/blemish_hides_log.py) |
+| [B625](625-tools-wait-on-dead-connection.md) | `abreast backup` never ended if its request's connection was lost | mended | [1](../../tests/bugs/archives/archive_waits_on_dead_connection.py) |

@@ -146,6 +146,11 @@ impl Manifest {
             true_time,
             checksum,
         }
+        .sealed()
+    }
+
+    fn sealed(self) -> Self {
+        Self { checksum: Some(self.own_checksum()), ..self }
     }
 
     fn own_checksum(&self) -> u64 {
@@ -227,9 +232,7 @@ impl Manifest {
         self.copy_files(storage, dir, fetch)?;
         let found = self.check(storage, dir)?;
         let vfs = &storage.vfs;
-        let sealed = Self { checksum: Some(self.own_checksum()), ..self.clone() };
-        let finish =
-            write_json(vfs, &dir.join(MANIFEST), &sealed).and_then(|()| vfs.ensure_dir(dir));
+        let finish = write_json(vfs, &dir.join(MANIFEST), self).and_then(|()| vfs.ensure_dir(dir));
         Ok(finish.map(|()| found).map_err(BackupError::from)?)
     }
 
@@ -331,7 +334,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
             let cluster = Some(shared.identity.cluster);
             let true_time = Some(time).filter(|time| *time != manifest.time());
             return Ok(Archive {
-                manifest: Manifest { cluster, true_time, ..manifest },
+                manifest: Manifest { cluster, true_time, ..manifest }.sealed(),
                 files,
                 store: first,
             });

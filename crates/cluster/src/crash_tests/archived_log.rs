@@ -294,6 +294,7 @@ fn damage_in_the_log_from_before_the_copy_costs_no_later_record() {
     let log = source.archive(&vfs);
     let segment = Path::new(ARCHIVE).join("log/00000000000000000002.log");
     vfs.open(&segment, Open::Write).unwrap().write_all_at(&[0; 512], 0).unwrap();
-    assert!(matches!(log.check(&mut Vec::new(), &|_| {}), Err(BackupError::Blemished(_))));
+    let error = log.check(&mut Vec::new(), &|_| {}).unwrap_err().to_string();
+    assert!(error.contains("It can be restored up to position 8"), "{error}");
     assert_eq!(source.restore(&vfs, 8).unwrap(), manifest_of(&checkpoint_files(8)).digest);
 }

@@ -120,6 +120,7 @@ impl ArchivedLog {
             }
             progress(batch.end().position);
         }
+        batches.passed.as_ref().map_or(Ok(()), |what| Err(batches.damage(what)))?;
         batches.blemished.map_or(Ok(()), |name| Err(BackupError::Blemished(name)))
     }
 
@@ -140,7 +141,7 @@ impl ArchivedLog {
         let mut unread = VecDeque::from(segments(&self.vfs, &self.dir)?);
         let not_after_start = unread.partition_point(|first| *first <= self.start.position.next());
         unread.drain(..not_after_start.saturating_sub(1));
-        let (segment, group, blemished) = Default::default();
+        let (segment, group, blemished, passed) = Default::default();
         Ok(Batches {
             log: self,
             unread,
@@ -149,6 +150,7 @@ impl ArchivedLog {
             end: self.start,
             complete_at: self.coverage.times[0],
             blemished,
+            passed,
         })
     }
 }
@@ -166,6 +168,8 @@ pub(crate) struct Batches<'a> {
     complete_at: TimeOfDay,
     /// A segment that has damage in the padding of a group.
     blemished: Option<String>,
+    /// Damage in records that the copy has too.
+    passed: Option<String>,
 }
 
 struct Segment {
@@ -224,14 +228,7 @@ impl Batches<'_> {
                 "there is a gap after {place}: positions {next} to {last} are missing"
             )));
         };
-        // A follower begins its log before it takes its copy, and nothing depends on that part.
-        let is_spare =
-            |segment: &mut Segment| self.end == self.log.start && segment.skip_damage_before(next);
-        let outcome = match segment.read_group() {
-            Err(_) if is_spare(segment) => Ok((Vec::new(), true)),
-            outcome => outcome,
-        };
-        match outcome {
+        match segment.read_group() {
             Ok((batches, is_blemished)) => {
                 self.blemished =
                     is_blemished.then(|| segment.name.clone()).or(self.blemished.take());
@@ -240,6 +237,11 @@ impl Batches<'_> {
             }
             Err(why) => {
                 let what = format!("{}, from byte {}: {why}", segment.name, segment.offset);
+                // A follower begins its log before it takes its copy, and nothing depends on that part.
+                if self.end == self.log.start && segment.skip_damage_before(next) {
+                    self.passed = Some(what);
+                    return Ok(());
+                }
                 Err(self.damage(what))
             }
         }
