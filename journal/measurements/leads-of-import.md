@@ -7,7 +7,7 @@ These are from [the testers' leads](testers-leads.md). Each was tried once on re
 | A source's `FLUSHALL` resets the count of failed blocks | [B599](../bugs/599-source-flush-forgets-failures.md): exit code 0 with a wrong library |
 | `CLAIM AGAIN` forgets a `SWAPDB` | [B600](../bugs/600-swapped-keys-stay-the-imports.md): a client's keys were deleted |
 | Other transient errors at `EXEC` in `read_lanes` | None found. A follower went through three switchovers, three pauses of both backups and three of the primary, and 3,985 transactions arrived once each. But a reply that never comes is [B601](../bugs/601-silent-primary-stalls-import.md) |
-| `take_over` reads the notes before it shuts out the old run | No longer true: those notes went with [the owners of keys](../decisions/import-owners.md). Twelve runs each took over from a live one, among loads and flushes of libraries. Each old run exited with 1, and the copy was exact. A tester then found the same order in a load's search for leftovers |
+| `take_over` reads the notes before it shuts out the old run | No longer true: those notes went with [the owners of keys](../decisions/import-owners.md). Twelve runs each took over from a live one, among loads and flushes of libraries. Each old run exited with 1, and the copy was exact. A tester then found the same order in a load's search for leftovers: [B618](../bugs/618-old-run-writes-behind-search.md) |
 | A followed `SORT … BY` fails | [B602](../bugs/602-followed-hex-score-is-left-out.md), as far as one can tell without that data |
 | A followed `RENAME` of a 70 MB hash stops the import | **Still so.** See below |
 | The owners' lists take a write's room | [B563](../bugs/563-owners-push-write-over-limit.md) has its second fix |

@@ -87,7 +87,7 @@ impl Import<'_> {
                 self.to.push_hold(&mut block);
                 earlier.save(lane, block)?;
             }
-            earlier => self.begin_anew(snapshot, lane, earlier, &standing)?,
+            earlier => self.begin_anew(snapshot, lane, earlier, standing)?,
         }
         let lanes = self.to.read_lanes()?;
         ensure!(lanes[0].mark == lane.saved_mark(), "another import of this source has taken over");
@@ -112,9 +112,9 @@ impl Import<'_> {
         snapshot: &Snapshot,
         lane: &mut Lane<'_>,
         mut earlier: Option<Loading>,
-        standing: &Standing,
+        mut standing: Standing,
     ) -> anyhow::Result<()> {
-        let mut block = self.make_room(snapshot, lane, earlier.as_mut(), standing)?;
+        let mut block = self.make_room(snapshot, lane, earlier.as_mut(), &mut standing)?;
         let words = ["IMPORT", "CLAIM", self.to.import, "AGAIN"].map(str::as_bytes);
         block.push(&words[..3 + usize::from(earlier.is_some() && standing.claim.is_some())]);
         self.to.push_hold(&mut block);
@@ -137,7 +137,7 @@ impl Import<'_> {
         snapshot: &Snapshot,
         lane: &mut Lane<'_>,
         mut earlier: Option<&mut Loading>,
-        standing: &Standing,
+        standing: &mut Standing,
     ) -> anyhow::Result<Block> {
         let (mut block, keys) = (Block::default(), self.to.cluster.primary().count_keys()?);
         let may_delete = earlier.as_ref().is_some_and(|it| !it.was_followed);
@@ -148,11 +148,13 @@ impl Import<'_> {
             println!("Deleting the {keys} keys of an unfinished run, and starting again.");
             block.push(&[b"IMPORT", b"GUARD", self.to.import.as_bytes()]);
             block.push(&[b"FLUSHALL"]);
-        } else if keys > 0 {
-            if !self.args.replace {
+        } else {
+            if keys > 0 && !self.args.replace {
                 survey::ensure_no_clash(&snapshot.file, &snapshot.wanted, self.to.cluster)?;
             }
             if let Some(earlier) = earlier.as_mut().filter(|_| self.is_server) {
+                self.shut_out(lane, earlier)?;
+                *standing = self.to.records().standing()?;
                 self.clear_leftovers(snapshot, lane, earlier, standing)?;
             }
         }
@@ -167,6 +169,14 @@ impl Import<'_> {
             }
         }
         Ok(block)
+    }
+
+    /// Deletes the lanes of an `earlier` run. It may still be alive, or its blocks may be on their way.
+    fn shut_out(&self, lane: &mut Lane<'_>, earlier: &mut Loading) -> anyhow::Result<()> {
+        let mut block = Block::default();
+        self.set_load_marks(&mut block, "");
+        earlier.snapshot.clear();
+        earlier.save(lane, block)
     }
 
     /// Finds the keys that an `earlier` run may have brought, and that this snapshot lacks. It deletes those
