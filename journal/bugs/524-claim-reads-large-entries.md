@@ -16,7 +16,7 @@ A large entry is the first of its chunk, and the chunk's row says whether that i
 
 ## Test
 
-`a_claim_reads_no_large_entry_that_it_does_not_show`, which was not run on the old code. It failed on the first fix, which for a deleted entry still read the next one.
+`a_claim_reads_no_large_entry_that_it_does_not_show`, which fails with the bug planted. It failed on the first fix, which for a deleted entry still read the next one.
 
 ## Cost
 

@@ -12,7 +12,7 @@ A backup kept the primary's last 128 answers, which span 6.4 s. One that was fur
 The older half of those answers is thinned out evenly, and not dropped. A node that has not been fresh since its start keeps only the newest, so that it still counts as loading.
 
 ## Test
-`the_lag_of_a_backup_that_is_far_behind_falls_as_it_catches_up`. Its first form, which looked after five seconds, failed without the fix. It now waits for the fall, since one seed took longer to reconnect. That form was not run without the fix.
+`the_lag_of_a_backup_that_is_far_behind_falls_as_it_catches_up`. Its first form, which looked after five seconds, failed without the fix. It now waits for the fall, since one seed took longer to reconnect. That form fails with the bug planted.
 
 ## Cost
 A pass over 64 entries with each heartbeat, on such a backup only.

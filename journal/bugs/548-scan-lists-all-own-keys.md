@@ -16,7 +16,7 @@ Its own keys end a step too. The two scripts take 2.4 and 1.3 s.
 
 ## Test
 
-`a_listing_gives_a_transactions_own_keys_a_page_at_a_time`. It was not run on the old code, whose page of 4,000 was seen on real processes.
+`a_listing_gives_a_transactions_own_keys_a_page_at_a_time`. It fails with the bug planted.
 
 ## Cost
 

@@ -19,6 +19,7 @@ A cursor of 0.3 that is still held after such a move can mislead, as one in 256 
 ## Test
 
 `until_a_move_no_cursor_resumes_later_than_version_0_3_meant`. The tester saw its script fail, which passes, and is not kept since it needs the released program.
+`tests/bugs/transactions/released_cursor_read_as_pair.py` needs none. Both tests fail with the bug planted.
 
 ## On the way
 

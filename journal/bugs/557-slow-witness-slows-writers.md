@@ -13,7 +13,7 @@ The primary keeps a mean delay for each kind of witness. It asks the coordinator
 A low fixed limit was rejected: it would have healthy clusters with uneven disks write to a slower etcd all the time.
 
 ## Test
-`one_slow_backup_slows_writers.py`, which failed without the fix. `the_coordinator_is_asked_beside_a_third_member_that_is_only_a_little_slow` was not run without it.
+`one_slow_backup_slows_writers.py`, which failed without the fix. `the_coordinator_is_asked_beside_a_third_member_that_is_only_a_little_slow` fails with the bug planted.
 
 ## Cost
 A backup within that margin is still waited for. Beyond it, a write costs a write to the coordinator.

@@ -12,7 +12,7 @@ It still waited for positions that the old primary had named. Those answers used
 An answer drops the earlier ones that name a higher position.
 
 ## Test
-`backup_stays_stale_after_loss.py`, the tester's script. It was not run again without the fix.
+`backup_stays_stale_after_loss.py`, the tester's script. It fails with the bug planted.
 
 ## Cost
 None.

@@ -81,3 +81,34 @@ Every row of `PROMISES.md` was compared with the lists of 0.3.0.
 | a restore's digest | The old words are back, and **do not hold:** [B560](../bugs/560-digest-changes-after-restore.md) |
 | Q12, Q21 | Their old words described B270 and B294. The new ones are stricter |
 | all others | The same, or stricter |
+
+## The tests of B498 to B589, on their bugs
+
+Another model, which wrote none of them, ran every script of those bugs on `3e800ce6`, the build before their fixes. 44 cases failed there, as they should. Five more did with that commit's Python package.
+It then planted bugs in `2db40dcb`, each behind an environment variable. Every Rust test below was also run with nothing planted, and passed.
+
+| planted bug | result |
+| --- | --- |
+| B523, B524, B527, B544, B546, B548, B549, B550, B557, B571 | Each one's Rust test failed |
+| The later fixes of B48, B85, B98, B102, B103, B104, B119, B179, B252, B293, B467, B487, B489, B490 and B492; a commit with no witness; a watermark that is not restored | Each one's new Rust tests failed, but for one below |
+| B557, B561, B571, B579, B580, B585, B586, B589, which `3e800ce6` lacks | Each one's script failed |
+
+| test that passed on its bug | why | now |
+| --- | --- | --- |
+| `no_plain_cursor_reads_as_a_pair` | It never read the cursor. | It does, and fails |
+| B549 | Its unit test passes if every node believes a pair's cursor. | A new script sends such a cursor, and fails |
+| B490 | Its unit test passes if 0.3.0's deliveries are misread, and CI ran no script. | A new script opens folders that the real 0.3.0 wrote. It fails with that bug, and on `3e800ce6` |
+| B546's script, in 2 runs of 2 | It raced with the deletion of flushed keys. | It first makes 600 flushes in one block, and fails on both builds |
+| B500's script, in 2 runs of 4 | No handshake had been refused. | It resets connections until one is. It failed 4 of 4, and passed 4 of 4 without the bug |
+| B532's script, in 1 run of 5 | Not found. | Unchanged |
+
+**Not checked again:** the scripts of B550, B552 to B554, B556's second, B558, B559, B563's first, B566, B567, B569 and B572 to B574. They pass on `3e800ce6`, which came before their bugs, and their entries say that they were seen to fail.
+The simulator's stories that name a mutation check that for themselves. B559's listing and B561's sibling still have no test.
+
+| commit | verdict |
+| --- | --- |
+| `eeb26f07` | **Weaker.** B267's scene with 8 MiB of replies, the only one that was seen to catch its planted bug, became the open case of B588 after it failed. It is as strict again once that case is mended |
+| `a14712a9` | **Weaker.** F4 gained a wait that 0.3.0 did not have, which is [the price of B85's fix](../decisions/latest-value.md) |
+| `60786a13` | As strict. It adds scripts and marks of broken promises, and changes no promise's words. B589's script fails on its bug |
+
+A program compared every row of `PROMISES.md` at `2db40dcb` with the lists of 0.3.0. Only F4 is weaker, and P196 names another error, as above. P33, P161, P185, Q12 and Q21 are stricter, and the exception F13 is gone.

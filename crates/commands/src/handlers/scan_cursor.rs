@@ -170,6 +170,7 @@ mod tests {
         for reached in (4..1 << 16).map(|it: u64| it << u32::BITS) {
             let (stop, bits) = cursor.last_stop(reached).unwrap();
             assert!(stop <= reached && stop == u64::from(bits) << u32::BITS);
+            assert!(Cursor::decode(bits).other.is_none());
         }
     }
 }
