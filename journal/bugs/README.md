@@ -492,7 +492,7 @@
 | [B487](487-switchover-drops-small-jobs.md) | a switchover destroys the replies of a client that reads small ones slowly | mended | [1](../../tests/bugs/queues/switchover_drops_small_jobs.py) |
 | [B488](488-deaf-subscriber-stalls-queue.md) | a waiter that has not read a large message holds up later waiters | mended | [1](../../tests/bugs/queues/deaf_subscriber_stalls_queue.py) |
 | [B489](489-slow-script-commits-future-time.md) | a slow script can commit a reading of `TIME` that has not come | mended | [1](../../tests/bugs/clock/slow_script_commits_future_time.py) |
-| [B490](490-reset-clock-splits-idle-times-by-version.md) | after `reset-clock`, 0.3.0 and later releases disagree about streams' idle times | mended |  |
+| [B490](490-reset-clock-splits-idle-times-by-version.md) | after `reset-clock`, 0.3.0 and later releases disagree about streams' idle times | mended | [1](../../tests/bugs/clock/reset_clock_ages_released_deliveries.py) |
 | [B491](491-watch-misses-write-flushed-in-block.md) | `WATCH` misses a key that one block creates and flushes | mended | [1](../../tests/bugs/transactions/watch_misses_write_flushed_in_block.py) |
 | [B492](492-large-scan-among-swaps.md) | a scan of a large database does not end while it keeps being swapped | **open** | [1](../../tests/bugs/transactions/scan_never_ends_among_swaps.py) [2](../../tests/bugs/transactions/script_scan_never_ends_among_swaps.py) |
 | [B493](493-retaken-own-key-is-deleted.md) | a follower deletes a key that a client has just made again | mended | [1](../../tests/bugs/migration/retaken_own_key_is_deleted.py) |
@@ -551,7 +551,7 @@
 | [B546](546-scan-misled-by-shared-mark.md) | a scan skips keys after hundreds of quick flushes | mended | [1](../../tests/bugs/transactions/scan_misled_by_shared_mark.py) |
 | [B547](547-script-age-outlives-roll-back.md) | a script that was just loaded is dropped first, after a time under 0.3.0 | mended |  |
 | [B548](548-scan-lists-all-own-keys.md) | `SCAN` in a script lists every key that the script has written, whatever its count | mended |  |
-| [B549](549-old-cursor-read-as-pair.md) | a cursor of 0.3.0 is read as a pair, and its scan skips keys | mended |  |
+| [B549](549-old-cursor-read-as-pair.md) | a cursor of 0.3.0 is read as a pair, and its scan skips keys | mended | [1](../../tests/bugs/transactions/released_cursor_read_as_pair.py) |
 | [B550](550-stopped-time-misleads-restore.md) | a restore to a time has later writes, if a script had stopped the log's time | mended | [1](../../tests/bugs/clock/stopped_time_misleads_restore.py) |
 | [B551](551-bad-sector-in-dead-data-costs-store.md) | a bad sector in overwritten data cost a node its store | mended | [1](../../tests/bugs/storage/bad_sector_in_dead_data_costs_store.py) |
 | [B552](552-retaken-snapshot-keeps-expired-keys.md) | a second run's writes land on the first run's expired keys | mended | [1](../../tests/bugs/migration/retaken_snapshot_keeps_expired_keys.py) |
@@ -620,6 +620,7 @@
 | [B615](615-overdue-pop-overtakes-held-waiter.md) | a pop that is 1 s past its timeout overtakes a waiter that is held up | **open** | [1](../../tests/bugs/queues/overdue_pop_overtakes_held_waiter.py) |
 | [B616](616-cache-keeps-unswept-key.md) | caches keep an expired key while its deletion is put off | mended | [1](../../tests/bugs/messages/cache_keeps_unswept_key.py) |
 | [B617](617-blocked-subscriber-misses-messages.md) | a connection that waits in a command is sent only the first of a burst of large pushes | mended | [1](../../tests/bugs/messages/blocked_subscriber_misses_messages.py) |
+| [B618](618-old-run-writes-behind-search.md) | an import that is still alive writes behind its successor's search for leftovers | mended | [1](../../tests/bugs/migration/old_run_writes_behind_search.py) |
 | [B619](619-deleted-key-ends-compaction.md) | a foreign key that was once in etcd ends its compaction for good | mended | [1](../../tests/bugs/failover/deleted_key_ends_compaction.py) |
 | [B620](620-damage-before-copy-blocks-log.md) | damage in archived log from before the copy made all later log unreadable | mended |  |
 | [B621](621-archive-notes-unchecked.md) | `check-backup` missed damage in `backup.json`, and named no position if `state.json` was damaged | mended | [1](../../tests/bugs/archives/damaged_notes_of_archive.py) |
