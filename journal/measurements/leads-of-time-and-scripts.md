@@ -32,3 +32,5 @@ What remains of B428, B430 and B481 is not about time or transactions.
 | Caches keep expired keys while a script reserves every key. | B616 |
 | A pop that is paused for the disk has no check for a closed client. | Not so, by reading: a wait for the disk is timed as one for a thread is. Other waits were not, which is B603. |
 | A request that is paused for its output keeps its waiting seat. | True, by reading, and mended with B578. No test shows it. |
+| A full disk fails all of a queue's waiters. | B626. By reading, overload refuses one waiter in each 3 s, as it would any write. |
+| The server's test `an_attempt_at_a_block…` failed twice under load. | The test was wrong. Its nodes have no memory, so they take no write until a value of 64 MiB is checkpointed, and rightly refuse one after 3 s. Beside 40 busy loops on two cores it failed so in 3 of 3 runs. It now sends a block again after that one refusal, and passed 3 of 3 under the same load. |

@@ -181,7 +181,8 @@ fn serve(args: Args, memory: ByteSize) -> anyhow::Result<()> {
     let reloader = Reloader::load(&args.security, &args.coordinator)?;
     let tls = |ports| reloader.tls().filter(|_| args.security.encrypts(ports));
     let acceptor = |ports| tls(ports).map(|tls| tls.acceptor());
-    abreast_cluster::wait_for_balancers(&args.dir);
+    let coordinator = args.coordinator.url_with(reloader.etcd_tls())?;
+    abreast_cluster::wait_for_balancers(&args.dir, args.http_listen.is_some(), &coordinator);
     let listener = listen(&args.listen)?;
     let sentinel_listener = args.sentinel_listen.as_deref().map(listen).transpose()?;
     let cluster_listener = args.cluster_listen.as_deref().map(listen).transpose()?;
@@ -202,7 +203,7 @@ fn serve(args: Args, memory: ByteSize) -> anyhow::Result<()> {
         sentinel_address,
         cluster_address,
         client_address,
-        coordinator: args.coordinator.url_with(reloader.etcd_tls())?,
+        coordinator,
         memory: memory.as_u64(),
         replay: abreast_replay::Options {
             strategy: args.replay,

@@ -2,7 +2,8 @@
 //!
 //! It goes by its last checks, and cannot tell one process from the next. So a process that has passed
 //! the check leaves a file, and its successor keeps its ports closed until that has been forgotten.
-//! The file is not synced, since no machine restarts so soon.
+//! The file is not synced, since no machine restarts so soon. A successor that has no data may have lost
+//! that file too, so it also waits, unless the cluster has never had a primary.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
@@ -13,7 +14,7 @@ use std::{fs, thread};
 
 use parking_lot::Mutex;
 
-use crate::clock;
+use crate::{Url, clock, coordinator, data_dir};
 
 pub(crate) const FILE: &str = "balanced";
 /// How long a load balancer may go by a check that passed: three of `deploy/haproxy.cfg`'s rounds.
@@ -22,10 +23,12 @@ const MEMORY: Duration = Duration::from_millis(1500);
 const DISK_WAIT: Duration = Duration::from_millis(200);
 
 /// Waits until no load balancer takes the last process on `dir` for the primary. Call it before any
-/// port is opened.
-pub fn wait_for_balancers(dir: &Path) {
-    if dir.join(FILE).exists() {
-        thread::sleep(MEMORY);
+/// port is opened. Only a node with an HTTP port `has_checks`.
+pub fn wait_for_balancers(dir: &Path, has_checks: bool, url: &Url) {
+    let until = clock::now() + MEMORY;
+    let may_have_lost_file = has_checks && !dir.join(data_dir::LOG).exists();
+    if dir.join(FILE).exists() || may_have_lost_file && !coordinator::is_new(url, MEMORY) {
+        thread::sleep(until.saturating_sub(clock::now()));
     }
 }
 

@@ -206,3 +206,15 @@ fn a_primary_that_was_killed_opens_no_port_while_a_balancer_may_take_it_for_the_
     cluster.wait_ready();
     assert!(!cluster.node_dir(primary).join("balanced").exists());
 }
+
+#[test]
+fn a_primary_that_has_lost_its_folder_waits_for_balancers_too() {
+    let mut cluster = Cluster::start(3);
+    let (primary, began) = (cluster.primary(), std::time::Instant::now());
+    assert_eq!(request(&cluster, primary, "GET /primary").0, 200);
+    cluster.kill(primary);
+    std::fs::remove_dir_all(cluster.node_dir(primary)).unwrap();
+    cluster.start_node(primary);
+    wait_until("it listens", || TcpStream::connect(cluster.ports.client(primary)).is_ok());
+    assert!(began.elapsed().as_millis() >= 1500);
+}

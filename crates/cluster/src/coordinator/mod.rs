@@ -61,6 +61,13 @@ pub fn members(url: &Url) -> Result<Vec<(String, String)>, Error> {
     Ok(stored.config.members.into_iter().map(|it| (it.name.to_string(), it.peer_address)).collect())
 }
 
+/// Whether the coordinator says within `patience` that no leader has ever taken office. Blocks, as [`init`] does.
+pub(crate) fn is_new(url: &Url, patience: Duration) -> bool {
+    let read = async { decode(url, Coordinator::new(url.clone()).read().await?) };
+    let found = block_on(async { tokio::time::timeout(patience, read).await });
+    matches!(found, Ok(Ok((_, stored))) if stored.config.floor == Default::default())
+}
+
 /// Gives members new peer addresses. `folders` are those of all that move, and it fails if a node is
 /// running on one. Blocks, as [`init`] does.
 pub fn move_members(

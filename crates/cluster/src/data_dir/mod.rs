@@ -32,7 +32,7 @@ const OWNER: &str = "node.json";
 const LOCK: &str = "lock";
 const SEEN: &str = "seen.json";
 const CONFIG_COPY: &str = "coordinator.json";
-const LOG: &str = "log";
+pub(crate) const LOG: &str = "log";
 const DAMAGED_LOG: &str = "log.damaged";
 /// Which records the log had, before it was ended at its damage.
 const LOSS: &str = "loss.json";

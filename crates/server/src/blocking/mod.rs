@@ -63,6 +63,10 @@ impl Job for BlockingJob<'_> {
         wait.is_none()
     }
 
+    fn may_go_on_waiting(&self) -> bool {
+        matches!(self.0.args.context().attempt, Attempt::Again(_))
+    }
+
     fn lock_set(&self, store: &Store) -> LockSet {
         self.0.lock_set(store)
     }

@@ -38,6 +38,8 @@ impl Admission {
         match if job.writes() { service.may_write() } else { service.may_read() } {
             Err(Unavailable::Full) if job.only_wipes() => service.may_wipe(),
             Err(Unavailable::Full) if job.only_deletes() => service.may_delete(),
+            // It is refused at its commit, if it has found anything.
+            Err(Unavailable::Full) if job.may_go_on_waiting() => Ok(()),
             verdict => verdict,
         }?;
         Ok(*self.clock.insert(service.clock_trust(arrival)))

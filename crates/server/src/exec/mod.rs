@@ -83,6 +83,10 @@ pub(crate) trait Job {
     fn has_answered(&self, _effect: &Self::Effect) -> bool {
         true
     }
+    /// Whether it writes nothing unless it [has answered](Self::has_answered), as a command that is waiting does.
+    fn may_go_on_waiting(&self) -> bool {
+        false
+    }
     /// Its effect when it is not run, and [`ONCE`](crate::once) gives it `saved_reply` instead. The
     /// connection must become what that reply says. With None it has the default effect.
     fn effect_of_repeat(&self, _saved_reply: &[u8]) -> Option<Self::Effect> {
@@ -375,6 +379,7 @@ fn commit<J: Job>(
         return Ok(distrusted(doubt));
     }
     note_deadline(transaction.valid_before_ms());
+    let disks = disks.filter(|_| !job.may_go_on_waiting() || job.has_answered(&effect));
     let full = disks.filter(|service| service.is_full());
     if disks.is_some_and(|it| full.is_some() || it.has_just_filled(transaction.memory_bytes())) {
         if !job.only_deletes() && !job.only_wipes() {

@@ -24,6 +24,9 @@ use crate::once::{Once, Ticket};
 /// clock together. A bulk load retries nothing, so it has to be slowed down instead.
 const MAX_HOLD: Duration = Duration::from_secs(3);
 
+/// Pacing holds a write back for less than this.
+const USUAL_HOLD: Duration = Duration::from_millis(100);
+
 /// The CPU time that a request may use on a thread that has other clients.
 pub(crate) const QUICK_CPU: Duration = Duration::from_millis(5);
 
@@ -230,10 +233,20 @@ impl HeldBack {
         Ok(outcome)
     }
 
+    /// Whether the connection's writes have been held back for longer than is usual.
+    pub(crate) fn is_overload_lasting(&self) -> bool {
+        self.overload.is_some_and(|since| since.elapsed() >= USUAL_HOLD)
+    }
+
     /// The request has been answered.
     #[inline]
     pub(crate) fn end_request(&mut self) {
         (self.spent, self.lock, self.cpu, self.must_write) = Default::default();
+    }
+
+    /// Has the next attempt find out again whether the request writes.
+    pub(crate) fn stop_writing(&mut self) {
+        self.must_write = false;
     }
 
     /// Whether `job` writes, which it is told if an earlier attempt has found that.

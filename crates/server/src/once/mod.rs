@@ -100,6 +100,14 @@ impl<E: Default> Job for Once<'_, E> {
         self.job.only_deletes() && !self.adds_data()
     }
 
+    fn has_answered(&self, effect: &E) -> bool {
+        self.job.has_answered(effect)
+    }
+
+    fn may_go_on_waiting(&self) -> bool {
+        self.job.may_go_on_waiting()
+    }
+
     fn economize(&self) -> bool {
         self.job.economize()
     }

@@ -58,7 +58,10 @@ impl<'a> Calls<'a> {
             false => declares_writes,
         };
         if will_write {
-            self.request.require_write()?;
+            let guess = &self.request.client.earlier_runs.writes_by_guess;
+            self.request
+                .require_write()
+                .inspect_err(|_| guess.set(self.request.node_state.is_primary))?;
         }
         Ok(self)
     }
@@ -94,6 +97,7 @@ impl<'a> Calls<'a> {
         }
         if command.access == Access::Write {
             self.script.note_write();
+            self.request.client.earlier_runs.writes_by_guess.set(false);
             self.request.require_write()?;
         }
         if command.locks_whole_keyspace() {

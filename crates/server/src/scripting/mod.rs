@@ -49,6 +49,8 @@ pub(crate) struct NodeState {
     pub(crate) is_primary: bool,
     /// A disk is nearly full, so it refuses most writes.
     pub(crate) is_full: bool,
+    /// A write would be neither refused nor held back for long.
+    pub(crate) takes_writes: bool,
 }
 
 /// One of the commands for scripts and functions, alone or in a block.
@@ -124,7 +126,7 @@ impl<'a> ScriptRequest<'a> {
 
     /// Whether `script` is best started as a write. This run may only read, so that must not get it refused.
     fn expects_write(&self, script: &Script) -> bool {
-        script.has_written() && self.can_write() && !self.node_state.is_full
+        script.has_written() && self.can_write() && self.node_state.takes_writes
     }
 
     /// Has the job started again as a write, unless it is one.

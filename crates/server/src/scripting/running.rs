@@ -31,11 +31,13 @@ impl Entry {
     }
 }
 
-/// What the runs of a client's present request have done to the running scripts. It may run several times.
+/// What a client's present request has done with scripts so far. It may run several times.
 #[derive(Default)]
 pub(crate) struct EarlierRuns {
     /// For how long its scripts had run when the last of them ended.
     pub(super) age: Cell<Duration>,
+    /// It has been made a write only because one of its scripts wrote in an earlier request.
+    pub(crate) writes_by_guess: Cell<bool>,
     /// Whether each of its kills has found a script.
     kills: RefCell<Vec<bool>>,
 }

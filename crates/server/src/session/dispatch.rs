@@ -266,7 +266,7 @@ impl Session {
         args: &[&[u8]],
         flags: RequestFlags,
     ) -> Handled {
-        let (node_state, context) = (self.node_state(), self.client.context());
+        let (node_state, context) = (self.prepare_scripts(), self.client.context());
         let (runner, client) = self.runner_and_client();
         let job = ScriptRequest::new(command, request.args(args, &context), client, node_state);
         let (done, changes) = runner.run_unless_repeat(&job, load_of(request), flags)?.unzip();

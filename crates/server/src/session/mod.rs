@@ -26,7 +26,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_budget::Account;
-use abreast_cluster::{Moment, Service};
+use abreast_cluster::{Moment, Service, Unavailable};
 use abreast_commands::{Command, Context, ServerCommand, Subscription};
 use abreast_log::Position;
 use abreast_resp::Reply;
@@ -356,9 +356,19 @@ impl Session {
         Context { full_disk, ..self.client.context() }
     }
 
-    fn node_state(&self) -> NodeState {
+    /// What the next run of a script or a block must know. If a guess that it writes would now only get it
+    /// refused, that is taken back.
+    fn prepare_scripts(&mut self) -> NodeState {
         let is_full = self.service.as_ref().is_some_and(|service| service.is_full());
-        NodeState { is_primary: self.is_on_primary(), is_full }
+        let takes_writes = self.service.as_ref().is_some_and(|service| match service.may_write() {
+            Err(Unavailable::Overloaded) => !self.held_back.is_overload_lasting(),
+            verdict => verdict.is_ok(),
+        });
+        if !takes_writes && self.client.earlier_runs.writes_by_guess.take() {
+            self.held_back.stop_writing();
+            self.queue.stop_writing();
+        }
+        NodeState { is_primary: self.is_on_primary(), is_full, takes_writes }
     }
 
     pub(crate) fn is_on_primary(&self) -> bool {

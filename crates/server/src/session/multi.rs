@@ -152,12 +152,11 @@ impl Session {
             self.end_block();
             return self.error(errors::WATCH_REFUSED);
         }
-        let bytes = self.block_size();
+        let (bytes, node_state) = (self.block_size(), self.prepare_scripts());
         let load = Load { bytes, large: bytes > QUICK_BLOCK_BYTES };
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let (max_cpu, prefixes) = (self.client.server.max_cpu, &self.prefixes);
-        let (client, node_state) = (&self.client, self.node_state());
-        let context = &self.context();
+        let (client, context) = (&self.client, &self.context());
         let (queue, watched) = (&self.queue, &self.watched);
         let plan = whole.unwrap_or_else(|| queue.plan());
         let job = Block { plan, queue, watched, client, context, node_state };

@@ -23,6 +23,17 @@ fn evict(store: &Store, client: &mut Client, objects: usize) {
     });
 }
 
+/// The first line of a block's reply. These nodes take no write until they have checkpointed the last
+/// large one, and refuse it, with no attempt, if a busy machine makes that take 3 s.
+fn exec_once_admitted(client: &mut Client, block: &[&str]) -> String {
+    let mut reply = String::new();
+    eventually(|| {
+        reply = client.ask(&[&["MULTI"], block, &["EXEC"]].concat());
+        reply != "-TRYAGAIN the primary is overloaded"
+    });
+    reply
+}
+
 #[test]
 fn parked_requests_are_answered_in_order_and_take_effect_once() {
     let (dir, free) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(1 << 40)));
@@ -62,15 +73,19 @@ fn an_attempt_at_a_block_that_is_given_up_leaves_the_connection_as_it_was() {
     // A string this near the limit is one object, which every command on it has to read.
     client.ask_until("SETRANGE large 67000000 x", ":");
     for command in ["STRLEN large", "APPEND large x"] {
-        client.ask(&["RESET", "MULTI", "CLIENT GETNAME", "CLIENT SETNAME later", "CLIENT GETNAME"]);
-        assert_eq!(client.ask(&[command, "EXEC"]), "*4");
+        client.ask(&["RESET"]);
+        let block = ["CLIENT GETNAME", "CLIENT SETNAME later", "CLIENT GETNAME", command];
+        assert_eq!(exec_once_admitted(&mut client, &block), "*4");
         assert_eq!([(); 5].map(|()| client.ask(&[""]))[..4], ["$-1", "+OK", "$5", "later"]);
         assert_eq!(client.ask(&["CLIENT GETNAME", ""]), "later");
     }
     // This block is refused in the end, since it needs too much memory.
-    client.ask(&["MULTI", "CLIENT SETNAME never"]);
-    (0..20).for_each(|key| _ = client.ask(&[&format!("SETRANGE {key} 60000000 x")]));
-    assert!(client.ask(&["EXEC"]).starts_with("-ERR too much data"));
+    let writes = Vec::from_iter((0..20).map(|key| format!("SETRANGE {key} 60000000 x")));
+    let block = Vec::from_iter(
+        ["CLIENT SETNAME never"].into_iter().chain(writes.iter().map(String::as_str)),
+    );
+    let refusal = exec_once_admitted(&mut client, &block);
+    assert!(refusal.starts_with("-ERR too much data"), "{refusal}");
     assert_eq!(client.ask(&["CLIENT GETNAME", ""]), "later");
 }
 

@@ -216,6 +216,11 @@ impl Queue {
         self.writes.set(true);
     }
 
+    /// Takes that back, for a block none of whose commands is sure to.
+    pub(crate) fn stop_writing(&mut self) {
+        self.writes.set(false);
+    }
+
     pub(crate) fn writes(&self) -> bool {
         self.writes.get()
     }
