@@ -628,3 +628,7 @@
 | [B623](623-follower-ignores-new-addresses.md) | a resumed follower gave up without asking the nodes that had its log | mended | [1](../../tests/bugs/archives/follower_ignores_new_addresses.py) |
 | [B624](624-blemish-hides-log.md) | harmless damage in a copy made `check-backup` skip the log | mended | [1](../../tests/bugs/archives/blemish_hides_log.py) |
 | [B625](625-tools-wait-on-dead-connection.md) | `abreast backup` never ended if its request's connection was lost | mended | [1](../../tests/bugs/archives/archive_waits_on_dead_connection.py) |
+| [B626](626-deletion-on-full-disk-fails-waiters.md) | on a full disk, a deletion fails waiters that it has nothing for | mended | [1](../../tests/bugs/queues/deletion_on_full_disk_fails_waiters.py) |
+| [B627](627-reading-script-refused-as-write.md) | a script that only reads is refused as a write, if an earlier call of it wrote | mended | [1](../../tests/bugs/scripting/reading_script_refused_as_write.py) |
+| [B628](628-haproxy-reads-from-emptied-primary.md) | HAProxy's write port reads from a primary that is back at once with no data | mended |  |
+| [B629](629-scan-behind-own-swap.md) | a page of `SCAN` behind its database's first swap, in one transaction, skips keys | mended | [1](../../tests/bugs/transactions/scan_behind_own_swap_skips_keys.py) |

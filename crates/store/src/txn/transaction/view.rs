@@ -285,7 +285,9 @@ impl View for Transaction<'_> {
     }
 
     fn has_never_moved(&mut self, database: Database) -> Result<bool, Interrupted> {
-        Ok(self.reader.store.catalogs.has_never_moved(database))
+        // Only its own catalog has its own moves, and a rehearsal's may lack others'.
+        Ok(self.catalog()?.moves(database) == 0
+            && self.reader.store.catalogs.has_never_moved(database))
     }
 
     fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
