@@ -106,3 +106,6 @@ Cost: one more receipt and one more field of gossip. A backup asks for objects o
 In `newest`, the 300 MB that remain were all written after the backup left the log, and it has about 285 MiB. Random data cannot be stored in less, so its disk cannot hold the old state and the new at once.
 Every state of the log in between is larger still. So the backup must first give up data that it has not replaced, and the manual promises that it never does.
 That promise and the one that deleting is enough cannot both hold here. The first was kept, since it guards data, and `status` tells the operator how to overrule it. `newest` is expected to fail.
+
+One more way was weighed, and not built: to save only the deletions of a difference first, as [B103's](103-lost-reserve.md#a-third-fix-deletions-go-ahead) go ahead of a checkpoint, and the rest once merges have made room.
+But there the node's own log makes the store whole again, and here it has no such log. If the other disks were lost meanwhile, it would have no state at all. So that too gives up the store before its replacement.

@@ -62,7 +62,7 @@ One bug was found: a copy that is interrupted on a tight disk may not fit again 
 
 A node that waits for a checkpoint, and whose leader has had no lease for 2 s, begins an empty log at a committed record of the leader's (`replication/src/node/anew.rs`, `cluster/src/backup/anew.rs`). The earlier objections, in turn:
 
-- **It gives up no record.** An old log is set aside, with the way back of [B196](196-search-strands-sound-store.md), and an old store is kept.
+- **It gives up no record.** An old log is set aside, with the way back of [B196](196-search-strands-sound-store.md), and an old store is kept until the copy has come.
 - **It keeps its half of a copy,** and does not restart. The leader takes the same stream as a copy beside the log.
 - **Its log is trusted only once it has caught up,** and counts in an election only beside a whole log that reaches its start. So what it confirmed before its disk was emptied is in one of the two.
 - **It begins where the leader's log starts,** if that leaves the copy its room. The leader keeps its log for members that are away, so they can go on with the new one if the leader's disk is lost. Otherwise it begins at the checkpoint.
@@ -78,3 +78,10 @@ On real nodes, one with an old store took deletions 2.5 s after the other backup
 
 Cost: among two nodes, the writes that are taken meanwhile share the fate of all older data. If the second disk is lost too before the copy has come, they are gone with it, where before they were refused.
 Gossip has one more field. A leader of 0.3 does not give it, and then the node waits as before. No format has changed. A node whose data is too old to be checked also still waits, and so does one under recovered metadata.
+
+## What is left, and why
+
+[B584](584-new-log-is-given-up.md) and [B585](585-new-log-keeps-old-store.md) are finished. Writes still wait for a copy in these cases, each on purpose:
+
+- The node's data is too old to be checked, or the metadata was recovered. Its log may be the last copy of something, and cannot be shown to be superseded.
+- The copy has no room to spare beside a sound store. A log that cannot be trimmed would take that room, and then no copy would ever fit.

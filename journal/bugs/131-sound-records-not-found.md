@@ -150,3 +150,5 @@ What stays open is damage that alternates between the copies every few bytes. Th
 
 The last second is no longer silent. Each write has [a witness](../decisions/witness.md): a third log, from which it comes back, or the watermark, which stops the cluster.
 `two_last_writes_that_vanish_without_a_trace_stop_the_cluster` loses a write on every seed without that. A write that had no witness, since only two nodes and no coordinator answered, can still go silently.
+
+A group's padding could hold stronger checks for nothing, and that would mend the small batch of `shredded`. It was weighed, and not built: a batch that fills its blocks has no padding, so the bug would stay, behind a new format.

@@ -19,9 +19,13 @@ A trusted node goes back only if other nodes answer, and none of them reaches it
 
 `tests/bugs/disk_space/new_log_is_given_up.py`, also with `other`. The tester saw both fail without the fix.
 
-## Cost, and what remains
+## A second fix: after a restart
 
-Both by reading, and not tried:
+A node that restarts is not trusted, so it still went back when it heard nobody for 5 s, as after a power cut. That was reproduced with the script's `restarted`: once the primary was back, only `accept-loss` went on.
 
-- A trusted node that hears nobody does not go back, so another member must run before its old store can be used.
-- A node that restarts is not trusted, and still goes back. So does one that hears only members that do not reach its log.
+A node that hears nobody now keeps a log that it began in order to save writes. It loses nothing by that, since no election is held alone, and it goes back once it hears a member that does not reach its log.
+The rule is the driver's (`should_await_others`), since only the folder tells such a log from one that a search began. So the simulator does not have it.
+
+## Cost
+
+Another member, even an empty one, must run before such a node's old store can be used.

@@ -21,4 +21,8 @@ A node with a sound store that holds data begins its log anew only if a whole co
 ## Cost, and what remains
 
 On such a tight disk, writes wait for the copy. What has arrived of the copy is not counted in its favour, so they may wait where there was just enough room.
-With more room the old store is still kept, as the manual says. To delete it would be better, but needs a note on disk that it was sound. That was not tried.
+
+## A second fix: the old store goes
+
+With more room the old store was still kept, until an operator deleted it. No new note was needed. `health.json` still says whether it was sound, and a way back with no loss on record says why it was out of use.
+It is deleted if its checkpoint is of this history, and no later than the copy's. The script's `roomy` failed before that.

@@ -632,3 +632,4 @@
 | [B627](627-reading-script-refused-as-write.md) | a script that only reads is refused as a write, if an earlier call of it wrote | mended | [1](../../tests/bugs/scripting/reading_script_refused_as_write.py) |
 | [B628](628-haproxy-reads-from-emptied-primary.md) | HAProxy's write port reads from a primary that is back at once with no data | mended |  |
 | [B629](629-scan-behind-own-swap.md) | a page of `SCAN` behind its database's first swap, in one transaction, skips keys | mended | [1](../../tests/bugs/transactions/scan_behind_own_swap_skips_keys.py) |
+| [B634](634-second-difference.md) | a full backup asked for a second difference just after it had installed one | mended | [1](../../tests/bugs/disk_space/full_backup_never_sees_deletions.py) |

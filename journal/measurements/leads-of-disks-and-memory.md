@@ -11,3 +11,21 @@ Each was run once on three nodes of 256 MiB, on four cores of a crowded machine,
 | `commit_deletions` keeps its room if its commit fails. | It gives that back. There is no test. |
 
 Waiting for the reserves did not show in those runs: a write of 60 MB took 1.3 to 3.0 s before, and 1.7 to 2.1 s after.
+
+## Of files, archives and copies
+
+These are from [the testers' lists](testers-leads.md).
+
+| lead | outcome |
+| --- | --- |
+| `copytruncate` of the open segment; a deleted manifest or run on an idle node; an emptied folder | Each reproduced. Mended with [B587](../bugs/587-renamed-pool-goes-unnoticed.md). |
+| Damage in archived log from before the copy | [B620](../bugs/620-damage-before-copy-blocks-log.md) |
+| `backup.json` has unchecked fields; no position is named if `state.json` is damaged | [B621](../bugs/621-archive-notes-unchecked.md) |
+| A follower never forgets an address. | [B622](../bugs/622-follower-asks-former-member.md) |
+| A second difference | [B634](../bugs/634-second-difference.md) |
+| `wait_until_mended` has no limit. | True by reading, where the rewrite finds no room. It now fails after 10 s of that, and says so. There is no test. |
+| `restore` prints the log's time, not the true time. | Left. That is the time by which the restored keys expire. |
+| `take_up_note` waits on a full disk with no reserve. | No bug, by reading. Every start writes a new segment, and the manual says that it then waits. |
+| With TLS, a full node is "cannot reach"; a note in a secret's file stops a start. | No bugs. The manual has the first, and the changelog the second. |
+| A write of 50 MB grew a reserve to 360 MiB. | No bug, by reading. The reserve holds twice the log that may be uncommitted, and the unsaved log too. |
+| `check-backup` on a network disk | Not measured. There was none. |

@@ -8,7 +8,7 @@ having lost data. So the two never elect a primary, and `status` tells the opera
 
 `other` starts n2 in place of n0. Its store and n1's new log hold everything, yet they elect nobody either. The script
 then accepts the loss, and counts the acknowledged writes that are gone.
-`control` starts the node at once.
+`restarted` also kills n1, and starts it at once. `control` starts the node at once.
 
 Promises: P2, P39, P41. Needs root, for unshare -m.
 """
@@ -85,6 +85,9 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     cluster.kill(0)
     need(not any("installing" in line for line in cluster.log(1)), "the copy came too soon")
     cluster.rate = 1e9
+    if "restarted" in sys.argv[2:]:
+        cluster.kill(1)
+        cluster.start(1)
     time.sleep(0 if is_control else 10)
     cluster.start(back := 2 if "other" in sys.argv[2:] else 0)
 

@@ -6,11 +6,13 @@ n2 fails, and n1 is started. The copy takes about 10 s, after which writes used 
 2 s. From then on its store counts as lost, so it is never deleted. Either the copy is refused for good, and n1 never
 serves, or it arrives and leaves the disk too full for writes.
 
+With `roomy` there is room for both stores, and the old one must go all the same.
 `control` lets the copy arrive before n2 fails.
 
 Promises: P39, P41. Needs root, for unshare -m.
 """
 
+import glob
 import os
 import shutil
 import socket
@@ -74,7 +76,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
         resize(n0, (shutil.disk_usage(n0).used >> 20) + 4)
         time.sleep(0.2)
     resize(n0, 3000)
-    resize(n1, mib := size_of(f"{n0}/store", f"{n1}/store", f"{n1}/log") + 370)
+    resize(n1, mib := size_of(f"{n0}/store", f"{n1}/store", f"{n1}/log") + (2000 if "roomy" in sys.argv else 370))
     time.sleep(1)
     need(cluster.primary() == 0, "n0 is not the primary")
     cluster.start(1)
@@ -85,6 +87,9 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     if wait_for(lambda: cluster.serves(1) and cluster.ask(0, "SET", "x", 1) == "OK", 40):
         time.sleep(2)
         if cluster.ask(0, "SET", "x", 2) == "OK":
+            if "roomy" in sys.argv:
+                need(any("begins a new log" in line for line in cluster.log(1)), "no log was begun anew")
+                return bool(kept := glob.glob(f"{n1}/kept/store-*")), f"old stores: {kept}"
             return False, "n1 serves, and writes go on"
     sizes = {name: size_of(f"{n1}/{name}") for name in ("store", "log", "kept")}
     seen = f"SET: {cluster.ask(0, 'SET', 'x', 3)}\nGET on n1: {cluster.ask(1, 'GET', 'x')}"

@@ -185,6 +185,11 @@ impl DataDir {
         Ok(file.filter(|(way, checksum)| *checksum == checksum_of(way)).map(|(way, _)| way))
     }
 
+    /// Whether that was in order to save writes, and not because of damage.
+    pub(crate) fn has_begun_log_anew(&self) -> Result<bool, Error> {
+        Ok(self.way_back()?.is_some() && !self.is_restored()? && !self.has_loss()?)
+    }
+
     pub(crate) fn set_way_back(&self, way: Option<&WayBack>) -> io::Result<()> {
         write_json(&self.vfs, &self.store().join(WAY_BACK), &way.map(|it| (it, checksum_of(it))))
     }

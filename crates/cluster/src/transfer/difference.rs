@@ -41,6 +41,8 @@ pub(crate) struct Attempts {
     next: Time,
     /// The size of the primary's data when the last began.
     live_bytes: u64,
+    /// The last was installed.
+    follow_success: bool,
 }
 
 impl Attempts {
@@ -51,7 +53,12 @@ impl Attempts {
     fn note_failure(&mut self, live_bytes: u64) {
         let pause = if self.has_shrunk_to(live_bytes) { Duration::ZERO } else { self.pause * 2 };
         let pause = pause.clamp(LEAST_PAUSE, LONGEST_PAUSE);
-        *self = Self { pause, next: clock::now() + pause, live_bytes };
+        *self = Self { pause, next: clock::now() + pause, live_bytes, follow_success: false };
+    }
+
+    /// The pause lets the store plan its merges.
+    pub(super) fn note_success(&mut self) {
+        *self = Self { next: clock::now() + LEAST_PAUSE, follow_success: true, ..Self::default() };
     }
 }
 
@@ -65,7 +72,11 @@ pub(crate) fn is_worth_trying(shared: &Shared) -> bool {
     let Some(new) = primarys_live_bytes(shared) else { return false };
     let (room, old) = (*shared.room.lock(), shared.store().live_bytes());
     let is_due = |attempts: &Attempts| clock::now() >= attempts.next || attempts.has_shrunk_to(new);
+    // The merges that follow a difference have yet to show what it has freed.
+    let is_merging = || shared.store().merges_due().0 > 0 && !shared.store().is_out_of_space();
+    let is_settling = || shared.failed_copies.lock().differences.follow_success;
     room.is_out()
+        && !(is_settling() && is_merging())
         && room.could_shrink(old, new)
         && is_sound(shared)
         && is_due(&shared.failed_copies.lock().differences)

@@ -298,6 +298,14 @@ pub(super) async fn keep_alive<T>(
     }
 }
 
+/// Whether a store that ends at `end` is out of use only because the log was begun [anew](crate::backup::anew),
+/// and a `copy` has all its history.
+fn was_left_behind(shared: &Shared, end: Mark, copy: Mark) -> Result<bool, Error> {
+    Ok(shared.folder.has_begun_log_anew()?
+        && end.position <= copy.position
+        && shared.machine(|it| it.config().has_written(end)) == Some(true))
+}
+
 /// The store goes first and the log second. After a crash between them, the log does not reach the
 /// checkpoint, and the next start empties it. False if the checkpoint is not wanted.
 fn install(
@@ -327,9 +335,12 @@ fn install(
     let waste = match arrival {
         Arrival::Files(copy) => {
             shared.replayer.stop(&old);
+            let end = old.checkpointed();
+            let may_have_more = footing != Footing::Whole
+                && end.position > Position::ZERO
+                && !was_left_behind(shared, end, mark)?;
             let waste = folder.swap_store(copy.path())?;
-            // Nothing shows that the copy has all that such a store had.
-            if footing != Footing::Whole && old.checkpointed().position > Position::ZERO {
+            if may_have_more {
                 folder.keep_replaced(&waste)?;
             }
             Some(waste)
@@ -340,6 +351,7 @@ fn install(
             written.commit()?;
             shared.replayer.stop(&old);
             folder.set_case(folder.vfs(), &folder.store(), &notes.1)?;
+            shared.failed_copies.lock().differences.note_success();
             None
         }
     };
