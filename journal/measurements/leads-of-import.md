@@ -15,6 +15,17 @@ These are from [the testers' leads](testers-leads.md). Each was tried once on re
 | Entries of `IMPORT_LIBRARIES` stay after a cut-over | True, by reading, and harmless: about 40 bytes a library, until that source is next imported |
 | Groups' `lag` differs from Redis 8's; a killed file does not resume on a primary of 0.3.0; the cost of a hold to clients | Not tried |
 
+A later tester of the operator's tools left these.
+
+| lead | outcome |
+| --- | --- |
+| An export does not wait for the digests | [B635](../bugs/635-wrong-node-exports.md) |
+| `ZRANGESTORE` from Valkey 9, and `GEOSEARCHSTORE` from Redis 6 | [B636](../bugs/636-followed-range-differs-by-release.md) |
+| Other shards are looked for only at the start | [B637](../bugs/637-shard-added-during-follow.md) |
+| Shards that are each imported from `localhost:6379` take each other over | True, by reading, and left. Each shard's import exits with 1 anyway. The manual now asks for different addresses |
+| `WAIT` on a source at offset 0 counts the importer before its load | True, by reading, and left: a replica cannot report less than 0 |
+| A lowered `max-deleted-entry-id`; a library with a NUL byte; missing consumers; two misleading messages after a pause or a failover to 0.3.0 | Not tried |
+
 ## The large `RENAME`
 
 The import names the command and exits with 1. The cluster stays at a state that the source had, and a run with `--flush` then made an exact copy.

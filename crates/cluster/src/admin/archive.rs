@@ -360,7 +360,24 @@ fn export(shared: &Shared, point: LogId) -> Result<Export, BackupError> {
 
 /// Returns the store once its last checkpoint has every write acknowledged before the call.
 pub(crate) async fn fresh_checkpoint(shared: &Arc<Shared>) -> Result<Arc<Store>, BackupError> {
-    let (point, shared) = (verify::mark_verify_point(shared).await?, Arc::clone(shared));
+    checkpoint_with(shared, verify::mark_verify_point(shared).await?).await
+}
+
+/// The same, once the members have compared their data there. If any differ, this node's must be confirmed.
+pub(crate) async fn compared_checkpoint(shared: &Arc<Shared>) -> Result<Arc<Store>, BackupError> {
+    let point = verify::mark_verify_point(shared).await?;
+    let store = checkpoint_with(shared, point).await?;
+    let found = verify::gather_digests(shared, point).await;
+    let digests = Vec::from_iter(found.members.iter().filter_map(|it| it.digest.clone().ok()));
+    let is_sound = digests.windows(2).all(|pair| pair[0] == pair[1])
+        || confirm(found, shared.name, requests::primary(shared).await?).is_some();
+    // A node that has been found wrong may have withdrawn its digest already.
+    let is_kept = !shared.machine(|it| it.is_being_rebuilt()) && !store.is_closed();
+    (is_sound && is_kept).then_some(store).ok_or(BackupError::Unconfirmed)
+}
+
+async fn checkpoint_with(shared: &Arc<Shared>, point: LogId) -> Result<Arc<Store>, BackupError> {
+    let shared = Arc::clone(shared);
     let waiting = tokio::task::spawn_blocking(move || wait_for_checkpoint(&shared, point));
     waiting.await.map_err(io::Error::other)?
 }

@@ -282,9 +282,9 @@ impl Node {
         archive::log_source::read(&self.shared, service, after)
     }
 
-    /// Returns the store once its last checkpoint has every write acknowledged so far.
+    /// Returns the store once its last checkpoint has every write acknowledged so far, and no digest puts it in doubt.
     pub async fn fresh_checkpoint(&self) -> Result<Arc<abreast_store::Store>, BackupError> {
-        archive::fresh_checkpoint(&self.shared).await
+        archive::compared_checkpoint(&self.shared).await
     }
 
     /// Has the primary hand over, losing nothing: by default to the fittest backup.

@@ -128,7 +128,10 @@ fn is_open_to_import(view: &mut dyn View, set: &Map, interval: &Interval) -> Out
 pub(crate) fn zrangestore(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (selection, _) = parse(&args[3..], None, true)?;
     let set = open::<ZSET>(view, args.key(2))?;
-    let had_choice = is_open_to_import(view, &set, &selection.interval)?;
+    // Valkey 9 counts a negative offset from the end of a large set.
+    let limit = args[5..].windows(2).rfind(|pair| pair[0].eq_ignore_ascii_case(b"limit"));
+    let had_choice = is_open_to_import(view, &set, &selection.interval)?
+        || set.len() > 0 && limit.is_some_and(|pair| pair[1].starts_with(b"-"));
     let rows = set.load(view, &selection)?;
     Map::store(view, args.key(1), Kind::SortedSet, &rows)?;
     import::doubt_if(view, had_choice)?;

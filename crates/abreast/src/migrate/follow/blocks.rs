@@ -4,7 +4,7 @@ use abreast_commands::{Database, is_blind};
 use abreast_resp::Parser;
 
 use super::Following;
-use super::translate::{Step, claim_of_redis_6, is_any, translate};
+use super::translate::{Step, is_any, of_redis_6, translate};
 use crate::migrate::cluster::block::{Block, NO_LIMITS, named_keys};
 use crate::migrate::cluster::lane::Destination;
 use crate::migrate::report::command_in;
@@ -77,8 +77,8 @@ impl<'a> Blocks<'a> {
 
     fn add(&mut self, words: &[&[u8]]) {
         let mut shortfall = None;
-        let of_redis_6 = self.state.is_redis_6.then(|| claim_of_redis_6(words)).flatten();
-        match of_redis_6.unwrap_or_else(|| translate(words)) {
+        let special = self.state.is_redis_6.then(|| of_redis_6(words)).flatten();
+        match special.unwrap_or_else(|| translate(words)) {
             Step::Ignore => {}
             Step::Select(database) => {
                 // A block runs fastest if it stays in one database.

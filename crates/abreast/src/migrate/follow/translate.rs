@@ -29,6 +29,8 @@ const LACKS_FIELD_DEADLINES: &str =
     "deadlines on single fields or members (the rest of the write is copied)";
 const RERUNS_SCRIPT: &str =
     "the source sent a script and not its writes, and those may differ here";
+const MISSES_PLACES: &str =
+    "Redis 6 misses places in so large an area, and more may be stored here";
 const LACKS_PRODUCERS: &str = "the ids of idempotent producers (the entry is copied)";
 const XACKDEL: &[u8] = b"for i = 2, #ARGV do \
     if redis.call('XACK', KEYS[1], ARGV[1], ARGV[i]) == 1 then redis.call('XDEL', KEYS[1], ARGV[i]) end end";
@@ -70,9 +72,33 @@ pub(super) fn translate<'a>(words: &[&'a [u8]]) -> Step<'a> {
     step.unwrap_or(Step::Replace(Vec::new(), Some(LACKS_COMMAND)))
 }
 
+/// What to do instead, if Redis 6 gives this command another meaning than later releases do.
+pub(super) fn of_redis_6<'a>(words: &[&'a [u8]]) -> Option<Step<'a>> {
+    let named = || Step::Replace(vec![words.to_vec()], Some(MISSES_PLACES));
+    claim_of_redis_6(words).or_else(|| may_reach_pole(words).then(named))
+}
+
+/// Whether this is a geo search whose area is large enough for that. No place is within 550 km of a pole.
+fn may_reach_pole(words: &[&[u8]]) -> bool {
+    let is_large = |pair: &[&[u8]]| {
+        let metres = match &keyword(pair[1])[..] {
+            b"m" => 1.0,
+            b"km" => 1000.0,
+            b"ft" => 0.3048,
+            b"mi" => 1609.34,
+            _ => return false,
+        };
+        // A box's height comes last, where a radius does.
+        let size = str::from_utf8(pair[0]).ok().and_then(|it| it.parse::<f64>().ok());
+        size.is_some_and(|size| size * metres > 500_000.0)
+    };
+    is_any(words[0], &["GEOSEARCHSTORE", "GEORADIUS", "GEORADIUSBYMEMBER"])
+        && words.windows(2).any(is_large)
+}
+
 /// Redis 6 gives a pending entry to its claimer even if it has been deleted. Later releases drop it, as `XCLAIM`
 /// does here. None unless this is a claim, in the one form that it sends.
-pub(super) fn claim_of_redis_6<'a>(words: &[&'a [u8]]) -> Option<Step<'a>> {
+fn claim_of_redis_6<'a>(words: &[&'a [u8]]) -> Option<Step<'a>> {
     let [b"XCLAIM", key, group, consumer, _, id, b"TIME", time, b"RETRYCOUNT", count, ..] = *words
     else {
         return None;
@@ -160,6 +186,20 @@ fn msetex<'a>(count: &[u8], rest: &[&'a [u8]]) -> Option<Step<'a>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_search_of_redis_6_is_named_only_if_it_may_reach_a_pole() {
+        for (command, is_named) in [
+            ("GEOSEARCHSTORE d g FROMLONLAT 1 80 BYRADIUS 4000 km", true),
+            ("geosearchstore d g frommember a bybox 1 400 MI storedist", true),
+            ("GEORADIUS g 1 80 4000 m STORE d", false),
+            ("RPUSH list 4000 km", false),
+        ] {
+            let words = Vec::from_iter(command.split(' ').map(str::as_bytes));
+            let named = Step::Replace(vec![words.clone()], Some(MISSES_PLACES));
+            assert_eq!(of_redis_6(&words), is_named.then_some(named));
+        }
+    }
 
     /// The commands are as Redis 8.8 and Valkey 9.1 send them. `!` stands for a shortfall.
     #[test]

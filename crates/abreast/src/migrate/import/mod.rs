@@ -90,18 +90,22 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         }
         Source::Server(server) => {
             let (import, server) = (&format!("{}{only}", server.address), Arc::new(server));
-            let is_shard = server.may_have_other_shards().context("cannot use the source")?;
+            let is_in_cluster = server.is_in_cluster().context(UNUSABLE)?;
+            let is_shard = is_in_cluster && server.has_other_shards().context(UNUSABLE)?;
+            let was_only_shard = is_in_cluster && !is_shard;
             let to = Destination { cluster, import, omissions };
             let import = Import { args, to, is_server: true };
             remember_flush(to, args.flush)?;
             if is_shard {
-                omissions.add(
-                    "the keys of the other shards",
-                    "the source is one node of a Redis Cluster",
-                );
+                omissions.add(OTHER_SHARDS, "the source is one node of a Redis Cluster");
             }
             if args.follow {
                 import.copy_and_follow(&server)?;
+                if was_only_shard
+                    && server.has_other_shards().context("cannot look for new shards")?
+                {
+                    omissions.add(OTHER_SHARDS, "the source's Redis Cluster has grown");
+                }
             } else {
                 let file = server.snapshot(args.database.map(|only| only.from), omissions)?;
                 import
@@ -112,6 +116,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     omissions.ensure_none()
 }
 
+const OTHER_SHARDS: &str = "the keys of the other shards";
+const UNUSABLE: &str = "cannot use the source";
 const WAITING: &str = "waiting for the source, {elapsed}";
 const UNREADABLE: &str = "nothing was imported from the source's snapshot";
 

@@ -244,10 +244,10 @@ impl Server {
         Offset::of(&info).context("its INFO has no offset")
     }
 
-    /// Whether it is a node of a Redis Cluster that is not known to have only one shard.
-    pub(super) fn may_have_other_shards(&self) -> anyhow::Result<bool> {
+    /// Whether it is a node of a Redis Cluster.
+    pub(super) fn is_in_cluster(&self) -> anyhow::Result<bool> {
         let source = &mut self.connect()?;
-        let is_in_cluster = match ask_if_allowed::<InfoDict>(source, &cmd("INFO"))? {
+        Ok(match ask_if_allowed::<InfoDict>(source, &cmd("INFO"))? {
             Some(info) => info.get("cluster_enabled") == Some(1),
             // Every user may send this.
             None => {
@@ -255,11 +255,13 @@ impl Server {
                 let hello = hello.map_err(explain).context("it refuses both INFO and HELLO")?;
                 hello.get("mode") == Some(&Value::BulkString(b"cluster".into()))
             }
-        };
-        Ok(is_in_cluster && {
-            let info = ask_if_allowed::<InfoDict>(source, cmd("CLUSTER").arg("INFO"))?;
-            info.and_then(|info| info.get("cluster_size")) != Some(1)
         })
+    }
+
+    /// True unless its Redis Cluster is known to have only one shard.
+    pub(super) fn has_other_shards(&self) -> anyhow::Result<bool> {
+        let info = ask_if_allowed::<InfoDict>(&mut self.connect()?, cmd("CLUSTER").arg("INFO"))?;
+        Ok(info.and_then(|info| info.get("cluster_size")) != Some(1))
     }
 }
 
