@@ -14,7 +14,7 @@ An export has every node digest its data, but sent the file without waiting for 
 
 It waits for them, as an archive does. If any differ, the node needs the digest of the primary and of one more member, which may be itself. Unlike an archive, it goes on if there is nobody to compare with, since an export may be the only way to get the data out.
 
-**Cost.** An export begins only once the slowest member that is up has read all its data. Not measured.
+**Cost.** An export begins only once the slowest member that is up has read all its data, and 3 s later while a member is down or frozen. That was 3.3 to 4.1 s for one key, against 0.1 s with all members up.
 
 ## Test
 

@@ -633,3 +633,6 @@
 | [B628](628-haproxy-reads-from-emptied-primary.md) | HAProxy's write port reads from a primary that is back at once with no data | mended |  |
 | [B629](629-scan-behind-own-swap.md) | a page of `SCAN` behind its database's first swap, in one transaction, skips keys | mended | [1](../../tests/bugs/transactions/scan_behind_own_swap_skips_keys.py) |
 | [B634](634-second-difference.md) | a full backup asked for a second difference just after it had installed one | mended | [1](../../tests/bugs/disk_space/full_backup_never_sees_deletions.py) |
+| [B635](635-wrong-node-exports.md) | a node whose data has just gone wrong exports it with exit code 0 | mended | [1](../../tests/bugs/migration/wrong_node_exports.py) |
+| [B636](636-followed-range-differs-by-release.md) | two followed commands have other results than at some sources, with exit code 0 | mended | [1](../../tests/bugs/migration/followed_range_differs_by_release.py) |
+| [B637](637-shard-added-during-follow.md) | a Redis Cluster gets a second shard during a follow, and the cut-over exits with 0 | mended | [1](../../tests/bugs/migration/shard_added_during_follow.py) |

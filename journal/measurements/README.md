@@ -47,6 +47,7 @@
 - [Leads that the testers of 0.3.0 and its fixes had no time for](testers-leads.md)
 - [Two billion objects on the LSM engine](two-billion-objects.md)
 - [Two hours with a fault each minute](two-hours-of-faults.md)
+- [Upgrades from the real 0.3.0, and back](upgrade-from-0.3.0.md)
 - [Waiters and subscribers, after their fixes](waiters-and-subscribers-after-their-fixes.md)
 - [Outside checks of zones and queues, and of the rewritten main path](zone-and-queue-checks.md)
 - [Zones on separate machines](zones-on-separate-machines.md)
