@@ -29,4 +29,4 @@ When the connection next comes to it, it begins again as a new command would, wi
 
 ## Cost
 
-Such a waiter loses its place in the order of arrival. One with few keys is served by the pushing thread, and keeps it.
+Such a waiter lost its place in the order of arrival, until [B609](609-deaf-waiter-loses-its-place.md) replaced this fix. One with few keys is served by the pushing thread, and keeps it.

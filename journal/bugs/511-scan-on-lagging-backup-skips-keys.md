@@ -20,4 +20,4 @@ That exception is gone. The fix of [B461](461-scan-of-flushed-database-in-mixed-
 
 ## Cost
 
-A cursor from before an upgrade starts its scan again, once, and so repeats keys.
+A cursor from before an upgrade starts its scan again, once, and so repeats keys: [B610](610-old-cursor-starts-again.md).

@@ -636,3 +636,5 @@
 | [B635](635-wrong-node-exports.md) | a node whose data has just gone wrong exports it with exit code 0 | mended | [1](../../tests/bugs/migration/wrong_node_exports.py) |
 | [B636](636-followed-range-differs-by-release.md) | two followed commands have other results than at some sources, with exit code 0 | mended | [1](../../tests/bugs/migration/followed_range_differs_by_release.py) |
 | [B637](637-shard-added-during-follow.md) | a Redis Cluster gets a second shard during a follow, and the cut-over exits with 0 | mended | [1](../../tests/bugs/migration/shard_added_during_follow.py) |
+| [B638](638-own-wait-counts-as-delay.md) | a wait that a client has asked for counts towards its `MAX-DELAY` | mended | [1](../../tests/bugs/requests/own_wait_counts_as_delay.py) |
+| [B639](639-reload-takes-bad-chain.md) | a reload takes a chain of certificates with which new connections fail | mended | [1](../../tests/bugs/operations/reload_takes_bad_chain.py) |

@@ -34,3 +34,6 @@ What remains of B428, B430 and B481 is not about time or transactions.
 | A request that is paused for its output keeps its waiting seat. | True, by reading, and mended with B578. No test shows it. |
 | A full disk fails all of a queue's waiters. | B626. By reading, overload refuses one waiter in each 3 s, as it would any write. |
 | The server's test `an_attempt_at_a_block…` failed twice under load. | The test was wrong. Its nodes have no memory, so they take no write until a value of 64 MiB is checkpointed, and rightly refuse one after 3 s. Beside 40 busy loops on two cores it failed so in 3 of 3 runs. It now sends a block again after that one refusal, and passed 3 of 3 under the same load. |
+| Reads behind `BLPOP` are refused for `MAX-DELAY`; a reload takes an expired intermediate. | B638; B639 |
+| A script that first writes after three quarters of its CPU time is refused every time. | Left. It is the documented cost of B520: the run as a read counts, and a refused request caches nothing. |
+| B119, B251 and B492 | Reread, and nothing new was built. B251 has its proof. B492 needs a longer cursor than the manual promises. What is left of B119 needs readers to merge a record that is half installed. |

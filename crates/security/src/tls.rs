@@ -88,8 +88,14 @@ impl TlsSettings {
             return Ok(new);
         };
         own.chain.dates[0].check(now)?;
+        // If the old issuer is outside its dates too, clients may not need it, and a renewal must not fail for it.
+        if old_own.chain.check_issuer(now).is_ok() {
+            own.chain.check_issuer(now)?;
+        }
         if let Some(address) = own_address
-            && self.verify(old_own, address, old_own.chain.end().end).is_ok()
+            && [now, old_own.chain.end().end]
+                .into_iter()
+                .any(|then| self.verify(old_own, address, then).is_ok())
         {
             new.verify(own, address, now).map_err(|why| {
                 let why = format!("a peer with this node's --tls-ca would refuse it: {why}");
@@ -209,6 +215,22 @@ impl Certificates {
     /// A chain ends with the first of its certificates to expire.
     fn end(&self) -> &Validity {
         self.dates.iter().min_by_key(|it| it.end).expect("there is one")
+    }
+
+    /// Fails if the chain has the issuer of its first certificate, but none of that name that is valid `now`.
+    /// Those further on may be spares, which clients with a newer root pass over.
+    fn check_issuer(&self, now: i64) -> Result<(), Error> {
+        let parse = |der| x509_parser::parse_x509_certificate(der).expect("it has been loaded").1;
+        let (own, others) = (parse(&self.der[0]), self.der.iter().zip(&self.dates).skip(1));
+        let issuers = others.filter(|(der, _)| parse(der).subject() == own.issuer());
+        issuers.map(|(_, dates)| dates.check(now)).reduce(Result::or).unwrap_or(Ok(())).map_err(
+            |_| {
+                Error::file(
+                    &self.path,
+                    "its intermediate certificate has expired, or is not valid yet",
+                )
+            },
+        )
     }
 
     /// Two authorities may have one name, so it goes by their signatures.

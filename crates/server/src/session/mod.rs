@@ -104,8 +104,8 @@ pub(crate) struct Session {
     /// The next so many bytes of input had come by that moment. So one check of the clock serves
     /// a whole pipeline, and more input does not put it off.
     arrived: (usize, Moment),
-    /// When the session paused, if that was for a check of the clock.
-    check_began: Option<Instant>,
+    /// When the session paused, if that was for a check of the clock, or for a wait that the client asked for.
+    excused_since: Option<Instant>,
     /// For all that the connection [holds](Self::held), and for the request that is running.
     pub(crate) account: Account,
     /// What the connection's input counts as.
@@ -153,7 +153,7 @@ impl Session {
             held_back: HeldBack::default(),
             admission: Admission::default(),
             arrived: Default::default(),
-            check_began: None,
+            excused_since: None,
             last_active: None,
             last_command: None,
             stopwatch: observe::Stopwatch::new(),
@@ -191,8 +191,8 @@ impl Session {
         self.last_active = Some(now);
         self.held_back.resume(now);
         self.stopwatch.resume(now);
-        // The node was waiting for a peer, not short of CPU.
-        if let Some(began) = self.check_began.take() {
+        // The node was not short of CPU meanwhile.
+        if let Some(began) = self.excused_since.take() {
             input.excuse(now - began);
         }
         let late =
@@ -217,7 +217,8 @@ impl Session {
         let pause = self.take_turn(input, flags, now + turn);
         self.end_group();
         self.held_back.pause(&pause, Instant::now);
-        self.check_began = matches!(pause, Pause::Check(_)).then(Instant::now);
+        let is_excused = matches!(pause, Pause::Check(_)) || pause.may_be_long();
+        self.excused_since = is_excused.then(Instant::now);
         match pause {
             // Refusing outruns the network. Only after a pause does an empty socket mean anything.
             Pause::Input if late && input.backlog() < backlog => Pause::Turn,
