@@ -21,3 +21,12 @@ What became of each lead about failover and outages in the review of 0.3.0. The 
 | The lag of a backup that is over 6.4 s behind keeps rising. | [B544](../bugs/544-lag-rises-while-catching-up.md). |
 | A removed or superseded node that cannot reach etcd does not halt. | No wrong answer, by reading only. Its peers ignore its messages, so it gets no lease and is stale within 2 s. It halts once it reads etcd. |
 | A full backup goes on leaving the log to a stalled one. | By reading only, `should_leave_log_to_others` already passes over stalled members. `allowance` was not looked into. |
+| A frozen zone takes two elections. | [B631](../bugs/631-frozen-zone-takes-two-elections.md). |
+| `member remove` of a zone's dead last member fails. | [B630](../bugs/630-dead-zone-cannot-be-removed.md). |
+| Nodes blame another process, though none has started. | [B632](../bugs/632-other-process-wrongly-blamed.md). |
+| `adopt` trusts configs from socket buffers. | [B633](../bugs/633-old-news-vouches-for-value.md). |
+| `has_gone_back` misses the same version with a lower epoch. | Mended with B591. |
+| A frozen 0.3.0 node vouches for an old value. | Real: B591's script lost writes with that node on 0.3.0. It passes now. A node of 0.3.0 may still elect itself. |
+| A snapshot from before the first election is believed. | By reading, only while every member with data is away. That is the state of a new cluster, which must start without all of its members. |
+| Elections fail at about 230,000 epochs. | Not tried. By reading it remains only for the first election after a recovery, and for the search of a damaged log. |
+| A primary with a slow disk stays; an MTU hole; distant medians and relays | Not tried again. |

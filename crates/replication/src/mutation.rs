@@ -191,6 +191,8 @@ pub enum Mutation {
     AdoptFork,
     /// Take any news of an election for proof that the value is the latest, however late it is read.
     BelieveOldNews,
+    /// Give way to a node of the same zone as soon as to any other.
+    GiveWayInOwnZone,
     /// Pass over a longer log outside the sync set, though the value may be old.
     IgnoreOutsidersLog,
     /// Commit what is on two disks, with no third record of it.
@@ -297,6 +299,7 @@ impl Mutation {
         Self::HearOldCopy,
         Self::AdoptFork,
         Self::BelieveOldNews,
+        Self::GiveWayInOwnZone,
         Self::IgnoreOutsidersLog,
         Self::CommitUnwitnessed,
         Self::WitnessOnlyOnBackups,

@@ -309,7 +309,12 @@ impl Node {
     /// Takes a backup out of the cluster. It stops when it learns of that.
     pub async fn remove_member(&self, name: String) -> Result<(), RequestError> {
         let command = Command::RemoveMember { name: parse(name)? };
-        requests::ask_primary(&self.shared, Request::Command(command)).await.map(drop)
+        // A leader has no lease while the last member of the other zone is down.
+        let leader = match requests::primary(&self.shared).await {
+            Ok(primary) => primary,
+            Err(error) => self.shared.machine(|it| it.leader_in_office()).ok_or(error)?,
+        };
+        requests::ask(&self.shared, leader, Request::Command(command)).await.map(drop)
     }
 
     /// Whether a member was last heard to run a release whose cursors of `SCAN` have no marks.

@@ -62,6 +62,11 @@ pub(super) fn takes_log(report: &Report) -> bool {
     !report.stalled && !report.rebuilding
 }
 
+/// What speaks against a node as a leader, the gravest first.
+pub(super) fn faults(report: &Report) -> [bool; 3] {
+    [report.reach == Reach::Far, report.ailment.is_some(), report.shaky]
+}
+
 fn can_ship(report: &Report) -> bool {
     !matches!(report.ailment, Some(Degradation::Streams | Degradation::Packets))
         && report.reach != Reach::Far
@@ -181,8 +186,7 @@ impl Node {
         voices.retain(|(_, report)| is_fit(report));
         voices.sort_by_key(|&(name, report)| {
             let merit = (report.readable, report.durable, self.config.sync_set.contains(&name));
-            let faults = (report.reach == Reach::Far, report.ailment.is_some(), report.shaky);
-            (faults, Reverse(merit), name)
+            (faults(&report), Reverse(merit), name)
         });
         voices
     }

@@ -290,6 +290,12 @@ impl Node {
         if self.has_lease() { Some(self.name) } else { self.serving_source() }
     }
 
+    /// The leader that has taken office and is heard, with a lease or without.
+    pub fn leader_in_office(&self) -> Option<Name> {
+        let is_elsewhere = self.leaders_report().is_some_and(|it| it.role == Role::Primary);
+        self.config.leader.filter(|_| is_elsewhere || self.is_in_office())
+    }
+
     /// The newest that this process has seen.
     pub fn config(&self) -> &Config {
         &self.config

@@ -412,3 +412,27 @@ fn zones_stay_in_force_though_a_build_that_knows_none_writes_the_value() {
         });
     }
 }
+
+#[test]
+fn a_zone_whose_disks_all_hang_costs_one_election() {
+    needs(Mutation::GiveWayInOwnZone, Promise::Recovers, "1123", |world| {
+        // A write that hangs is not shipped, so the neighbour has nothing to find its own fault with.
+        world.idle = true;
+        world.run_for(ms(500))?;
+        each(world, &[0, 1], |machine| StickDisk(machine, ms(600_000)));
+        each(world, &[1, 2, 3], |machine| HoldStreams(machine, ms(3200)));
+        world.idle = false;
+        recovers_within(world, 4500)?;
+        expect(world.config().epoch == Epoch(2), "one election is enough")
+    });
+}
+
+#[test]
+fn removing_the_dead_last_member_of_the_other_zone_lets_writes_resume() {
+    story("112", |world| {
+        world.inject(PowerCut(2));
+        world.run_for(ms(8000))?;
+        assert_eq!(command(world, 0, Command::RemoveMember { name: name_of(2) }), Ok(()));
+        recovers_within(world, 1000)
+    });
+}

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::mutation::Mutation;
-use crate::node::elect::{Voice, is_fit};
+use crate::node::elect::{Voice, faults, is_fit};
 use crate::node::{Node, State};
 use crate::{BackupReadings, Degradation, Name, Reach, Readings, Reason, Report, Time};
 
@@ -100,10 +100,21 @@ impl Node {
             let since = self.grounds.since[index].unwrap_or(self.now);
             self.grounds.since[index] = (!better.is_empty()).then_some(since);
             if due.is_none() && !better.is_empty() && self.now >= self.due_at(reason, since) {
-                due = Some((reason, self.ranked(better).into_iter().map(|it| it.0).collect()));
+                due = Some((reason, self.in_order_for(reason, better)));
             }
         }
         due
+    }
+
+    /// A zone may share the fault of a leader that gets nowhere. Its other nodes cannot tell while they
+    /// are sent nothing, so they come after any that seem as well.
+    fn in_order_for(&self, reason: Reason, better: Vec<Voice>) -> Vec<Name> {
+        let mut better = self.ranked(better);
+        if reason.is_urgent() && !self.is_weakened(Mutation::GiveWayInOwnZone) {
+            let is_beside = |name| !self.config.placement.are_apart(self.name, name);
+            better.sort_by_key(|(name, report)| (faults(report), is_beside(*name)));
+        }
+        better.into_iter().map(|(name, _)| name).collect()
     }
 
     /// How often this node has lately given way for an urgent `reason`.
