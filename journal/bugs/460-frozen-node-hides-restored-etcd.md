@@ -26,11 +26,12 @@ The first thoughts were these:
 - For the later member, nothing on a, b or in the value shows that it exists. Only a surer sign of the restore itself would help.
 
 A second attempt put etcd's Raft term in the stamp, since no leases can raise that. With an etcd that had been restarted twice, the hidden restore was then noticed, **and the writes were still lost**.
-The recovered value names only a and b, and goes on with one empty disk, as it must after the loss of a machine that held both the primary and etcd. So no sign of the restore is enough, and the change was dropped.
+The recovered value names only a and b, and goes on with one empty disk, as it does after the loss of a machine that held both the primary and etcd. So no sign of the restore is enough, and the change was dropped.
 What is left is to ask for an operator after every whole restart or recovery that finds one disk empty. The simulator's random runs forbid even [a much narrower rule](582-known-lost-disk-counts-as-heard.md).
+Still to try: ask only after a recovery, where an operator is at hand, and only if the empty disk is that of the newest copy's leader. That would cover restores that are noticed. Several tests now expect that case to go on.
 
 [B583's fix](583-short-etcd-outage-blocks-failover.md) adds a third scene, in which two running nodes are cut off. It has no script.
 
 ## Test
 
-`frozen_node_hides_restored_etcd.py`, plain and with `added`. The first passes, and failed without the fix. The second is expected to fail.
+`frozen_node_hides_restored_etcd.py`, plain and with `added`. The first passes, and failed without the fix. The second is expected to fail. So is `added control`, whose restore is not hidden at all. That fails on 0.3.0 too.

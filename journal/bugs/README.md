@@ -632,6 +632,10 @@
 | [B627](627-reading-script-refused-as-write.md) | a script that only reads is refused as a write, if an earlier call of it wrote | mended | [1](../../tests/bugs/scripting/reading_script_refused_as_write.py) |
 | [B628](628-haproxy-reads-from-emptied-primary.md) | HAProxy's write port reads from a primary that is back at once with no data | mended |  |
 | [B629](629-scan-behind-own-swap.md) | a page of `SCAN` behind its database's first swap, in one transaction, skips keys | mended | [1](../../tests/bugs/transactions/scan_behind_own_swap_skips_keys.py) |
+| [B630](630-dead-zone-cannot-be-removed.md) | a zone's dead last member cannot be removed | mended | [1](../../tests/bugs/failover/dead_zone_cannot_be_removed.py) |
+| [B631](631-frozen-zone-takes-two-elections.md) | a zone whose disks all hang takes two elections | mended |  |
+| [B632](632-other-process-wrongly-blamed.md) | a node halts and blames another process, though none has started | mended |  |
+| [B633](633-old-news-vouches-for-value.md) | a node that wakes takes old news for proof that the value is the latest | mended |  |
 | [B634](634-second-difference.md) | a full backup asked for a second difference just after it had installed one | mended | [1](../../tests/bugs/disk_space/full_backup_never_sees_deletions.py) |
 | [B635](635-wrong-node-exports.md) | a node whose data has just gone wrong exports it with exit code 0 | mended | [1](../../tests/bugs/migration/wrong_node_exports.py) |
 | [B636](636-followed-range-differs-by-release.md) | two followed commands have other results than at some sources, with exit code 0 | mended | [1](../../tests/bugs/migration/followed_range_differs_by_release.py) |
