@@ -642,3 +642,5 @@
 | [B637](637-shard-added-during-follow.md) | a Redis Cluster gets a second shard during a follow, and the cut-over exits with 0 | mended | [1](../../tests/bugs/migration/shard_added_during_follow.py) |
 | [B638](638-own-wait-counts-as-delay.md) | a wait that a client has asked for counts towards its `MAX-DELAY` | mended | [1](../../tests/bugs/requests/own_wait_counts_as_delay.py) |
 | [B639](639-reload-takes-bad-chain.md) | a reload takes a chain of certificates with which new connections fail | mended | [1](../../tests/bugs/operations/reload_takes_bad_chain.py) |
+| [B640](640-pop-behind-held-replies.md) | a pop behind replies that await their commit takes a job for a worker that has closed | mended | [1](../../tests/bugs/queues/pop_behind_held_replies.py) |
+| [B641](641-python-streamed-user.md) | the Python package misses a change of user on an open connection | mended | [1](../../tests/bugs/clients/python_streamed_user_writes_twice.py) |

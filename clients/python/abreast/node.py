@@ -8,6 +8,7 @@ from functools import partial
 import redis
 from redis.backoff import NoBackoff
 from redis.client import NEVER_DECODE
+from redis.credentials import StreamingCredentialProvider
 from redis.retry import Retry
 
 from . import commands
@@ -27,6 +28,8 @@ def may_change_user(options: dict) -> bool:
 class Node:
     def __init__(self, host: str, port: int, options: dict, identity: Identity | None = None):
         self.address = f"{host}:{port}"
+        # With such a provider, redis-py signs open connections in anew.
+        self._streams_users = isinstance(options.get("credential_provider"), StreamingCredentialProvider)
         greet = partial(_greet, options.get("redis_connect_func"), identity, may_change_user(options))
         options = {**options, "redis_connect_func": greet}
         self.redis = redis.Redis(host, port, retry=Retry(NoBackoff(), 0), **options)
@@ -59,7 +62,7 @@ class Node:
         selects = any(commands.name(request) == b"SELECT" for request in requests)
         try:
             if check_user:
-                check_user(connection.abreast_user)
+                check_user(self._user_of(connection))
             return _exchange(connection, requests, wait, [("SELECT", connection.db or 0)] * selects)
         except (*BROKEN, redis.ResponseError) as error:
             what = f"{self.address}: {error}"
@@ -71,6 +74,15 @@ class Node:
             raise
         finally:
             pool.release(connection)
+
+    def _user_of(self, connection) -> bytes:
+        if not self._streams_users:
+            return connection.abreast_user
+        try:
+            return _ask_for_user(connection)
+        except redis.RedisError as error:
+            connection.disconnect()
+            raise Declined(f"{self.address}: {error}") from error
 
     def _wait(self, connection, seconds: float, on_life: Callable[[], None]) -> None:
         """Returns once a reply has come or is due, and raises if the node goes silent before that."""
@@ -107,12 +119,16 @@ def _greet(
     if identity:
         identity.check(connection)
     if notes_user:
-        connection.send_command("ACL", "WHOAMI")
-        connection.abreast_user = connection.read_response(disable_decoding=True)
+        connection.abreast_user = _ask_for_user(connection)
     # redis-py has no option for this. Its reader takes the function when it connects.
     parser = connection._parser
     parser.parse_error = partial(_as_reply, type(parser).parse_error)
     parser.on_connect(connection)
+
+
+def _ask_for_user(connection: redis.Connection) -> bytes:
+    connection.send_command("ACL", "WHOAMI")
+    return connection.read_response(disable_decoding=True)
 
 
 def _as_reply(parse: Callable[[str], Exception], text: str) -> redis.ResponseError:

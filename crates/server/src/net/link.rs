@@ -130,7 +130,12 @@ impl Link {
     #[inline]
     pub(super) fn note_progress(&mut self, state: &State, now: Instant) {
         let backlog = state.input.backlog();
-        let awaits_client = matches!(state.pause, Pause::Input | Pause::Output | Pause::Close);
+        let awaits_client = match state.pause {
+            // Replies may be waiting for their commit instead.
+            Pause::Output => !state.session.output.ready().is_empty(),
+            Pause::Input | Pause::Close => true,
+            _ => false,
+        };
         if std::mem::replace(&mut self.backlog, backlog) != backlog || awaits_client {
             self.hung_up_at = None;
         }
