@@ -26,3 +26,4 @@ In B48's case that backup was then back after 50 s, when the deletions had been 
 ## Test
 
 `tests/bugs/disk_space/saved_replies_block_flushall.py`, `full_disk_with_reserve_lost.py flush once`, and a unit test in `crates/server/src/once/tests.rs`.
+`flush once` fails if a full disk's flush moves the databases above 256 KiB of replies, as it did.

@@ -7,7 +7,7 @@ The reviewer is a model, and wrote none of them. The review ends at `9afbf1a2`. 
 
 | file | change | verdict | checked |
 | --- | --- | --- | --- |
-| `full_disk_with_reserve_lost.py flush` (B100) | The other program goes on taking room, so that deletions are still refused. | **Weaker.** They are refused for room, before any backlog forms, so it [passes with its bug planted](eased-tests-put-back.md). Only unit tests guard B100, as its entry says. It needs a scene in which a write gets "overloaded". | Ran. Old: no scene now, twice. New: passes now. The planted bug was not run again. |
+| `full_disk_with_reserve_lost.py flush` (B100) | The other program goes on taking room, so that deletions are still refused. | **Weaker.** They are refused for room, before any backlog forms, so it [passes with its bug planted](eased-tests-put-back.md). Only unit tests guard B100, as its entry says. It needs a scene in which a write gets "overloaded", which `flush_with_little_room.py backlog` has since added. | Ran. Old: no scene now, twice. New: passes now. The planted bug was not run again. |
 | `sim/losses/recovery.rs`, `guarantees.md`, P39 | "A power cut and a lost disk need no operator though a member is long gone" is reversed, and needs `accept-loss`. | Stricter about data, and a **weaker** promise of availability. It is the [recorded price](../decisions/latest-value.md) of B85's fix. P39 is newly broken by B583, where 0.3.0 fails over. F4 does not list the new waits. | Read |
 | `sim/losses/witnesses.rs`, `a_backup_leaves_only_once…` (`2aeb39fe`) | `needs`, in place of `story`. | **Weaker** than when it was added. It has 10 seeds for 20, and `DropLastWitness` must lose a write on one of them, not on all. The commit changes the product, and gives no reason for this. | Read |
 | `sim/seeds.rs`, `node/witness.rs` | `ElectLongest`, `PromiseFromDisk`, `CommitInOwnZone` and `CountUntilTick` also switch the witness off. | **Weaker.** Each of their tests now removes two rules. A search of twelve minutes found neither of the first two by itself, so the random runs are no longer shown to catch those bugs in the product as it is. | Read |

@@ -87,9 +87,12 @@ def main() -> None:
         ask("DEL", "n")
         time.sleep(3)
     leave_of_reserve(8 if "scripts" in words else 16 if "repeated" in words else 10)
-    if "once" in words:  # The room then comes and goes with each attempt at a checkpoint.
-        flag.unlink(missing_ok=True)
+    # The room then comes and goes with each attempt at a checkpoint.
+    if swings := "backlog" in words and len(numbers) > 1:
+        flag.unlink()
     time.sleep(1)
+    if swings and "long" in words:
+        wait_for(lambda: ask("DEL", "none") == 0, 20, 0.02)
 
     before, began = store_mib(), time.time()
     replies = [rig.conn(i).pipe([("FLUSHALL",)] * (10 if "repeated" in words else 1)) for i in rig.p]
