@@ -56,6 +56,23 @@ def move_folders(cluster: Cluster) -> str | None:
     return f"the nodes wrote {left} in other folders" if left else None
 
 
+def wait_until_quiet(cluster: Cluster) -> None:
+    """Waits until no draft is being written, and for 4 s no node has logged anything or changed its store."""
+
+    def state() -> list[object]:
+        files = glob.glob(f"{cluster.root}/n?/store/*") + glob.glob(f"{cluster.root}/n?.log")
+        try:
+            return [(path, os.stat(path).st_mtime_ns) for path in sorted(files) if not path.endswith(".json")]
+        except FileNotFoundError:
+            return [time.time()]
+
+    def is_quiet() -> bool:
+        before = state()
+        return not wait_for(lambda: state() != before or glob.glob(f"{cluster.root}/n?/*/[0-9a-fmp]*.new"), 4)
+
+    need(wait_for(is_quiet, 60), "the nodes did not come to rest")
+
+
 def scene(program: str, _: bool) -> tuple[bool, str]:
     cluster, mode, keys = Cluster(program), sys.argv[2], 9000
     cluster.start_all()
@@ -79,7 +96,7 @@ def scene(program: str, _: bool) -> tuple[bool, str]:
             process.terminate()
         need(wait_for(lambda: all(map(cluster.has_exited, range(3))), 30), "a node did not stop")
     elif mode != "moved":
-        time.sleep(4)
+        wait_until_quiet(cluster)
         if not cluster.wait_until_all_serve(30) or not wait_for(lambda: cluster.primary() is not None, 15):
             return True, f"a node does not serve: {[cluster.log(i)[-3:] for i in range(3)]}"
         cluster.fill(range(keys, keys := keys + 100))
@@ -93,7 +110,8 @@ def scene(program: str, _: bool) -> tuple[bool, str]:
     aside = [path for folder in cluster.folders for path in glob.glob(f"{folder}/kept/*")]
     counts, last = [cluster.ask(i, "DBSIZE") for i in range(3)], cluster.ask(0, "GET", f"key:{keys - 1}")
     is_right = counts == [keys] * 3 and last == value(keys - 1) and cluster.command("verify", 0)[0] == 0
-    return not is_right or bool(aside), f"{counts} keys of {keys}; set aside: {aside}"
+    errors = [line for i in range(3) for line in cluster.log(i) if "ERROR" in line][-8:]
+    return not is_right or bool(aside), f"{counts} keys of {keys}; set aside: {aside}; {errors}"
 
 
 if __name__ == "__main__":

@@ -73,6 +73,8 @@ pub(super) struct Pool {
     is_put_back: AtomicBool,
     /// The file has lost its name, and there was no room to put it back.
     is_stranded: AtomicBool,
+    /// The size of the runs' own files that had then lost theirs too.
+    lost_run_bytes: AtomicU64,
     /// How runs are opened. A copy is only ever opened to be judged, so it is read from the disk.
     reading: Open,
     /// The same file, opened again for reads that do not wait.
@@ -143,6 +145,7 @@ impl Pool {
             home: Anchor::new(&**vfs, dir.parent().unwrap_or(dir)),
             is_put_back: false.into(),
             is_stranded: false.into(),
+            lost_run_bytes: 0.into(),
             reading: if how == Open::Write { Open::Read } else { how },
             handles,
             spare_handles: (vfs.max_open_files() / OPEN_FILES_SHARE).into(),
