@@ -18,13 +18,14 @@ The operator consents to an `Offer`: the position, the end of the log that would
 The dry run prints the last two as `--keep`, and the node remembers them as it does the position. One function checks them when the command comes, and again just before the swap.
 
 It refuses if that log is gone, if a log of another history would win by its higher epoch, or if a member has objected since. A better log of the same history is welcome.
+Another history may also turn up after the swap, if the forced leader fails before it writes. On a recovered value that one won without a word. The cluster now stops, and asks again.
 
 Showing the position that holds without a rollback was rejected. A history that is out of sight may have begun with an accepted loss, so that position could be false.
 
 ## Test
 
 `tests/bugs/data_loss/loss_of_nothing_loses_writes.py`, also with `elsewhere`, which asks a node that has shown nothing. Both fail without the fix.
-In `sim/tests/sim/losses/offers.rs`, the weakening `IgnoreOutlook` breaks each of three stories on every seed.
+In `sim/tests/sim/losses/offers.rs`, the weakening `IgnoreOutlook` breaks each of four stories on every seed.
 
 ## Cost
 

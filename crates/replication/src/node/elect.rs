@@ -250,8 +250,8 @@ impl Node {
         }
         self.quorum(&voices).ok().or_else(|| {
             // If an operator has accepted a loss, whoever answers is a quorum.
-            let loss = self.config.accepted_loss.filter(|loss| loss.epoch == self.config.epoch)?;
             voices.retain(|(_, report)| !report.stalled);
+            let loss = self.standing_loss(&voices).filter(|it| it.epoch == self.config.epoch)?;
             let (best, answering) = (self.best(voices.iter()), self.usable_reports().len());
             (voices.len() == answering && self.has_heard_all_there_are() && best.1 >= loss.kept)
                 .then_some(best)

@@ -221,7 +221,7 @@ impl Node {
     pub(super) fn holders(&self, voices: &[Voice]) -> Vec<Name> {
         let parted = self.partings(voices).into_iter().map(|(name, _)| name);
         let dissenting = voices.iter().filter(|(_, it)| self.dissents(it)).map(|(name, _)| *name);
-        dissenting.chain(parted.filter(|_| self.config.accepted_loss.is_none())).collect()
+        dissenting.chain(parted.filter(|_| self.standing_loss(voices).is_none())).collect()
     }
 
     pub(super) fn has_seen_later_than(&self, edition: Edition) -> bool {

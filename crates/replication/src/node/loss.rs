@@ -69,6 +69,17 @@ impl Node {
         self.config.accepted_loss.filter(|loss| is_unfinished(loss) && loss.epoch <= end.epoch)
     }
 
+    /// The loss on record, unless a log of another history has turned up before its leader wrote, and
+    /// would win in the place of the one that the operator chose to keep.
+    pub(super) fn standing_loss(&self, voices: &[Voice]) -> Option<AcceptedLoss> {
+        let (loss, (_, best)) = (self.config.accepted_loss?, self.best(voices.iter()));
+        let was_kept = |name| voices.iter().any(|it| (it.0, it.1.durable) == (name, loss.kept));
+        let is_overtaken = best != loss.kept
+            && best.epoch < loss.epoch
+            && self.partings(voices).into_iter().any(|(name, _)| was_kept(name));
+        (!is_overtaken || self.is_weakened(Mutation::IgnoreOutlook)).then_some(loss)
+    }
+
     /// Whether a member that does not answer, or has lost data, may have had a history of which the
     /// value has no record. That could part from the logs of `voices` anywhere.
     fn may_miss_a_history(&self, voices: &[Voice]) -> bool {

@@ -83,3 +83,28 @@ fn a_log_of_another_history_is_no_better_for_its_higher_epoch() {
         });
     }
 }
+
+#[test]
+fn nor_does_it_win_once_the_loss_is_on_record() {
+    story(4, Some(Mutation::IgnoreOutlook), |world| {
+        fork(world, &[], 2)?;
+        each(world, 0..2, PowerCut);
+        world.inject(Recover(1));
+        each(world, 2..4, Start);
+        world.run_for(ms(6000))?;
+        // The leader that is forced dies before it hears of that.
+        world.inject(DelaySwaps(Some(ms(500))));
+        accept(world, 2, offer_of_anything(world, 2));
+        world.run_until(|world| world.config().accepted_loss.is_some())?;
+        world.inject(DelaySwaps(None));
+        world.inject(Kill(2));
+        each(world, 0..4, Start);
+        world.run_for(ms(5000))?;
+        require(world.primary().is_none(), "the history that was to be kept is given up")?;
+        assert!(matches!(trouble(world, 0), Trouble::Forked { .. }));
+        world.outcome = None;
+        world.inject(Command(0, Command::AcceptLoss { after: shown(world, 0) }));
+        assert_eq!(outcome(world)?, Ok(()));
+        world.run_until_whole().map(drop)
+    });
+}
