@@ -24,3 +24,6 @@ Each write now waits for [a witness](../decisions/witness.md): a second backup, 
 
 What stays open is the first script's own scene: only two nodes answer, and the coordinator does not. Such a cluster is promised to take writes, and has nowhere to put a third record. `status` says so meanwhile.
 A tester also showed that a primary which wrote its value back after a restore left the old watermark. It raises that too (`restored_coordinator_keeps_old_watermark.py`).
+
+## The last attempts
+Three more rules were built. Each broke a promise, and none both took the write and kept it. [The decision](../decisions/witness.md#the-proof) has them, with the proof that no rule can.

@@ -21,3 +21,6 @@ As [B84](084-writes-after-the-watermark.md#narrowed): file copies are noticed, a
 A third member that keeps up now has each write before it is acknowledged ([the decision](../decisions/witness.md)), and the first election after `recover` hears it.
 What stays open is the script's own scene, in which that member was down. The coordinator was then the witness, so all three records are gone.
 To stop for that would stop every recovery of a cluster that was down to two nodes.
+
+## The last attempts
+Three more rules were built. Each broke a promise, and none both took the write and kept it. [The decision](../decisions/witness.md#the-proof) has them, with the proof that no rule can.

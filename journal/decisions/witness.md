@@ -12,10 +12,10 @@ Take either. A record that is on the primary and on a backup that counts is *pai
 
 - **A second backup of the sync set.** It syncs the log and confirms it anyway, so this needs no new message, file or format. It may be in any zone.
 - **The coordinator's watermark,** raised to the paired record at once. It is asked if there is no second healthy backup, while that one's mean delay is over twice the coordinator's and 2 ms more, and for 250 ms after it has trailed by 15 ms. The first of the two to answer counts.
-- **Nobody,** once neither has kept up for 500 ms, and until one has caught up. `status` says so on every node.
+- **Nobody,** once neither has kept up for 500 ms, and until one has caught up ([B608](../bugs/608-fitful-witness-stalls-writes.md) has the case of one that keeps falling behind). `status` says so on every node.
 
 Elections needed no change. Two disks that went back belong to restarted nodes, so the election hears the whole sync set, takes its best log, and compares that with the watermark.
-Two things follow for the sync set. A backup leaves only once the records that it witnessed have another witness. And the backup that stays must hold what is paired, not only what is committed, since the watermark may name it.
+Two things follow for the sync set. A backup leaves only once the records that it witnessed have another witness, which may be [the swap itself](../bugs/607-dropped-witness-is-forgotten.md). And the backup that stays must hold what is paired, not only what is committed, since the watermark may name it.
 
 Backups learn of a commit only after the witness, so no read shows an unwitnessed write either.
 
@@ -28,6 +28,25 @@ Backups learn of a commit only after the witness, so no read shows an unwitnesse
 
 With four nodes, the first takes three failures before the two rollbacks, and the second takes two and the loss of etcd.
 
+### The proof
+
+Take two runs that are the same until some moment, at which both disks have a snapshot taken. In the first, the power fails just then. In the second, the coordinator and all other nodes stop just then,
+the two nodes acknowledge a write, and both disks go back. Afterwards every disk, and the coordinator, hold the same bytes in both runs, and no process is left.
+P51 requires the second run's write, and P43 requires the first run to serve again by itself. So the second serves too, without the write.
+
+For B86 the coordinator stays up in the second run, and loses its data afterwards in both. P39 requires the write, and P53 that the first run serves after `recover`.
+Only a weaker promise, or a record in some further place, can tell the runs apart.
+
+### Three attempts
+
+Each was built, and run against both bugs' scripts and 108 of the simulator's tests, which include the 7,000 random runs.
+
+| attempt | the scripts | the simulator |
+| --- | --- | --- |
+| Acknowledge nothing without a witness. | B84's write is never answered. B86 shows. | 13 tests fail. Most cannot set their scene, and one is P51's own. |
+| Note on disk, within a second, that there is no witness or that only two nodes run without the coordinator. A node that starts with that note counts as having lost data. | Both show. B84's snapshots, a second into the outage, must have been older than the note. | 6 fail. In seeds 74 and 1,000,000,476 the cluster waits for an operator, after faults that it is promised to survive. |
+| After a recovery, elect nobody unless three logs have all that is known to be saved. | Both show. B86's third node has all that anybody still knows of. | 17 fail, among them a plain `recover` under running nodes. |
+
 ## Rejected
 
 These were weighed by reasoning.
@@ -37,7 +56,8 @@ These were weighed by reasoning.
 | Always wait for a second backup | One slow backup of two would slow every write, and a cluster of two would gain nothing. |
 | A small note of epoch and position on a backup that is behind | A new message and file, so a new format level. It is no quicker on a slow disk, which is the usual reason to be behind. |
 | A bound in the coordinator that runs ahead of the log, and is seldom written | After every power cut the logs would end before it. |
-| Noting on both disks that there is no witness, and stopping at the next whole restart | It helps only if the snapshots were taken after the note. And it stops a sound cluster whenever etcd loses power a moment before the nodes. |
+| A record in each machine's memory, such as a file in `/dev/shm` | It would show a rollback of the data volume on a machine that stays up. It is gone after a reboot, a VM snapshot or a new container, and it puts state outside the data folder. |
+| Raising the watermark before the record is paired, to save a round trip | After a power cut that costs the primary's disk, every log would end before it. |
 | Refusing writes without a witness, from four members on | It closes the first row above for such clusters, and breaks that promise. It is one more condition in `lacks_witness`, and a refusal for clients, if that trade is ever wanted. |
 
 ## Cost
@@ -55,6 +75,8 @@ One client sent one write at a time for 4 s from the fault, to real nodes with a
 | 3 | a backup and etcd freeze | 13 ms | 505 ms | 0.3 ms | 0.3 ms |
 | 2 | none | 8 ms | 14 ms | 0.7 ms | 2.5 ms |
 | 2 | etcd freezes | 8 ms | 510 ms | 0.7 ms | 0.7 ms |
+
+With one node in each of three zones, the nearest 40 ms away and the third 200 ms, a tester measured 2.8 round trips for a write, against 1.2 in 0.3.0. A second backup that is as near as the first takes that away.
 
 So a cluster that is down to two nodes pays a write to etcd for each group of commits. An etcd that never compacts would fill up in hours with those, and a full etcd allows no failover.
 So a node compacts an etcd that is Abreast's alone, and bounds what it leaves in any other (`coordinator/src/litter.rs`).
@@ -74,5 +96,4 @@ Three nodes were rolled from the real 0.3.0 and back under load, with the primar
 | `tests/bugs/data_loss/old_disks_have_a_witness.py` | Four scenes on real processes. All four served the old value without the fix. |
 
 The witness hid three older things, so those tests had to keep it out. Stories about two last copies now refuse the watermark, and one waits for the primary to give up on a witness.
-The weakenings `CommitInOwnZone`, `CountUntilTick`, `ElectLongest` and `PromiseFromDisk` skip the witness too.
-The last two were caught with it (seeds 52,079 and 92,330), but after the next small change a search of twelve minutes found neither. Every random run changed, so each other weakening's search went on to a new seed.
+It also hid four weakenings from their tests. Each now has [a story that catches it](../measurements/weakenings-beside-the-witness.md) with the witness in force.

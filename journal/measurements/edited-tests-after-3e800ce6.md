@@ -5,6 +5,8 @@ The reviewer is a model, and wrote none of them. The review ends at `9afbf1a2`. 
 
 ## Weaker or doubtful
 
+The three rows about the witness have since been [put right](weakenings-beside-the-witness.md).
+
 | file | change | verdict | checked |
 | --- | --- | --- | --- |
 | `full_disk_with_reserve_lost.py flush` (B100) | The other program goes on taking room, so that deletions are still refused. | **Weaker.** They are refused for room, before any backlog forms, so it [passes with its bug planted](eased-tests-put-back.md). Only unit tests guard B100, as its entry says. It needs a scene in which a write gets "overloaded", which `flush_with_little_room.py backlog` has since added. | Ran. Old: no scene now, twice. New: passes now. The planted bug was not run again. |

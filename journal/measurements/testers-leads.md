@@ -173,7 +173,7 @@ The lists are as the testers gave them. [The last section](#what-became-of-them)
 
 ## What became of them
 
-Others are settled in [the leads about import](leads-of-import.md), [the leads of time and scripts](leads-of-time-and-scripts.md) and [of disks and memory](leads-of-disks-and-memory.md).
+Others are settled [beside the witness's tests](weakenings-beside-the-witness.md#leads), in [the leads about import](leads-of-import.md), [the leads of time and scripts](leads-of-time-and-scripts.md) and [of disks and memory](leads-of-disks-and-memory.md).
 
 | lead | outcome |
 | --- | --- |
