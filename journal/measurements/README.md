@@ -49,5 +49,6 @@
 - [Two hours with a fault each minute](two-hours-of-faults.md)
 - [Upgrades from the real 0.3.0, and back](upgrade-from-0.3.0.md)
 - [Waiters and subscribers, after their fixes](waiters-and-subscribers-after-their-fixes.md)
+- [The simulator's tests that the witness had weakened, and the leads about it](weakenings-beside-the-witness.md)
 - [Outside checks of zones and queues, and of the rewritten main path](zone-and-queue-checks.md)
 - [Zones on separate machines](zones-on-separate-machines.md)
