@@ -12,6 +12,7 @@
 - [What the outside check saw on earlier builds](earlier-checks.md)
 - [Runs of earlier builds](earlier-runs.md)
 - [Eased tests and weakened promises, put back](eased-tests-put-back.md)
+- [A review of the edits to tests and promises after 2db40dcb](edited-tests-after-2db40dcb.md)
 - [A review of the edits to tests and promises after 3e800ce6](edited-tests-after-3e800ce6.md)
 - [Edited tests, run on their bugs](edited-tests-on-their-bugs.md)
 - [A review of the edits to tests and promises since 0.3.0](edited-tests-since-0.3.0.md)
