@@ -27,4 +27,4 @@ Giving up the thread's permit while it sleeps was rejected: threads, and their i
 ## Cost
 
 A write that finds no seat has made one run in vain, which does not count towards its CPU time.
-With 24 clients' scripts of 10 ms on one key, and only two seats, 496 ended in 8 s, for 781 before. That is one run each, on a busy machine.
+With 24 clients' scripts of 10 ms on one key, and only two seats, 496 ended in 8 s, for 781 before. That is one run each, on a busy machine, and before [B643](643-seatless-script-starves.md)'s fix.

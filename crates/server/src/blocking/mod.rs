@@ -80,7 +80,8 @@ impl Job for BlockingJob<'_> {
         view: &mut dyn Versioned,
         reply: &mut Reply<'_>,
     ) -> Result<Self::Effect, Interrupted> {
-        if self.writes() && self.1.has_hung_up.load(Relaxed) {
+        let has_hung_up = self.1.has_hung_up.load(Relaxed);
+        if has_hung_up && self.writes() && self.0.command.would_wait(&self.0.args) {
             return Err(Interrupted::Aborted(Abort::ClientGone));
         }
         let wait = self.0.command.run_or_wait(view, &self.0.args, reply)?;

@@ -10,9 +10,11 @@
 //!
 //! To wait on a thread a request needs a *seat*. There are half as many as threads for writes, so that
 //! large writes of other keys go on, and they are given in the order of asking. A slow write that comes to
-//! a reserved key and gets no seat gives up its thread. It runs again once it has a seat, or the key is free.
+//! a reserved key and gets no seat gives up its thread. It runs again once it has a seat, or the key is free and
+//! it is the oldest that has given up for that key. It then reserves its keys at once, lest it lose them again.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use abreast_store::{Obstacle, Store};
+use parking_lot::Mutex;
 use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
 
 /// The timer keeps to no shorter pause.
@@ -38,6 +41,34 @@ pub(crate) fn note_patient_attempt(writes: bool) {
     PATIENT_ATTEMPTS.fetch_add(writes.into(), Relaxed);
 }
 
+/// The writes that have given up their threads, by what for, and then by when their waits began.
+static LINES: Mutex<BTreeSet<(Obstacle, Instant)>> = Mutex::new(BTreeSet::new());
+
+/// A place in [`LINES`], until it is dropped. Two that are equal only lose the order between them.
+struct Place(Obstacle, Instant);
+
+impl Place {
+    /// Takes it if need be, and says whether nobody is ahead.
+    fn is_first(&self) -> bool {
+        let (mut lines, own) = (LINES.lock(), (self.0, self.1));
+        lines.insert(own);
+        lines.range(..own).next_back().is_none_or(|(obstacle, _)| *obstacle != self.0)
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        LINES.lock().remove(&(self.0, self.1));
+    }
+}
+
+thread_local!(static IS_REPEAT: Cell<bool> = const { Cell::new(false) });
+
+/// Whether the slow attempt on this thread follows one that has given up.
+pub(super) fn is_repeat() -> bool {
+    IS_REPEAT.get()
+}
+
 /// The right to wait on a thread.
 enum Seat {
     Unwanted,
@@ -53,6 +84,7 @@ pub(crate) struct Backoff {
     seat: Seat,
     /// What its last slow attempt could not wait for.
     obstacle: Option<Obstacle>,
+    place: Option<Place>,
 }
 
 impl Backoff {
@@ -63,6 +95,7 @@ impl Backoff {
             seats: Arc::clone(seats),
             seat: Seat::Unwanted,
             obstacle: None,
+            place: None,
         }
     }
 
@@ -79,6 +112,7 @@ impl Backoff {
     /// Makes a slow `attempt`, which waits for reservations only with a seat. If it has given up for want
     /// of one, the wait goes on.
     pub(crate) fn attempt<T>(self, attempt: impl FnOnce() -> T) -> (T, Option<Self>) {
+        IS_REPEAT.set(self.has_given_up());
         let this = Rc::new(RefCell::new(Self { obstacle: None, ..self }));
         let asked = Rc::clone(&this);
         let may_wait = move |obstacle| {
@@ -95,10 +129,14 @@ impl Backoff {
         self.obstacle.is_some()
     }
 
-    /// When to look again, if another such attempt would have to give up too.
+    /// When to look again, unless it is time for another such attempt.
     pub(crate) fn next_look(&mut self, store: &Store) -> Option<Instant> {
-        let is_in_vain = self.obstacle?.remains_in(store) && !self.ask_for_seat();
-        is_in_vain.then(|| Instant::now() + poll_interval(self.started.elapsed()))
+        let obstacle = self.obstacle?;
+        self.place.take_if(|place| place.0 != obstacle);
+        let is_first = self.place.get_or_insert_with(|| Place(obstacle, self.started)).is_first();
+        let may_run = is_first && !obstacle.remains_in(store) || self.ask_for_seat();
+        let pause = if is_first { SHORTEST_PAUSE } else { poll_interval(self.started.elapsed()) };
+        (!may_run).then(|| Instant::now() + pause)
     }
 
     /// Joins the queue for a seat, and says whether it has one.
@@ -119,9 +157,9 @@ impl Backoff {
         true
     }
 
-    /// Gives up its seat, or its place in the queue for one.
+    /// Gives up its seat, or its places in the queues for one and for its key.
     pub(crate) fn leave_seat(&mut self) {
-        self.seat = Seat::Unwanted;
+        (self.seat, self.place) = (Seat::Unwanted, None);
     }
 }
 

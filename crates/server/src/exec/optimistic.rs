@@ -30,7 +30,7 @@ use abreast_resp::Reply;
 use abreast_store::{IoMode, Reservation, Store, Transaction, Undeclared};
 use abreast_view::{Interrupted, View};
 
-use super::{Job, Limits, Outcome, commit};
+use super::{Job, Limits, Outcome, backoff, commit};
 use crate::errors;
 
 #[cfg(test)]
@@ -63,7 +63,7 @@ pub(super) fn transact<J: Job>(
             // That run does not count, since only older jobs can have cost it.
             Some(lost) if lost.is_lost() && !needs_everything => store.regain(sequencer, lost)?,
             Some(kept) if kept.is_everything() == needs_everything => runs += 1,
-            None if runs == 0 => runs += 1,
+            None if runs == 0 && !backoff::is_repeat() => runs += 1,
             _ => {
                 drop(reservation.take());
                 runs += 1;

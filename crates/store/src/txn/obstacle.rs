@@ -7,7 +7,7 @@ use abreast_view::Interrupted;
 use crate::Store;
 
 /// A key that another has reserved, or has asked for earlier. With no hash, it is any key.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Obstacle(pub(super) Option<u64>);
 
 type MayWait = Box<dyn FnMut(Obstacle) -> bool>;
