@@ -645,4 +645,6 @@
 | [B640](640-pop-behind-held-replies.md) | a pop behind replies that await their commit takes a job for a worker that has closed | mended | [1](../../tests/bugs/queues/pop_behind_held_replies.py) |
 | [B641](641-python-streamed-user.md) | the Python package misses a change of user on an open connection | mended | [1](../../tests/bugs/clients/python_streamed_user_writes_twice.py) |
 | [B642](642-restart-drops-deleted-runs.md) | a node with no room to put back its deleted runs restarted, and so destroyed its store | mended | [1](../../tests/bugs/storage/restart_drops_deleted_runs.py) |
+| [B643](643-seatless-script-starves.md) | while one key's waiters have every seat, slow scripts on another key starve | mended | [1](../../tests/bugs/requests/seatless_script_starves.py) |
+| [B648](648-half-close-cuts-plain-group-read.md) | a half-closed pipeline is cut off at an `XREADGROUP` with no `BLOCK` | mended | [1](../../tests/bugs/queues/half_close_cuts_plain_group_read.py) |
 | [B649](649-deleted-runs-block-archive.md) | deleted runs that did not all fit were copied until the disk was full | mended | [1](../../tests/bugs/storage/deleted_runs_block_archive.py) |
