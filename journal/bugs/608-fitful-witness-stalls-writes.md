@@ -14,10 +14,12 @@ One answer was enough for writes to wait for a witness again.
 
 Witnesses that fall behind again within 5 s of catching up must then keep up for 5 s. Until then writes do not wait, and `status` says so. After a single outage they wait again at once, as before.
 
+A tester read that the primary's own pause counted against its witnesses. With this fix, two such pauses would have left a sound cluster without them for 5 s. So their time begins anew after a pause.
+
 ## Test
 
-`tests/bugs/failover/fitful_witness_stalls_writes.py`, which fails without the fix. It uses a folder that refuses watermarks most of the time, since the tester's scene takes a quarter of an hour.
-The simulator has `a_witness_that_answers_only_now_and_then_counts_as_none`, which was not run without the fix.
+`tests/bugs/failover/fitful_witness_stalls_writes.py`, which fails without the fix. It uses a folder that refuses watermarks most of the time, since the tester's scene takes a quarter of an hour. That scene was run once with the fix, and had one stall for ten.
+The simulator has `a_witness_that_answers_only_now_and_then_counts_as_none`, which was not run without the fix, and `a_primary_does_not_blame_its_witnesses_for_its_own_pauses`, which fails without its part.
 
 ## Cost
 

@@ -66,7 +66,9 @@ pub(super) struct Witnesses {
     needs_coordinator_until: Time,
     /// What it was last asked for, and when.
     asked: (Position, Time),
-    /// They were a lease behind at the last look.
+    /// When the leader last looked, which it does with every tick.
+    looked: Time,
+    /// They were a lease behind then.
     are_behind: bool,
     /// When one last caught up after that.
     caught_up: Option<Time>,
@@ -76,6 +78,11 @@ pub(super) struct Witnesses {
 
 impl Witnesses {
     fn note(&mut self, now: Time, witnessed: Position, lease: Time) {
+        let was_paused = now >= std::mem::replace(&mut self.looked, now) + lease * 4 / 5;
+        if was_paused && !self.are_behind {
+            // Their answers may be waiting to be read.
+            self.any = Trail::default();
+        }
         self.any.note(now, witnessed, self.paired);
         let are_behind = self.any.is_longer_than(lease, now);
         match (std::mem::replace(&mut self.are_behind, are_behind), are_behind) {

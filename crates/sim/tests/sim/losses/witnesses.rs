@@ -253,3 +253,19 @@ fn the_coordinator_is_asked_beside_a_third_member_that_is_only_a_little_slow() {
         assert!(expected.contains(&asked), "{asked} times at {delay:?}");
     }
 }
+
+#[test]
+fn a_primary_does_not_blame_its_witnesses_for_its_own_pauses() {
+    story(2, None, |world| {
+        for _ in 0..10 {
+            world.inject(Pause(0));
+            world.run_for(ms(600))?;
+            world.inject(Resume(0));
+            for _ in 0..400 {
+                world.run_for(ms(1))?;
+                assert!(!says(world, 0, &Trouble::NoWitness));
+            }
+        }
+        Ok(())
+    });
+}
