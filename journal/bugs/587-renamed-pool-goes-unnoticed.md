@@ -25,7 +25,7 @@ A segment that `copytruncate` had emptied took writes behind its hole. An emptie
 
 ## Test
 
-`renamed_pool_goes_unnoticed.py`, and `files_are_put_back.py` with each harm. All seven of its cases failed on the build before.
+`renamed_pool_goes_unnoticed.py`, and `files_are_put_back.py` with each harm. All seven of its cases failed on the build before, though `rotated` passed there in a second run.
 That script first killed the nodes 4 s after the harm, and under a load of five times the cores one store was then found incomplete. We infer that its runs were still being copied. It now waits until the nodes are at rest.
 
 ## Cost

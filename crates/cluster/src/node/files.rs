@@ -38,6 +38,11 @@ pub(crate) fn put_back(shared: &Shared) -> Result<bool, Error> {
 fn try_to_put_back(shared: &Shared) -> Result<bool, Error> {
     let (vfs, checkpoint) = (shared.ballast.drawing_vfs(), shared.store().checkpointed().position);
     shared.folder.check_in_place()?;
+    let has_primary = shared.machine(|it| it.primary()).is_some();
+    shared.store().put_off_reopening_while(|is_under_way| {
+        (has_primary || is_under_way)
+            && matches!(shared.tail.log.truncated_through(checkpoint), Ok(Some(_)))
+    });
     shared.folder.put_back_lock(&*vfs)?;
     let small_files = shared.keeper.put_back().inspect_err(|error| {
         shared.ballast.ask_for_slice();

@@ -71,6 +71,8 @@ pub(super) struct Pool {
     /// The folder that holds `dir`.
     home: Anchor,
     is_put_back: AtomicBool,
+    /// See [`Engine::put_off_reopening`](crate::Engine::put_off_reopening).
+    pub(super) is_put_off: AtomicBool,
     /// The file has lost its name, and there was no room to put it back.
     is_stranded: AtomicBool,
     /// The size of the runs' own files that had then lost theirs too.
@@ -144,6 +146,7 @@ impl Pool {
             file,
             home: Anchor::new(&**vfs, dir.parent().unwrap_or(dir)),
             is_put_back: false.into(),
+            is_put_off: false.into(),
             is_stranded: false.into(),
             lost_run_bytes: 0.into(),
             reading: if how == Open::Write { Open::Read } else { how },

@@ -15,9 +15,13 @@ use crate::{Error, Result};
 const MARGIN_BYTES: u64 = 1 << 20;
 
 impl Pool {
+    pub(in crate::lsm) fn has_lost_name(&self) -> bool {
+        self.file().has_lost_name(&self.dir.join(FILE))
+    }
+
     /// Whether the file has lost its name, and [`Self::put_back`] has yet to be tried, or now has room.
     pub(in crate::lsm) fn is_put_back_due(&self) -> bool {
-        let has_lost_name = self.file().has_lost_name(&self.dir.join(FILE));
+        let has_lost_name = self.has_lost_name();
         // An operator may have given it back.
         let was_stranded = self.is_stranded.fetch_and(has_lost_name, Relaxed);
         has_lost_name && (!was_stranded || self.has_room_for_copy())
@@ -45,7 +49,7 @@ impl Pool {
         self.home.check()?;
         let path = self.dir.join(FILE);
         let is_there = self.vfs.exists(&path)?;
-        if is_there && !self.file().has_lost_name(&path) && !self.is_put_back.load(Relaxed) {
+        if is_there && !self.has_lost_name() && !self.is_put_back.load(Relaxed) {
             return Ok(false);
         }
         let lost = self.lost_files(runs.iter().map(|run| &**run))?;
@@ -59,6 +63,9 @@ impl Pool {
         self.is_put_back.store(false, Relaxed);
         self.lost_run_bytes.store(lost.iter().map(|it| it.bytes).sum(), Relaxed);
         self.vfs.put_back_dir(&self.dir)?;
+        if self.is_put_off.load(Relaxed) {
+            return Ok(false);
+        }
         // Checkpoints go on in the open file, so that an archive can still rescue it.
         if !self.has_room_for_copy() {
             if !self.is_stranded.swap(true, Relaxed) {
