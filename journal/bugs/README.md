@@ -646,6 +646,10 @@
 | [B641](641-python-streamed-user.md) | the Python package misses a change of user on an open connection | mended | [1](../../tests/bugs/clients/python_streamed_user_writes_twice.py) |
 | [B642](642-restart-drops-deleted-runs.md) | a node with no room to put back its deleted runs restarted, and so destroyed its store | mended | [1](../../tests/bugs/storage/restart_drops_deleted_runs.py) |
 | [B643](643-seatless-script-starves.md) | while one key's waiters have every seat, slow scripts on another key starve | mended | [1](../../tests/bugs/requests/seatless_script_starves.py) |
+| [B644](644-node-ahead-is-overruled.md) | two stale nodes overrule a member that reports a later epoch | mended | [1](../../tests/bugs/data_loss/node_ahead_is_overruled.py) |
+| [B645](645-running-outsiders-log-passed-over.md) | an election passes over a running node's longer log | mended | [1](../../tests/bugs/data_loss/running_outsiders_log_passed_over.py) |
+| [B646](646-stale-pair-overrules-lost-disks.md) | two stale nodes overrule two members that have lost data | **open** | [1](../../tests/bugs/data_loss/stale_pair_overrules_lost_disks.py) |
+| [B647](647-recover-meets-restart-in-place.md) | `recover` just after a rollback leaves sound nodes unproven | mended | [1](../../tests/bugs/data_loss/recover_meets_restart_in_place.py) |
 | [B648](648-half-close-cuts-plain-group-read.md) | a half-closed pipeline is cut off at an `XREADGROUP` with no `BLOCK` | mended | [1](../../tests/bugs/queues/half_close_cuts_plain_group_read.py) |
 | [B649](649-deleted-runs-block-archive.md) | deleted runs that did not all fit were copied until the disk was full | mended | [1](../../tests/bugs/storage/deleted_runs_block_archive.py) |
 | [B650](650-restart-leaves-truncated-log.md) | a restart for a deleted pool did not wait for the checkpoint past a truncated segment | mended | [1](../../tests/bugs/storage/restart_leaves_truncated_log.py) |

@@ -25,7 +25,7 @@ Roll the coordinator back, and the others are in the same state as if that had n
 
 The 5 s are a choice, not a proof. They must outlast an election in etcd, or the loss of one machine could stop a cluster that has a member down.
 A node that is cut off, but not paused, would be fooled if the others changed the sync set, saved a write and had etcd rolled back, all within those 5 s.
-The plain failover proves nothing. It is allowed because it must be: see the last row below.
+The plain failover proves nothing, so it only lifts the wait, and not while a member reports a later value or two domains report lost data. It is allowed because it must be: see the last row below.
 
 ## What cannot be done
 

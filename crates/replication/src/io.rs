@@ -99,6 +99,8 @@ pub struct Start {
     /// They are known to be of this one. If not, the log reaches `checkpoint` and ends before the
     /// floor: see [`Footing::Unproven`](crate::Footing::Unproven).
     pub proven: bool,
+    /// The value was recent enough to tell that by. If not, the node only objects or starts again.
+    pub judged: bool,
     /// Where the store stands. Replay nothing beyond it before [`Output::Commit`] says so.
     pub checkpoint: Position,
     /// Damage was found, and data that had been synced was dropped. A torn last write is no damage.

@@ -191,6 +191,8 @@ pub enum Mutation {
     AdoptFork,
     /// Take any news of an election for proof that the value is the latest, however late it is read.
     BelieveOldNews,
+    /// Fail over after an outage, though the members that answer show signs of a rollback.
+    OverruleSigns,
     /// Give way to a node of the same zone as soon as to any other.
     GiveWayInOwnZone,
     /// Pass over a longer log outside the sync set, though the value may be old.
@@ -299,6 +301,7 @@ impl Mutation {
         Self::HearOldCopy,
         Self::AdoptFork,
         Self::BelieveOldNews,
+        Self::OverruleSigns,
         Self::GiveWayInOwnZone,
         Self::IgnoreOutsidersLog,
         Self::CommitUnwitnessed,

@@ -102,7 +102,7 @@ pub enum Reach {
 }
 
 /// What a node may have missed since it last knew of a serving primary.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Contact {
     /// Nothing: it has heard the coordinator all along.
     Kept,

@@ -106,6 +106,7 @@ impl World {
             client_address: String::new(),
             history: machine.disk.recover(),
             proven: !machine.disk.unproven || machine.disk.end() >= floor,
+            judged: true,
             checkpoint: machine.disk.checkpoint.id.position,
             damaged: std::mem::take(&mut machine.disk.damaged) || machine.disk.loss.is_some(),
             had,

@@ -107,6 +107,7 @@ impl Node {
             client_address: options.client_address.clone(),
             history: outline(writer.log()),
             proven: proven && is_judged,
+            judged: is_judged,
             checkpoint: store.checkpointed().position,
             damaged: folder.has_loss()?,
             had: loss.as_ref().map(Loss::had).unwrap_or_default(),

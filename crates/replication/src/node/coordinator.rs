@@ -289,6 +289,10 @@ impl Node {
         let Some(member) = config.members.iter_mut().find(|member| member.name == self.name) else {
             return self.halt(Halt::NotMember);
         };
+        if !self.judged {
+            // The value was replaced while the data was being opened.
+            return self.halt(Halt::Recovered);
+        }
         member.incarnation = Some(Incarnation(config.version + 1));
         member.newest_level = self.levels.newest;
         member.zone = self.zone;

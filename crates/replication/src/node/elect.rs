@@ -300,6 +300,7 @@ impl Node {
         let best = self.quorum_by_config(voices, &unheard)?;
         match self.proven_placement().domains(unheard.iter().copied()) {
             0 | 1 => Ok(best),
+            _ if self.is_plain_failover(voices) => Ok(best),
             _ => Err(Trouble::CoordinatorUnproven { unheard }),
         }
     }

@@ -135,6 +135,8 @@ pub struct Node {
     /// The store was sound until a [doubt](crate::Member::doubt) made it suspect.
     is_only_doubted: bool,
     footing: Footing,
+    /// See [`Start::judged`].
+    judged: bool,
     /// The durable log holds every committed record that any process of this name has confirmed.
     trusted: bool,
     /// It is known not to. Never with `trusted`.
@@ -227,6 +229,7 @@ impl Node {
             trail: Trail::default(),
             store,
             footing,
+            judged: start.judged,
             trusted: false,
             lost,
             had: start.had,

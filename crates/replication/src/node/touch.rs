@@ -71,20 +71,23 @@ impl Node {
             && !self.is_weakened(Mutation::HearNodeAhead)
     }
 
-    fn is_vouched_for_by(&self, voices: &[Voice]) -> bool {
+    /// Whether `voices` go on whoever is unheard. That is a guess, so any sign of a rollback forbids it.
+    pub(super) fn is_plain_failover(&self, voices: &[Voice]) -> bool {
         let mut trusted = voices.to_vec();
-        trusted.retain(|(_, report)| report.trusted && !self.is_ahead(report));
-        match trusted.iter().map(|(_, report)| report.contact).min() {
-            Some(Contact::Kept) => true,
-            Some(Contact::Broken) => self.can_save_writes(&trusted),
-            Some(Contact::Lost) | None => false,
-        }
+        trusted.retain(|(_, report)| report.trusted);
+        let mut signs = self.live_reports();
+        signs.retain(|voice| !self.agrees(voice) && !self.is_weakened(Mutation::OverruleSigns));
+        trusted.iter().any(|(_, report)| report.contact != Contact::Lost)
+            && self.can_save_writes(&trusted)
+            && !signs.iter().any(|(_, report)| self.is_ahead(report))
+            && self.config.placement.domains(signs.iter().map(|(name, _)| *name)) < 2
     }
 
     /// The members that may have seen a later config, and could not tell `voices`. There are none if
     /// one of those would have seen it too.
     pub(super) fn unheard(&self, voices: &[Voice]) -> Vec<Name> {
-        if self.is_vouched_for_by(voices)
+        let vouches = |it: &Report| it.trusted && it.contact == Contact::Kept && !self.is_ahead(it);
+        if voices.iter().any(|(_, report)| vouches(report))
             // Nobody has taken office yet, and the members need not all be there for that.
             || self.config.sync_set.len() < 2
             || self.is_weakened(Mutation::ElectWithoutWitnesses)

@@ -3,7 +3,7 @@
 use abreast_log::Epoch;
 use abreast_replication::{Command, Halt, Mutation};
 use abreast_sim::Fault::*;
-use abreast_sim::{Loss, Promise, World, name_of};
+use abreast_sim::{Fault, Loss, Promise, World, name_of};
 
 use crate::coordinator::go_on_and_back;
 use crate::defects::{Outcome, expect, inject, ms, needs, story};
@@ -145,5 +145,37 @@ fn a_node_that_sleeps_through_its_removal_and_addition_blames_no_other_process()
         world.run_until(|world| world.halted(2).is_some())?;
         assert_eq!(world.halted(2), Some(Halt::AddedAgain));
         Ok(())
+    });
+}
+
+const CUT_OFF: [Fault; 2] = [Isolate(0b1010), HideCoordinator(0b1010)];
+
+#[test]
+fn two_nodes_that_were_cut_off_do_not_overrule_two_lost_disks() {
+    needs((Mutation::OverruleSigns, Promise::Saved), 4, |world| {
+        go_on_and_back(world, &CUT_OFF)?;
+        inject(world, [BreakConnections(1), BreakConnections(3), LoseDisk(2, Loss::Empty)]);
+        inject(world, [Heal, HideCoordinator(0b1010), Start(0), Start(2)]);
+        world.run_for(ms(3000))?;
+        world.inject(Heal);
+        nobody_leads(world)
+    });
+}
+
+#[test]
+fn nor_a_node_that_reports_a_later_epoch() {
+    needs((Mutation::OverruleSigns, Promise::Saved), 4, |world| {
+        inject(world, [Isolate(0b100)]);
+        world.run_for(ms(2000))?;
+        inject(world, [CopyValue, Heal].into_iter().chain(CUT_OFF));
+        world.run_for(ms(4000))?;
+        command(world, 0, Command::Switchover { to: Some(name_of(2)) }).unwrap();
+        world.run_for(ms(2000))?;
+        inject(world, [HideCoordinator(0b100), LoseDisk(0, Loss::Empty), RestoreValue]);
+        restart_often(world, 0)?;
+        inject(world, [BreakConnections(1), BreakConnections(3), Heal, HideCoordinator(0b1110)]);
+        world.run_for(ms(2000))?;
+        inject(world, [Heal, HideCoordinator(0b100)]);
+        nobody_leads(world)
     });
 }
