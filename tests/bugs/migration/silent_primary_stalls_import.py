@@ -25,9 +25,9 @@ def stop_primary(data: bytes) -> None:
 
 
 importer = Import(redis.url, port=tap(CLUSTER_PORT + primary, stop_primary))
-if not wait_for(lambda: stopped) or (successor := nodes.primary(60)) is None:
+if not wait_for(lambda: stopped and nodes.primary() not in (primary, None), 90):
     no_scene("there was no failover")
 if not wait_for(importer.has_ended, 70):
     verdict(True, "the import still waits, 70 s after the failover")
-code, keys = importer.wait(), nodes.conn(successor)("DBSIZE")
+code, keys = importer.wait(), nodes.conn(nodes.primary())("DBSIZE")
 verdict(code or keys != 1001, f"exit {code}, with {keys} keys")
