@@ -1,6 +1,6 @@
 # A review of the edits to tests and promises after 2db40dcb
 
-The reviewer is a model. It read every changed line of an existing test or promise up to `7648b2af`. It wrote only the edits of the last section. Each run was made once, on a busy machine. "Before" is a build of `2db40dcb`, with its Python package.
+The reviewer is a model. It read every changed line of an existing test or promise up to `c95c454d`. It wrote only the edits of the last section. Each run was made once, on a busy machine. "Before" is a build of `2db40dcb`, with its Python package.
 
 ## Edits
 
@@ -15,21 +15,24 @@ The reviewer is a model. It read every changed line of an existing test or promi
 | `sim/last_copies.rs`, `sim/src` | A command's new name, a new fault, and a new reason to halt, which the old assertion covers. | As strict | Read |
 | `loss_of_nothing_loses_writes.py`, `new_log_is_given_up.py`, `new_log_keeps_old_store.py` | New modes. The old ones take the same steps. | Stricter | The new modes fail before |
 | `full_backup_never_sees_deletions.py` | The new mode `settles`. | As strict | **It passes before,** so it shows B634 only at times |
-| `cases.txt` | Open cases are mended. No mended one was opened or removed. | Stricter | See below |
+| `files_are_put_back.py` (`7c6ec432`) | It killed the nodes 4 s after the harm. After it failed so under load, it waits up to 60 s for them to rest. | **Weaker** than when it was added. That a store was still being copied in that run is inferred, and not shown | All its modes fail before |
+| `flush_with_little_room.py` (`2863c7ec`) | `backlog long` flushes at another moment. | Another scene, which is meant to show B588 | It still passed before |
+| `cases.txt` | Open cases are mended. No mended one was opened or removed. The new cases of B610 and B611 were later made to run alone. | Stricter | See below |
 | `PROMISES.md` | Marks of broken promises come and go. No promise's words have changed. | As strict. F4 is still weaker than in 0.3.0, as the price of B85's fix | Read |
 
 ## New cases, on the build before
 
-Every case that the other fixers added as mended, or changed to mended, was run on that build. All failed, but for these.
+Every case that the other fixers added as mended, or changed to mended, was run on that build, or from B640 on, on `eb11a28c`. All failed, but for these.
 
 | case | why it passes |
 | --- | --- |
 | B629, both | Its bug came later. Both fail on `eb11a28c` |
 | B588 `flush once long` and `backlog long` | The first was known to show only at times. That bug's four other cases fail |
-| B587 `rotated` | Not found. That bug's seven other cases fail |
+| B587 `rotated` | Not found. It failed in a second run, in its later form |
+| B643 | Not found. It fails on a build of `6018b487` |
 | B634 | As above |
 | B100 `backlog`, B374 `long` | They guard older fixes. Their bugs were not planted again |
 
 ## The reviewer's own edits
 
-The scripts of B500 and B546 and `no_plain_cursor_reads_as_a_pair` each gained a step, and kept their old ones: see [why](eased-tests-put-back.md#the-tests-of-b498-to-b589-on-their-bugs). The test of the claims' encoding gained two fields. No other model had checked those when this was written.
+The scripts of B500 and B546 and `no_plain_cursor_reads_as_a_pair` each gained a step, and kept their old ones: see [why](eased-tests-put-back.md#the-tests-of-b498-to-b589-on-their-bugs). The test of the claims' encoding gained two fields. B601's new script once took the stopping primary for its successor, and now waits for another node. It still fails before. No other model had checked those when this was written.

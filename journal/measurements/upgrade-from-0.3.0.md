@@ -9,5 +9,6 @@ Each row is one run of a `quick` build, with data in memory, on four cores of a 
 | build | blocks saved | in doubt | reads | longest gap in writes at the two kills | at all other times | faults found |
 | --- | --- | --- | --- | --- | --- | --- |
 | `6018b487`, with the fixes of B635 to B637 | 22,126 | 12 | 11,288 | 0.64 s | 0.26 s | none |
+| `4b759c38` | 16,056 | 18 | 9,051 | 0.86 s | 0.30 s | none |
 
 The script reports only its four longest gaps. We take the two longest for those of the kills.
