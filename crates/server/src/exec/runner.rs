@@ -154,6 +154,8 @@ pub(crate) struct HeldBack {
     cpu: Duration,
     /// One has found that it writes. Its job is made anew after each pause, and would have to find that again.
     must_write: bool,
+    /// It has been held back for overload. A script may end as a read all the same.
+    was_write: bool,
 }
 
 impl HeldBack {
@@ -241,7 +243,7 @@ impl HeldBack {
     /// The request has been answered.
     #[inline]
     pub(crate) fn end_request(&mut self) {
-        (self.spent, self.lock, self.cpu, self.must_write) = Default::default();
+        (self.spent, self.lock, self.cpu, self.must_write, self.was_write) = Default::default();
     }
 
     /// Has the next attempt find out again whether the request writes.
@@ -468,7 +470,7 @@ impl Runner<'_> {
             )?;
             await_own_writes(&outcome, own_writes)?;
         }
-        let HeldBack { overload, clock, check, spent, .. } = self.held_back;
+        let HeldBack { overload, clock, check, spent, was_write, .. } = self.held_back;
         clock.take_if(|_| outcome.is_answer());
         let (done, effect, tentative) = match (outcome, first_wait_for) {
             (Outcome::Read(position, effect), _) => (Done { position, writes }, effect, false),
@@ -495,6 +497,7 @@ impl Runner<'_> {
                 return Ok(None);
             }
             (Outcome::Overloaded, _) => {
+                *was_write = true;
                 return hold_back(overload, *spent, errors::OVERLOADED, &mut reply);
             }
             (Outcome::ClockHeld, _) => {
@@ -546,7 +549,7 @@ impl Runner<'_> {
         let Done { position, writes } = done;
         self.output.waits.add_lock_waits();
         crate::stats::attempt::keep(writes);
-        if writes {
+        if writes || self.held_back.was_write {
             self.held_back.overload = None;
         }
         if self.prefixes.minimum.is_some() {
