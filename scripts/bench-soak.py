@@ -93,6 +93,8 @@ def soak(cluster: Cluster, args: argparse.Namespace, load_options: list[str]) ->
         if any(map(has_stopped, cluster.nodes)):
             sys.exit("a node stopped by itself")
         fault, node = draw.choice(FAULTS), draw.choice(cluster.nodes)
+        if args.spare and node.zone == cluster.nodes[-1].zone:
+            fault = "pause"
         print(f"{turn * args.every:6} s: {fault} {node.port}", flush=True)
         strike(cluster, fault, node, draw.uniform(0.02, 0.2) * args.every)
     load.wait()
@@ -116,6 +118,7 @@ def main() -> int:
     option("--albums", type=int, default=100_000, help="each takes about 5 KB of memory")
     option("--faults", type=int, default=120)
     option("--every", type=int, default=60, help="seconds between faults")
+    option("--spare", action="store_true", help="only pause the last node's zone, so that a slow leak can show there")
     option("--seed", type=int, default=random.randrange(1 << 32))
     add_options(parser)
     args, load_options = parser.parse_known_args()
