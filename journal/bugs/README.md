@@ -654,3 +654,4 @@
 | [B649](649-deleted-runs-block-archive.md) | deleted runs that did not all fit were copied until the disk was full | mended | [1](../../tests/bugs/storage/deleted_runs_block_archive.py) |
 | [B650](650-restart-leaves-truncated-log.md) | a restart for a deleted pool did not wait for the checkpoint past a truncated segment | mended | [1](../../tests/bugs/storage/restart_leaves_truncated_log.py) |
 | [B651](651-old-hold-refuses-write.md) | a write is refused at once, for a hold of a reading script long before | mended | [1](../../tests/bugs/scripting/old_hold_refuses_write.py) |
+| [B658](658-write-waits-for-two-zone-trips.md) | With one node in each of three zones, a write can take over two round trips | **open** | [1](../../tests/bugs/failover/write_waits_for_two_zone_trips.py) |
