@@ -37,4 +37,4 @@ The unit test has that case. Beyond it the choice stands as above.
 ## Later: only when all else has failed
 
 Since [B588](588-flush-with-long-replies-frees-nothing.md), replies are given up only once the background has been seen to get nowhere, whatever the number of keys, and only if they exceed the room that is left.
-What remains has no fix. Replies lie in every partition, so no room comes back until those of one have been written again, and a disk may have less than that. Either they go, or the disk stays full.
+What remains has no fix. Replies lie in every partition, so no room comes back until those of one have been written again, and a disk may have less than that. Either they go, or the disk stays full. It is open as [B660](660-flush-with-no-room-forgets-once.md).

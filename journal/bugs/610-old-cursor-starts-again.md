@@ -24,3 +24,7 @@ The cursor is taken, the scan ends, and it lists all that stayed.
 ## Cost
 
 One page of such a scan waits for a heartbeat, on a backup.
+
+## What remains
+
+[B661](661-old-cursor-in-moved-database.md) is open.

@@ -26,3 +26,7 @@ Letting the sweep pass a reservation was rejected. The script's second run is no
 ## Cost
 
 A tracked key that has a deadline counts 64 more bytes. A tracked read of several keys reads their headers twice, if one has a deadline.
+
+## What remains
+
+[B659](659-bcast-cache-keeps-unswept-key.md) is open.

@@ -655,3 +655,6 @@
 | [B650](650-restart-leaves-truncated-log.md) | a restart for a deleted pool did not wait for the checkpoint past a truncated segment | mended | [1](../../tests/bugs/storage/restart_leaves_truncated_log.py) |
 | [B651](651-old-hold-refuses-write.md) | a write is refused at once, for a hold of a reading script long before | mended | [1](../../tests/bugs/scripting/old_hold_refuses_write.py) |
 | [B658](658-write-waits-for-two-zone-trips.md) | With one node in each of three zones, a write can take over two round trips | **open** | [1](../../tests/bugs/failover/write_waits_for_two_zone_trips.py) |
+| [B659](659-bcast-cache-keeps-unswept-key.md) | a cache with `BCAST` keeps an expired key while its deletion is put off | **open** | [1](../../tests/bugs/messages/cache_keeps_unswept_key.py) |
+| [B660](660-flush-with-no-room-forgets-once.md) | `FLUSHALL` with no room for saved replies or for deletions forgets numbers of `ONCE` | **open** | [1](../../tests/bugs/disk_space/flush_with_little_room.py) |
+| [B661](661-old-cursor-in-moved-database.md) | a cursor of 0.3 starts its scan again if its database has ever moved | **open** | [1](../../tests/bugs/transactions/old_cursor_starts_again.py) |

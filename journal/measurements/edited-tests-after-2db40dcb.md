@@ -15,7 +15,8 @@ The reviewer is a model. It read every changed line of an existing test or promi
 | `sim/last_copies.rs`, `sim/src` | A command's new name, a new fault, and a new reason to halt, which the old assertion covers. | As strict | Read |
 | `loss_of_nothing_loses_writes.py`, `new_log_is_given_up.py`, `new_log_keeps_old_store.py` | New modes. The old ones take the same steps. | Stricter | The new modes fail before |
 | `full_backup_never_sees_deletions.py` | The new mode `settles`. | As strict | **It passes before,** so it shows B634 only at times |
-| `files_are_put_back.py` (`7c6ec432`) | It killed the nodes 4 s after the harm. After it failed so under load, it waits up to 60 s for them to rest. | **Weaker** than when it was added. That a store was still being copied in that run is inferred, and not shown | All its modes fail before |
+| `files_are_put_back.py` (`7c6ec432`) | It killed the nodes 4 s after the harm. Under load, `manifest` once **lost a store** that way. The script was then eased: it waits up to 60 s for the nodes to rest. | **Weaker** than when it was added: it no longer tests a kill while files are being put back. That a store was still being copied in that run is inferred, and not shown | All its modes fail before |
+| `cache_keeps_unswept_key.py`, `flush_with_little_room.py`, `old_cursor_starts_again.py` (after this review) | New modes for the open bugs B659, B660 and B661. The old ones take the same steps. | As strict, says their author | The new modes fail, and one old mode of each passed. No other model has checked them |
 | `flush_with_little_room.py` (`2863c7ec`) | `backlog long` flushes at another moment. | Another scene, which is meant to show B588 | It still passed before |
 | `cases.txt` | Open cases are mended. No mended one was opened or removed. The new cases of B610 and B611 were later made to run alone. | Stricter | See below |
 | `PROMISES.md` | Marks of broken promises come and go. No promise's words have changed. | As strict. F4 is still weaker than in 0.3.0, as the price of B85's fix | Read |

@@ -7,6 +7,7 @@ Promise (P119): "On a full disk FLUSHALL is taken and gives room back". These wo
 `squeezed`: the program takes 4 MiB more after the flush.
 `scripts`: 8 MB of scripts are stored, and only 8 MiB are left.
 `repeated`: ten flushes come in one pipeline, and 16 MiB are left.
+`remembered`: no reply may be forgotten even if there is no room, as P185 promises.
 
 No write may run twice. No reply may be forgotten, unless neither they nor the deletions have room.
 It needs root, for small disks.
@@ -109,7 +110,7 @@ def main() -> None:
         verdict(1, "writes are refused, though there is room")
     kept = sum(ask("ONCE", "reader", number, "GET", "long") == long for number in numbers)
     repeat, checked = ask("ONCE", "counter", 1, "INCR", "n"), rig.cli("verify", 0)[0]
-    may_forget = "long" in words and ("squeezed" in words or "backlog" in words)
+    may_forget = "long" in words and ("squeezed" in words or "backlog" in words) and "remembered" not in words
     verdict(
         repeat != 1 or checked != 0 or (kept < len(numbers) and not may_forget),
         f"freed in {took:.0f} s; {kept} of {len(numbers)} replies kept; a repeat got {repeat}; verify gave {checked}",

@@ -3,12 +3,13 @@
 A key is invalidated when it is deleted, and such a script holds the sweep back as it does any writer. Reads on every
 node answer nil meanwhile, and a cache goes on answering with the value. A key with a later deadline must stay cached.
 
-With `control` there is no script.
+With `bcast` the caches track with `BCAST`. With `control` there is no script.
 
-usage: cache_keeps_unswept_key.py ABREAST [control]
+usage: cache_keeps_unswept_key.py ABREAST [bcast] [control]
 """
 
 import select
+import sys
 import time
 
 from clients_rig import Resp3
@@ -33,7 +34,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     for node in range(3):
         for keys in ["token"], ["album", "token"]:
             caches.append(cache := Resp3(7000 + node))
-            cache("CLIENT", "TRACKING", "ON")
+            cache("CLIENT", "TRACKING", "ON", *(["BCAST", "PREFIX", "token"] if "bcast" in sys.argv[2:] else []))
             assert all(cache("MGET", *keys))
     if not is_control:
         slow.s.sendall(enc(["EVAL", SLOW, 0, time.time() + 1]))

@@ -4,13 +4,15 @@ commands.md: a cursor "is valid on any node, and never expires". Those of 0.3 ha
 bits. Here one is made from this release's, by taking off 1, which is the place just before. The scan goes on at each
 node, by itself, in a block and in a script. It must list just the keys that are left.
 
-With `control` the cursor is left as it is.
+With `swapped` the database was swapped before any key was written. With `control` the cursor is left as it is.
 
-usage: old_cursor_starts_again.py ABREAST [control]
+usage: old_cursor_starts_again.py ABREAST [swapped] [control]
 """
 
+import sys
+
 from cluster import Cluster
-from scenes import main
+from scenes import NoScene, main
 
 KEYS = sorted(b"album:%d" % n for n in range(2000))
 
@@ -18,6 +20,8 @@ KEYS = sorted(b"album:%d" % n for n in range(2000))
 def scene(program: str, is_control: bool) -> tuple[object, str]:
     cluster = Cluster(program, 7000)
     primary, wrong = cluster.conn(cluster.ready()), []
+    if "swapped" in sys.argv[2:] and primary.pipe([("SET", "other", 1), ("SWAPDB", 0, 1)]) != ["OK", "OK"]:
+        raise NoScene("the database was not swapped")
     primary.pipe([*(("SET", key, "v") for key in KEYS), ("WAIT", 2, 10_000)])
     cursor, first_page = primary("SCAN", 0, "COUNT", 1000)
     scan = ["SCAN", int(cursor) - (not is_control), "COUNT", 2000]
