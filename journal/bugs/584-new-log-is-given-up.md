@@ -29,3 +29,4 @@ The rule is the driver's (`should_await_others`), since only the folder tells su
 ## Cost
 
 Another member, even an empty one, must run before such a node's old store can be used.
+See [B652](652-lone-new-log-waits-for-ever.md) for what `accept-loss` says until then, and [B653](653-new-log-given-up-in-company.md) for a way round the second fix.

@@ -654,6 +654,8 @@
 | [B649](649-deleted-runs-block-archive.md) | deleted runs that did not all fit were copied until the disk was full | mended | [1](../../tests/bugs/storage/deleted_runs_block_archive.py) |
 | [B650](650-restart-leaves-truncated-log.md) | a restart for a deleted pool did not wait for the checkpoint past a truncated segment | mended | [1](../../tests/bugs/storage/restart_leaves_truncated_log.py) |
 | [B651](651-old-hold-refuses-write.md) | a write is refused at once, for a hold of a reading script long before | mended | [1](../../tests/bugs/scripting/old_hold_refuses_write.py) |
+| [B652](652-lone-new-log-waits-for-ever.md) | on a lone node with a new log, accept-loss says to wait for a search that cannot end | **open** | [1](../../tests/bugs/disk_space/lone_new_log_waits_for_ever.py) |
+| [B653](653-new-log-given-up-in-company.md) | a restarted backup gives up its new log if it hears a node that is of no help | **open** | [1](../../tests/bugs/disk_space/new_log_given_up_in_company.py) |
 | [B658](658-write-waits-for-two-zone-trips.md) | With one node in each of three zones, a write can take over two round trips | **open** | [1](../../tests/bugs/failover/write_waits_for_two_zone_trips.py) |
 | [B659](659-bcast-cache-keeps-unswept-key.md) | a cache with `BCAST` keeps an expired key while its deletion is put off | **open** | [1](../../tests/bugs/messages/cache_keeps_unswept_key.py) |
 | [B660](660-flush-with-no-room-forgets-once.md) | `FLUSHALL` with no room for saved replies or for deletions forgets numbers of `ONCE` | **open** | [1](../../tests/bugs/disk_space/flush_with_little_room.py) |
