@@ -1,0 +1,19 @@
+# B654: a cut-over from a replica that is receiving one large value exits with 0
+
+**Found by:** A tester of the fixes to import.
+
+## How it showed
+
+The master could not be asked, and a value of 8 MB took 4 s to reach the replica. 101 keys were missing.
+
+## Cause
+
+B605's fix watches an offset that moves only after a whole command.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`tests/bugs/migration/large_value_looks_idle.py`, which its finder saw fail twice.
