@@ -12,7 +12,7 @@ B605's fix watches an offset that moves only after a whole command.
 
 ## Fix
 
-None has been tried.
+A replica that has read more than it has applied is not idle. Redis 6 may not tell that, and then still has this bug. No tester has seen this fix.
 
 ## Test
 

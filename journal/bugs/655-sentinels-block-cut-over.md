@@ -12,7 +12,7 @@ That fix takes every movement of the offset for a write.
 
 ## Fix
 
-None has been tried.
+Any movement counts as news, but only the replica's count of changes as a write. No tester has seen this fix.
 
 ## Test
 

@@ -12,7 +12,7 @@ A new claim inherits all of the old one's databases.
 
 ## Fix
 
-None has been tried.
+It inherits only those that still have keys. No tester has seen this fix.
 
 ## Test
 

@@ -261,7 +261,9 @@ impl Server {
     /// True unless its Redis Cluster is known to have only one shard.
     pub(super) fn has_other_shards(&self) -> anyhow::Result<bool> {
         let info = ask_if_allowed::<InfoDict>(&mut self.connect()?, cmd("CLUSTER").arg("INFO"))?;
-        Ok(info.and_then(|info| info.get("cluster_size")) != Some(1))
+        let nodes = ask_if_allowed::<String>(&mut self.connect()?, cmd("CLUSTER").arg("NODES"))?;
+        let is_moving_slot = nodes.is_some_and(|it| it.contains("->-"));
+        Ok(is_moving_slot || info.and_then(|info| info.get("cluster_size")) != Some(1))
     }
 }
 

@@ -39,6 +39,7 @@ impl Server {
     /// Waits until the source has heard from its master, and has nothing more coming.
     fn offset_after_news(&self) -> anyhow::Result<Offset> {
         let (began, mut last, mut moved) = (Instant::now(), self.latest_offset()?, None::<Instant>);
+        let (mut changes, _) = self.intake()?;
         while moved.is_none_or(|it| it.elapsed() < IDLE) {
             ensure!(
                 began.elapsed() < NEWS_WITHIN,
@@ -47,11 +48,23 @@ impl Server {
             );
             std::thread::sleep(POLL_INTERVAL);
             let offset = self.latest_offset().context("cannot watch the source")?;
-            if offset != last {
-                (last, moved) = (offset, Some(Instant::now()));
+            let (count, is_within_command) = self.intake()?;
+            // Pings and messages, such as Sentinels', are news but no writes.
+            let may_be_write = moved.is_none() || count.is_none();
+            if offset != last && may_be_write || count != changes || is_within_command {
+                moved = Some(Instant::now());
             }
+            (last, changes) = (offset, count);
         }
         Ok(last)
+    }
+
+    /// A count that moves with each write, and whether it has received only a part of a command.
+    fn intake(&self) -> anyhow::Result<(Option<u64>, bool)> {
+        let info: InfoDict = cmd("INFO").query(&mut self.connect()?)?;
+        let [read, applied] =
+            ["slave_read_repl_offset", "slave_repl_offset"].map(|it| info.get::<u64>(it));
+        Ok((info.get("rdb_changes_since_last_save"), read > applied))
     }
 }
 

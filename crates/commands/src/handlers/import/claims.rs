@@ -56,10 +56,12 @@ pub(crate) fn claim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outc
     claims.all.retain(|claim| claim.import != import);
     claims.all.drain(..claims.all.len().saturating_sub(MAX_HOLDS));
     claims.last_serial += 1;
+    let in_use: u16 =
+        Database::all().filter(|it| claims.usual_owner(*it).is_some()).map(Database::bit).sum();
     claims.all.push(Claim {
         import,
         owner: Owner::new(claims.last_serial, earlier.map(|it| it.owner)),
-        databases: earlier.map_or(0, |it| it.databases),
+        databases: earlier.map_or(0, |it| it.databases & in_use),
         flushed: 0,
         swapped: earlier.map_or(0, |it| it.swapped),
         can_swap_back: false,
