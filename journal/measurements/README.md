@@ -45,6 +45,7 @@
 - [What holds up the slowest 1% of writes](slowest-requests.md)
 - [The storage path against its roofline](storage-path-roofline.md)
 - [What is left in the storage path](storage-path-what-is-left.md)
+- [Leads that the testers of `2db40dcb` and its fixes had no time for](testers-later-leads.md)
 - [Leads that the testers of 0.3.0 and its fixes had no time for](testers-leads.md)
 - [Two billion objects on the LSM engine](two-billion-objects.md)
 - [Two hours with a fault each minute](two-hours-of-faults.md)

@@ -39,3 +39,21 @@ Of 37 million writes and 75 million reads, none had a wrong answer, and 0.11% an
 That node's resident peak was 307 MiB, against a bound of 481. Its step of 24 MiB at half time is not explained.
 
 **Latency rose by 60% again.** It had two cores, which full runs of the tests shared in the second half. But it rose from the first quarter to the second too, and in two runs of two, so load is a weaker excuse than it was.
+
+## With the witness
+
+It ran for 122 minutes on `2db40dcb`, with `--spare --rate 5000 --threads 1 --etcd` and seed 1070937842, on tmpfs and two cores of a virtual machine whose other cores were crowded.
+The 121 faults were 17 kills, 60 pauses, 21 emptied folders and 23 lost zones. The first row is the spared process's.
+
+| median | first quarter | second | third | fourth |
+| --- | --- | --- | --- | --- |
+| CPU, seconds a minute | 21.6 | 22.2 | 21.4 | 23.2 |
+| any node's resident, MiB | 254 | 259 | 263 | 258 |
+| any node's folder, MiB | 405 | 410 | 377 | 384 |
+| each second's p99 of acknowledgements, ms | 39 | 73 | 196 | 474 |
+| the same of reads, ms | 20 | 37 | 96 | 231 |
+
+Of 36.5 million writes and 73 million reads, none had a wrong answer, and 0.18% and 0.37% failed. The nodes were identical at the end, and writes never stopped for over 1.8 s.
+The spared node went from about 255 MiB to 287, with a peak of 306. Its step came with a burst of compaction's debt and open files.
+
+**Latency rose twelvefold, but not steadily.** By ten minutes, the p99 was 49, 30, 35, 50, 49, 164, 107, 50, 573, 1,329, 410 and 97 ms. The worst half hour was that of a full run of the bug scripts on the other cores. The soak's own cores were 90% busy, so a small loss of speed makes a long queue. This run neither shows a drift nor rules one out.

@@ -1,0 +1,85 @@
+# Leads that the testers of `2db40dcb` and its fixes had no time for
+
+Each was seen once or twice, or only read in the code. The testers were models, and the lists are as they gave them. Some in the first three have since been mended: see [the bugs](../bugs/README.md) from B626 on. [Earlier leads](testers-leads.md) are apart.
+
+## The core and its promises
+
+- High rates were not reached: four cores gave about 18,000 writing and 10,000 reading transactions a second, faults included.
+- Not staged: a rollback while the witness is being rebuilt. Not recorded: WATCH, streams, blocking pops, publish and subscribe, SCAN, damage, a restored etcd.
+- By reading: `Witnesses::any` counts the primary's own pause, so after one of 0.5 s writes commit unwitnessed until a healthy etcd answers.
+- By reading: the watermark that is sent again after a restore of etcd (`on_config_restored`) is not retried if it fails on an idle cluster.
+- By reading: `Litter` counts for each process, and only watermarks. Nodes that restart before their thousandth never compact.
+- By reading: `risk_among` counts a backup with no store as a zone that could go on, so `Zones:` may be silent during rebuilds.
+- By reading: a full backup judges `can_others_save_writes` by its own links, so it may leave the log to a backup that the primary cannot reach.
+- Seen once: with the primary cut off and one backup's reads taking 300 ms, writes had repeated gaps of 2 to 4 s.
+
+## Clients, rights and TLS
+
+- A script that writes only after 0.75 of `max-cpu-ms` is refused every time (6 of 6). Probably a refused request caches nothing, so the node never learns that it writes.
+- A script that writes and scans, pipelined behind a write, cost the process 2.1 s of CPU with a limit of 1 s (once). `count_cpu` starts again after `await_own_writes`.
+- limits.md's "every run counts" and scripting.md's "all its runs together" are stale since B572.
+- What is pipelined right behind `RESET` escapes a stranger's limits a little: 1,680 requests, 21 arguments, and no close at the tenth wrong password (though no later one works).
+- ioredis 5 with the manual's settings had gaps of 8 and 13 s around a freeze and a cut of 3 s each (once; busy cores).
+- By reading: a reload checks only the leaf's dates, so `--tls=clients` takes an expired intermediate. A chain with a long-expired extra certificate may turn off the reload's check of host and authority.
+- By reading: after `UncertainWrite` from a session's own method, such as `incr`, the caller has no block to `execute` again.
+- Only read, not run: B546, B547, B549, B559, B571, B576, and the half-closed cases of B566 and B574. Of B550, only its entry.
+- Not tried: etcd's TLS, redis-rs with TLS or through the cluster port and HAProxy, 50,000 connections (the limit was 20,000 files).
+
+## The operator's tools
+
+- A load that fails over new -> 0.3.0 -> new exits with 1, "the import was paused for too long", though the copy is exact (seen once).
+- This build's `accept-loss` dry run on a 0.3.0 node ends in that node's list of subcommands (`LOSS-SHOWN` is unknown).
+- A load that was paused for ten minutes says "the cluster has taken no writes for 300s".
+- Valkey 9.1 stores members for `ZRANGESTORE … LIMIT` with a negative offset, and Abreast none. Redis 6.2's `GEOSEARCHSTORE` differed once. Follows of both differed with exit code 0.
+- Redis sends replicas nothing for a `BITFIELD … OVERFLOW FAIL` that only grows a string, so a follow differs as a Redis replica does. A few consumers were missing too; probably likewise, not confirmed.
+- A stream's `max-deleted-entry-id` above its last id is lowered by an import. A library with a NUL byte makes Valkey 9.1 refuse an export.
+- By reading: `export` does not wait for the comparison of digests that it starts, so a node that is about to be found wrong exports with 0.
+- By reading: an import's name is its source's address, so shards that are each imported from `localhost:6379` take each other over, and are advised to `--flush`.
+- By reading: other shards are looked for only at the start of a follow. `WAIT` on a source at offset 0 counts the importer before its load.
+- By reading: a follower notices neither a truncated open segment nor deleted `*.run` files (ways round B533).
+- Not tried: real systemd, the .deb, HAProxy, alerts, containers; `trust` with really wrong data; the runbooks for clocks, names and two histories; 0.3.0 on a checkpoint known to have `deleted_through`. B453, B552 to B554, B562 to B565, B568, B569 and B573 were mostly only read.
+
+## The fixes to elections and recovery
+
+- 0.3.0's tool against new nodes: the dry run showed position 105, the best log's node died, and `--yes` gave up 100 writes (1 run). That tool sends no LOSS-SHOWN. The manual could say to use the new tool.
+- The new tool's dry run on a 0.3.0 node ends its advice with that node's usage text. So does `2db40dcb`'s.
+- runbooks.md, "etcd is down", still has the wait that B583 removed.
+- A node with committed writes that is about to dissent installs a forked leader's checkpoint at position 0 (KeepLog), so only its log and seen.json still show them. Try it within a second of the writes.
+- From the code only: a node that is ahead counts as just one unheard domain, so it stops nothing if the other participant's disk went back with etcd.
+- From the code only: `--keep` has no epoch id, so a longer log of another history with the same epoch number passes `is_as_good_as`.
+- Not run: B607 and B608 (read only, no hole seen), and clones (B581, B590).
+
+## The fixes to requests
+
+- B593, B596 and B611 were only read. A real 0.3 cursor across an upgrade was not tried.
+- 100 clients' scripts on one key: 421 ended in 10 s, for 579 before (one run each; B578's stated cost). Blocks that write and call KEYS: 15 for 28.
+- `Connection::run` sets `Pause::Close` without `leave_seat_during`. A closing connection whose client does not read may keep a seat.
+- Runs that end for want of a seat are not counted, so one request may use more than `--max-cpu-ms`.
+- Deaf waiters now take jobs. One that is then evicted loses its job, where it used to step aside. Not staged.
+- The kernel has no netem, so nothing was tried with a real round trip.
+
+## The fixes to lost files and archives
+
+- A clean stop waits only 3 s (`LAST_TRIES`) for the checkpoint past a truncated segment, then exits 0. With 3.6 million keys on busy cores that lost acknowledged writes in 1 of 2 runs (two other sizes held; the control passed), so it is not filed. A slow disk should make it sure.
+- `rm -rf` of a running node's folder can lose the race ("Directory not empty"), and the node then goes on. Seen once.
+- From reading: a manifest or note that is replaced by an older one of the same size goes unnoticed.
+- From reading: a follower whose only refusals come from addresses in `former` never gives up.
+- From reading: in an emptied folder, the pool's copy may take the freed reserve before the log's copy does, and the restart waits only 3 s.
+- Not tried: B622, B623, B625, and damage to `backup.json`.
+
+## The fixes to import
+
+- A killed load of a server into 0.3.0 nodes exits with 1 on its rerun if the source has deleted keys, and names them. `2db40dcb` does the same.
+- Following Valkey, XINFO GROUPS counted fewer consumers than the master. Probably Valkey does not replicate those of empty reads; not compared with a real replica. Later runs left that count out.
+- Hexadecimal range bounds that overflow or underflow (ZCOUNT z 0x1p2100 inf) are refused; Redis 7 takes them.
+- By reading: `repl-ping-replica-period 1` with a hidden master may never look idle; a slotless node of a one-shard Redis Cluster may import nothing with exit 0.
+- Not run: B598's delayed blocks, B599's refused libraries, B636, SCRIPT KILL during B563's rehearsal, TLS.
+
+## Later fixes
+
+- Read but not run: "Stop if another history turns up", the intermediate certificate, the scan behind its own swap, MAX-DELAY's excuses, Python's streamed user, the copied pool.
+- `standing_loss` notices the other history only while a node whose log ends exactly at `loss.kept` answers.
+- `Pool::put_back` no longer puts back deleted runs if the pool is there: delete only `.run` files, and send SIGTERM before `look_after` runs.
+- `lost_run_bytes` stays high after `look_after` has put runs back, so a stranded pool may wait for more room than it needs.
+- On a full disk, an XREADGROUP waiter whose group or stream is deleted gets TRYAGAIN, not the error for that (seen on both builds).
+- `status`'s "no backup in another zone" line does not name the new remedy, `member remove`.
