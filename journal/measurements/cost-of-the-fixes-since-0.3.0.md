@@ -36,3 +36,8 @@ In all twelve, no answer was wrong, no request was refused, and `abreast verify`
 | 4 | 588, 595, 582 | 552, 559, 559 | 5% lower | 99, 97, 105 | 98, 107, 130 |
 
 With three and four nodes the ranges do not overlap, so this is likely a real cost, of all the fixes together. The new build's cores waited longer for the host, 6 to 26 s a run against 3. No answer was wrong, and none was refused.
+
+## After the fixes up to B657
+
+The same command with four nodes, on 8a95432f, which also looks at its segment's size for each group of the log: 537, 550 and 555 thousand writes a second, against 513, 574 and 587. The median is 4% lower, within the old build's range.
+The p99 was 119, 114 and 106 ms, against 106, 116 and 100. No answer was wrong, none was refused, and the nodes were identical.

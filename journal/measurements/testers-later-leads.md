@@ -83,3 +83,9 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 - `lost_run_bytes` stays high after `look_after` has put runs back, so a stranded pool may wait for more room than it needs.
 - On a full disk, an XREADGROUP waiter whose group or stream is deleted gets TRYAGAIN, not the error for that (seen on both builds).
 - `status`'s "no backup in another zone" line does not name the new remedy, `member remove`.
+
+## The fixes of B654 to B657, by reading only
+
+- B655: a lagging replica that works through over a second of nothing but `PUBLISH` could look idle, and the cut-over would exit with 0 without the writes behind that.
+- B656: if the source's user lacks `cluster|nodes`, a half-moved slot may still give exit code 0.
+- B654 remains on a source that does not report `slave_read_repl_offset`, such as Redis 6.
