@@ -665,3 +665,4 @@
 | [B660](660-flush-with-no-room-forgets-once.md) | `FLUSHALL` with no room for saved replies or for deletions forgets numbers of `ONCE` | **open** | [1](../../tests/bugs/disk_space/flush_with_little_room.py) |
 | [B661](661-old-cursor-in-moved-database.md) | a cursor of 0.3 starts its scan again if its database has ever moved | **open** | [1](../../tests/bugs/transactions/old_cursor_starts_again.py) |
 | [B662](662-short-names-collide-across-databases.md) | A load that is run again keeps deleted keys whose short names collide across databases | **open** | [1](../../tests/bugs/migration/short_names_collide_across_databases.py) |
+| [B663](663-log-truncated-during-pool-copy.md) | A log that is truncated while a deleted pool is being put back loses writes | **open** | [1](../../tests/bugs/storage/log_truncated_during_pool_copy.py) |

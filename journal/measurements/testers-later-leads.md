@@ -89,3 +89,9 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 - B655: a lagging replica that works through over a second of nothing but `PUBLISH` could look idle, and the cut-over would exit with 0 without the writes behind that.
 - B656: if the source's user lacks `cluster|nodes`, a half-moved slot may still give exit code 0.
 - B654 remains on a source that does not report `slave_read_repl_offset`, such as Redis 6.
+
+## The last fixes to elections and lost files
+
+- Read only, not run: B642 and B649 (full disks), and real rollbacks of etcd (B644, B645, B647).
+- From reading: if the manifest cannot be saved after the pool's copy, the next try needs room for a second copy.
+- From reading: a primary that pauses again and again resets its witnesses' trail each time, so two nodes without etcd may keep waiting.
