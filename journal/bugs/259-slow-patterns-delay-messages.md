@@ -27,3 +27,5 @@ That is [B261](261-steady-subscriber-sets-pace.md)'s rule too. A message that is
 ## Test
 
 `tests/bugs/clients/slow_patterns_delay_messages.py`, and the contract's `slow_patterns_do_not_hold_up_other_subscriptions` for the mended part.
+That test raced with the fix: its 2,000 subscriptions had to end before the slow subscriber was disconnected, and once in CI only 1,878 did.
+The slow subscriber now makes them itself. With nobody else it is not disconnected, so the feed stays busy for a minute.

@@ -242,40 +242,43 @@ fn subscribers_that_do_not_read_are_disconnected_in_bounded_memory() {
 }
 
 const SLOW_MESSAGES: usize = 100;
+const SLOW_PATTERNS: usize = 1024;
 
-/// A subscriber whose patterns would take about a minute for the messages that are due, and another
-/// whose `last` message comes after those.
-fn beside_slow_patterns(cluster: &Cluster) -> (Connection, Connection) {
-    let patterns = Vec::from_iter((0..1024).map(|nth| format!("*{}{nth}*", "a".repeat(500))));
-    let slow = subscriber(cluster, 1, &format!("PSUBSCRIBE {}", patterns.join(" ")));
-    let (mut publisher, mut other) = (cluster.connect(0), subscriber(cluster, 1, "SUBSCRIBE news"));
+fn slow_subscriber(cluster: &Cluster) -> Connection {
+    let patterns = (0..SLOW_PATTERNS).map(|nth| format!(" *{}{nth}*", "a".repeat(500)));
+    let mut slow = subscriber(cluster, 1, &format!("PSUBSCRIBE{}", String::from_iter(patterns)));
+    (1..SLOW_PATTERNS).for_each(|_| assert_eq!(slow.receive().list()[0], "psubscribe"));
+    slow
+}
+
+/// Publishes what takes the slow patterns about a minute, and then a `last` message for the `listener`.
+fn keep_patterns_busy(cluster: &Cluster, listener: &mut Connection) {
+    assert_eq!(listener.ask("SUBSCRIBE news").list()[1], "news");
+    let mut publisher = cluster.connect(0);
     publisher.ask("PUBLISH news first");
     publisher.pipeline(&vec![format!("PUBLISH {} text", "a".repeat(1024)); SLOW_MESSAGES]);
-    publisher.ask("PUBLISH news last");
-    assert_eq!(next_text(&mut other), "first");
-    (slow, other)
+    publisher.ask("PUBLISH news last").int();
+    assert_eq!(next_text(listener), "first");
 }
 
 /// Whoever had to wait for one message at every twentieth subscription would hear the last before finishing.
+/// There is only one subscriber, since beside another the slow one is disconnected after a second.
 #[test]
 fn slow_patterns_do_not_hold_up_other_subscriptions() {
     let cluster = Cluster::start(2);
-    let (slow, mut other) = beside_slow_patterns(&cluster);
-    for count in 2..2 + 20 * SLOW_MESSAGES {
-        assert_eq!(
-            other.ask(&format!("SUBSCRIBE {count}")),
-            format!("[subscribe {count} {count}]")
-        );
+    let mut slow = slow_subscriber(&cluster);
+    keep_patterns_busy(&cluster, &mut slow);
+    for count in (SLOW_PATTERNS + 2..).take(20 * SLOW_MESSAGES) {
+        assert_eq!(slow.ask(&format!("SUBSCRIBE {count}")), format!("[subscribe {count} {count}]"));
     }
-    drop(slow);
-    assert_eq!(next_text(&mut other), "last");
 }
 
 /// It waits for the earlier messages, but would cost the connection if it waited for all those matches.
 #[test]
 fn a_subscription_can_be_ended_beside_slow_patterns() {
     let cluster = Cluster::start(2);
-    let (_slow, mut other) = beside_slow_patterns(&cluster);
+    let (_slow, mut other) = (slow_subscriber(&cluster), cluster.connect(1));
+    keep_patterns_busy(&cluster, &mut other);
     assert_eq!(other.ask("SUBSCRIBE more"), "[subscribe more 2]");
     assert_eq!(other.ask("UNSUBSCRIBE more"), "[message news last]");
     assert_eq!(other.receive(), "[unsubscribe more 1]");
