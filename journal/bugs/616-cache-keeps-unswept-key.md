@@ -29,4 +29,4 @@ A tracked key that has a deadline counts 64 more bytes. A tracked read of severa
 
 ## What remains
 
-[B659](659-bcast-cache-keeps-unswept-key.md) is open.
+[B659](659-bcast-cache-keeps-unswept-key.md), which has been mended since.

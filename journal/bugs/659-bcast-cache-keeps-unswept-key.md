@@ -1,6 +1,6 @@
 # B659: a cache with `BCAST` keeps an expired key while its deletion is put off
 
-It is open, and is what the fix of [B616](616-cache-keeps-unswept-key.md) left, as its fixer noted.
+It is what the fix of [B616](616-cache-keeps-unswept-key.md) left, as its fixer noted.
 
 ## How it showed
 
@@ -12,8 +12,17 @@ A node notes a key's deadline when a tracking client reads it. With `BCAST` it n
 
 ## Fix
 
-None yet. Letting the sweep pass a reservation was rejected in B616.
+While a node has such a client, it follows the expiry index, 1 s behind the log's time, and invalidates each key that it still finds there (`tracking/overdue.rs`).
+Every node has the index, so no format changes, and nothing is kept for each key. A renewed key is listed at an earlier deadline, so its shard is read from that entry on until the real one has passed.
+
+## On the way
+
+Noting deadlines as the feed passes their writes was rejected. It misses keys that were written before the client came, and takes memory for each.
 
 ## Test
 
-`tests/bugs/messages/cache_keeps_unswept_key.py bcast`, which is expected to fail. It passes with `control`.
+`tests/bugs/messages/cache_keeps_unswept_key.py bcast`, also with `renewed`. Both fail on the build before the fix.
+
+## Cost
+
+Such a node makes 4,096 short reads twice a second, if any key has a deadline. A key whose deletion is late is invalidated twice.

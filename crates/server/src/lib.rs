@@ -233,6 +233,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
     spawn("expire", &server, exec::expiry::run)?;
     spawn("key-feed", &server, |server| key_changes::feed::run(server, Feed::Awaited))?;
     spawn("broadcast", &server, |server| key_changes::feed::run(server, Feed::Broadcast))?;
+    spawn("overdue", &server, tracking::overdue::run)?;
     spawn("databases", &server, databases::run)?;
     spawn("once-sweep", &server, once::sweep::run)?;
     spawn("tidy", &server, |server| tidy(server))?;

@@ -29,7 +29,7 @@
 //! - A record that relies on an early entry being in its place is logged before the entry is due.
 //! - On the primary, no entry of a shard comes before that shard's [`LowerBounds`].
 
-use std::ops::Bound::{Included, Unbounded};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -241,6 +241,57 @@ pub struct SweepHooks {
 }
 
 type KeyHook<T> = fn(&mut dyn View, HashedKey<'_>) -> Result<T, Interrupted>;
+
+/// Follows one shard's entries, on any node, for the keys that have expired and have not been deleted.
+pub struct Overdue {
+    shard: IndexShard,
+    /// Keys whose deadlines are before this have been shown.
+    shown: Place,
+    /// The others' entries are from here on. An early entry keeps it before `shown`.
+    start: Place,
+}
+
+impl Overdue {
+    /// They leave out the keys that were due by `since_ms`.
+    pub fn of_each_shard(since_ms: u64) -> Box<[Self]> {
+        let (shown, start) = (Place::new(since_ms, 0), Place(0));
+        (0..SHARDS).map(|shard| Self { shard: IndexShard(shard), shown, start }).collect()
+    }
+
+    /// The stored keys that have become due since the last call, by `until_ms`.
+    /// If it is interrupted, the next call has them.
+    pub fn advance(
+        &mut self,
+        view: &mut dyn View,
+        until_ms: u64,
+        expiry_of: KeyHook<Option<Expiry>>,
+    ) -> Result<Vec<Vec<u8>>, Interrupted> {
+        let (index, until, mut entries) = (self.shard.key(), Place::new(until_ms, 0), Vec::new());
+        if self.start.0 < until.0 {
+            let index = HashedKey::new(view.hash_secret(), &index);
+            let [first, end] = [self.start, until].map(|place| place.0.to_be_bytes());
+            let range = (Included(&first[..]), Excluded(&end[..]));
+            view.read_members(index, range, Direction::Forward, &mut |field, value| {
+                entries.push((EntryField::from_slice(field), Kind::of_value(value)));
+                ControlFlow::Continue(())
+            })?;
+        }
+        let (mut start, mut keys) = (until, Vec::new());
+        for (field, kind) in entries {
+            let key = HashedKey::new(view.hash_secret(), &field[size_of::<Place>()..]);
+            let expiry = if kind == Kind::Early { expiry_of(view, key)? } else { None };
+            let place = Place::of_field(&field);
+            let deadline = expiry.map_or(place, |it| Place::new(it.deadline_ms, 0));
+            if deadline.0 >= until.0 {
+                start.0 = start.0.min(place.0);
+            } else if deadline.0 >= self.shown.0 {
+                keys.push(key.bytes().to_vec());
+            }
+        }
+        (self.shown, self.start) = (until, start);
+        Ok(keys)
+    }
+}
 
 /// The first entries of a shard, as far as they are due and fit in one transaction.
 pub(crate) struct DueEntries {

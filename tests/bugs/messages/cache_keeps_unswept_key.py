@@ -3,9 +3,10 @@
 A key is invalidated when it is deleted, and such a script holds the sweep back as it does any writer. Reads on every
 node answer nil meanwhile, and a cache goes on answering with the value. A key with a later deadline must stay cached.
 
-With `bcast` the caches track with `BCAST`. With `control` there is no script.
+With `bcast` the caches track with `BCAST`. With `renewed` the key's deadline was first an earlier one, at which the
+expiry index still lists it. With `control` there is no script.
 
-usage: cache_keeps_unswept_key.py ABREAST [bcast] [control]
+usage: cache_keeps_unswept_key.py ABREAST [bcast] [renewed] [control]
 """
 
 import select
@@ -29,7 +30,9 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     cluster = Cluster(program, 7000)
     primary = cluster.ready()
     client, slow, writer = (cluster.conn(primary) for _ in range(3))
-    client.pipe([("SET", "token", 1, "EX", 4), ("SET", "album", 1, "EX", 600), ("WAIT", 2, 1000)])
+    is_renewed = "renewed" in sys.argv[2:]
+    writes = [("SET", "token", 1, "PX", 3400), ("EXPIRE", "token", 4)] if is_renewed else [("SET", "token", 1, "EX", 4)]
+    client.pipe([*writes, ("SET", "album", 1, "EX", 600), ("WAIT", 2, 1000)])
     expires, caches = time.monotonic() + 4, []
     for node in range(3):
         for keys in ["token"], ["album", "token"]:

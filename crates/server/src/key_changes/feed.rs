@@ -18,7 +18,7 @@ use crate::Server;
 use crate::tracking::broadcast;
 
 /// How long after a write has become readable a feed may still be at it.
-const MAX_LAG: Duration = Duration::from_secs(1);
+pub(crate) const MAX_LAG: Duration = Duration::from_secs(1);
 /// How exactly that is measured.
 const LAG_STEP: Duration = Duration::from_millis(50);
 

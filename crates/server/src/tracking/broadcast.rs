@@ -2,23 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::Instant;
 
 use abreast_commands::name_in_write;
 use abreast_log::{Batch, Position, Write};
 use abreast_store::Store;
-use abreast_view::{Author, Space, author_of, is_reserved};
+use abreast_view::{Author, HEADER, Space, author_of, is_reserved};
 use bytes::Bytes;
 
 use super::Recipient;
 use crate::Server;
 use crate::client::memory::trim_table;
 use crate::client::registry::Entry;
-use crate::key_changes::feed::{Gap, Lag};
+use crate::key_changes::feed::{Gap, Lag, MAX_LAG};
 use crate::pubsub::delay::disconnect_the_slowest;
 use crate::pubsub::feed::{BACKLOG_POLL, disconnect_if_full};
 
 /// How many keys are matched at a time, under the lock. A push has no more.
-const KEYS_A_STEP: usize = 256;
+pub(super) const KEYS_A_STEP: usize = 256;
 
 #[derive(Clone)]
 struct Listener {
@@ -170,6 +171,23 @@ pub(crate) async fn announce(
         }
     }
     send(server, &mut keys, position, &mut check_lag).await
+}
+
+/// Invalidates `stored` keys as their deletion will, or else everything, if that takes too long.
+pub(super) async fn announce_expired(server: &Server, store: &Store, stored: &[Vec<u8>]) {
+    let (position, began) = (store.readable().position, Instant::now());
+    let mut check_lag = || if began.elapsed() > MAX_LAG { Err(Gap::Behind) } else { Ok(()) };
+    let (secret, catalog, mut keys) = (store.hash_secret(), store.newest_catalog(), Vec::new());
+    for step in stored.chunks(KEYS_A_STEP) {
+        for key in step.iter().filter(|key| catalog.database_of(Space::of(secret, key).0).is_some())
+        {
+            let deletion = Write::Object { key, field: HEADER, value: None };
+            keys.push(Changed { name: name_in_write(secret, deletion), author: None });
+        }
+        if send(server, &mut keys, position, &mut check_lag).await.is_err() {
+            return raise_alarm(server);
+        }
+    }
 }
 
 async fn send(

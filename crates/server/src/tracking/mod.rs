@@ -14,6 +14,7 @@
 
 pub(crate) mod broadcast;
 pub(crate) mod commands;
+pub(crate) mod overdue;
 pub(crate) mod reads;
 mod table;
 
@@ -33,6 +34,8 @@ use crate::client::registry::Entry;
 
 /// How often a client that cannot be told of writes is told to drop everything.
 pub(crate) const ALARM_INTERVAL: Duration = Duration::from_secs(1);
+/// How long after its deadline a key has usually been deleted.
+const SWEEP_MS: u64 = 1000;
 
 /// Where one client's invalidations go.
 #[derive(Clone)]

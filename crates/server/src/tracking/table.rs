@@ -16,8 +16,8 @@ use abreast_store::{IoMode, KeyId, Store, Written};
 use abreast_view::Author;
 use bytes::Bytes;
 
-use super::Recipient;
 use super::reads::{ReadKey, Reads};
+use super::{Recipient, SWEEP_MS};
 use crate::Server;
 use crate::key_changes::newest_position;
 
@@ -27,8 +27,6 @@ const MEMORY_SHARE: u64 = 32;
 const ENTRY_BYTES: usize = 128;
 /// What a deadline adds to that.
 const DEADLINE_BYTES: usize = 64;
-/// How long after its deadline a key has usually been deleted.
-const SWEEP_MS: u64 = 1000;
 
 struct Cached {
     name: Bytes,
