@@ -661,7 +661,7 @@
 | [B656](656-migrating-slot-loses-keys.md) | a cut-over exits with 0 while a Redis Cluster's first slot is half moved | mended | [1](../../tests/bugs/migration/migrating_slot_loses_keys.py) |
 | [B657](657-swapped-database-stays-claimed.md) | a database that was once swapped with a dead import's stays the copy's | mended | [1](../../tests/bugs/migration/swapped_database_stays_claimed.py) |
 | [B658](658-write-waits-for-two-zone-trips.md) | With one node in each of three zones, a write can take over two round trips | **open** | [1](../../tests/bugs/failover/write_waits_for_two_zone_trips.py) |
-| [B659](659-bcast-cache-keeps-unswept-key.md) | a cache with `BCAST` keeps an expired key while its deletion is put off | **open** | [1](../../tests/bugs/messages/cache_keeps_unswept_key.py) |
+| [B659](659-bcast-cache-keeps-unswept-key.md) | a cache with `BCAST` keeps an expired key while its deletion is put off | mended | [1](../../tests/bugs/messages/cache_keeps_unswept_key.py) |
 | [B660](660-flush-with-no-room-forgets-once.md) | `FLUSHALL` with no room for saved replies or for deletions forgets numbers of `ONCE` | **open** | [1](../../tests/bugs/disk_space/flush_with_little_room.py) |
 | [B661](661-old-cursor-in-moved-database.md) | a cursor of 0.3 starts its scan again if its database has ever moved | **open** | [1](../../tests/bugs/transactions/old_cursor_starts_again.py) |
 | [B662](662-short-names-collide-across-databases.md) | A load that is run again keeps deleted keys whose short names collide across databases | **open** | [1](../../tests/bugs/migration/short_names_collide_across_databases.py) |
