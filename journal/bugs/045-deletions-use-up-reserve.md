@@ -45,3 +45,8 @@ Protocol 10: `awaits_merges` in each node's room.
 ## Attack
 
 After the first fix the script passed again. The second brought [B215](215-deletions-wait-for-unfit-merge.md).
+
+## The script's scene
+
+In one full run the script could not set its scene: 61 MiB of the reserve were left. It filled the disk after fixed pauses, and on a busy machine merges were still under way. What they had borrowed went to the "other program", which is [B103's](103-lost-reserve.md) case and no new bug.
+With the pauses cut short, that happened in two runs of four. The script now waits until both nodes are at rest. It keeps their disks short meanwhile, since more merges are due then: a first try did not, and merges began just as the disk filled.
