@@ -23,10 +23,5 @@ A trusted node goes back only if other nodes answer, and none of them reaches it
 
 A node that restarts is not trusted, so it still went back when it heard nobody for 5 s, as after a power cut. That was reproduced with the script's `restarted`: once the primary was back, only `accept-loss` went on.
 
-A node that hears nobody now keeps a log that it began in order to save writes. It loses nothing by that, since no election is held alone, and it goes back once it hears a member that does not reach its log.
-The rule is the driver's (`should_await_others`), since only the folder tells such a log from one that a search began. So the simulator does not have it.
-
-## Cost
-
-Another member, even an empty one, must run before such a node's old store can be used.
-See [B652](652-lone-new-log-waits-for-ever.md) for what `accept-loss` says until then, and [B653](653-new-log-given-up-in-company.md) for a way round the second fix.
+The second fix kept the log while the node heard nobody. That caused [B652](652-lone-new-log-waits-for-ever.md), and left [B653](653-new-log-given-up-in-company.md).
+Their fix replaces both rules here: the node goes back only when a loss is accepted.

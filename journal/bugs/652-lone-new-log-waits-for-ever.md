@@ -1,6 +1,6 @@
 # B652: on a lone node with a new log, accept-loss says to wait for a search that cannot end
 
-Found by a tester of the second fix of [B584](584-new-log-is-given-up.md), which caused it. No release had that fix. It is open.
+Found by a tester of the second fix of [B584](584-new-log-is-given-up.md), which caused it. No release had that fix.
 
 ## How it showed
 
@@ -13,15 +13,19 @@ Once an empty second node ran, the first went back to its store, restarted, and 
 
 The driver's `should_await_others` holds up the way back, and the machine does not know. Its `is_stranded_in_vain` stays true, and so does `is_search_awaited`.
 
-## Ideas
+## Fix
 
-None of these has been built.
+Such a node goes back when a loss is accepted, alone or not, and at no other time. That mends [B653](653-new-log-given-up-in-company.md) too.
 
-- Report no search while the node is alone. That would pass the script, but the offer would still be wrong, and the command still be forgotten.
-- Go back only when a loss is accepted, which should mend [B653](653-new-log-given-up-in-company.md) too. The machine must then know why the log was begun, the offer must count the old store, and the acceptance must outlast the restart. That needs a story in the simulator.
-
-B584's second fix stays, since without it a plain power cut can need `accept-loss`.
+- Each node reports whether it has been told to accept a loss, and where it would go back to.
+- The offer counts that old log. If less of it comes back, the command is refused as a greater loss than was shown.
+- The restart may outlast the command, or make the node forget it. So the tool waits for the node, and repeats the same offer once. Saving the acceptance on disk was rejected: it would outlive the situation that the operator had seen.
 
 ## Test
 
-`tests/bugs/disk_space/lone_new_log_waits_for_ever.py`, which is expected to fail.
+`tests/bugs/disk_space/lone_new_log_waits_for_ever.py`, also with `other` and `running control`. It now requires the right offer too, and that one command brings the old keys back.
+The plain case fails on the build before. The other two guard the ways that the fix has changed. In the simulator: `a_loss_that_any_node_accepts_keeps_the_store_behind_a_new_log_as_was_shown`.
+
+## Cost
+
+Two fields in `Report` and one in the status, which 0.3 ignores. No stored format has changed. A node of 0.3 does not pass an acceptance on, so in this state `accept-loss` must be given to an upgraded one.

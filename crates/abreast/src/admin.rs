@@ -242,10 +242,36 @@ fn accept_loss(
             "nothing was done: that node's release cannot check --keep, so ask the node that printed it"
         );
     }
-    let offer = Offer { after: after.map_or(shown, Position), outlook: keep }.to_string();
-    order(&[&["ACCEPT-LOSS", &offer], unchecked.as_slice()].concat())?;
+    let accept = |outlook| {
+        let offer = Offer { after: after.map_or(shown, Position), outlook }.to_string();
+        order(&[&["ACCEPT-LOSS", &offer], unchecked.as_slice()].concat())
+    };
+    match accept(keep) {
+        // A restart may have outlasted the order, or made the node forget it and what it had shown.
+        Err(_) if have_gone_back(&access, node, &report.cluster.loss_restarts) => {
+            accept(keep.or(report.cluster.loss_outlook))?
+        }
+        outcome => outcome?,
+    }
     println!("Going on with the best log that can be reached.");
     Ok(())
+}
+
+/// Whether the members with these `names` have gone back to their old stores, and a loss is still to be
+/// accepted. It waits for them to start.
+fn have_gone_back(access: &Access, node: &Target, names: &[String]) -> bool {
+    let began = Instant::now();
+    while !names.is_empty() && began.elapsed() < ORDER_LIMIT {
+        if let Ok(Report { cluster, .. }) = access.report(&node.address) {
+            let have_started =
+                cluster.members.iter().all(|it| it.reachable || !names.contains(&it.name));
+            if cluster.primary.is_some() || have_started && cluster.loss_after.is_some() {
+                return cluster.primary.is_none() && cluster.loss_restarts.is_empty();
+            }
+        }
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    false
 }
 
 fn print_report(Report { cluster, store }: &Report) {

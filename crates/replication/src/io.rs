@@ -111,9 +111,11 @@ pub struct Start {
     /// A bad last write was dropped. It was probably torn, and so is no loss. But it may have been
     /// confirmed and damaged, so the driver looks for it too. With `had`, the log may have gone on after that.
     pub torn: bool,
-    /// A search has begun the log anew, beyond this node's store. The driver undoes that when
+    /// Where the log ended before it was begun anew, beyond this node's store. The driver undoes that when
     /// [`Node::should_go_back`](crate::Node::should_go_back) says so.
-    pub way_back: bool,
+    pub way_back: Option<LogId>,
+    /// That new log is not just what a search has found, and so may have confirmed writes.
+    pub keeps_new_log: bool,
     /// The last [`Input::Store`], which the driver keeps on disk until a checkpoint is installed.
     pub store: StoreHealth,
     /// The last [`Output::Remember`] that reached the disk, or the default.

@@ -44,6 +44,8 @@ pub enum Mutation {
     ForceBeforeSearch,
     /// Force an election while a node may yet go back to the store that a search has left behind.
     ForceBeforeGoingBack,
+    /// Give up a new log that may have confirmed writes, though no loss has been accepted.
+    GoBackUnasked,
     /// Let restarted nodes elect a log that is shorter than one that may yet be restored.
     ElectBeforeSearch,
     /// As `ElectBeforeSearch`, once the search has failed.
@@ -229,6 +231,7 @@ impl Mutation {
         Self::ForceAtOnce,
         Self::ForceBeforeSearch,
         Self::ForceBeforeGoingBack,
+        Self::GoBackUnasked,
         Self::ElectBeforeSearch,
         Self::ElectAfterFailedSearch,
         Self::IgnoreOpening,

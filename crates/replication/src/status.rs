@@ -148,6 +148,13 @@ pub struct Report {
     pub search_failed: bool,
     /// Its search fails on this process, has long been waiting for it, or does not hear it.
     pub search_held_up_by: Option<Incarnation>,
+    /// No store that it hears of reaches its log. If a loss is accepted, it first goes back to its own
+    /// store, and to the log that ends here. It is `searching` until then.
+    #[serde(default)]
+    pub goes_back_to: Option<LogId>,
+    /// An operator has told it to accept a loss, which is not on record yet.
+    #[serde(default)]
+    pub accepts_loss: bool,
     /// Its disk is not finishing its syncs.
     pub stalled: bool,
     /// What else keeps it from making progress.

@@ -59,8 +59,10 @@ pub(crate) struct Disk {
     pub(crate) loss: Option<Outline>,
     /// The log's last write was bad, and is in `aside` unless it was torn. It lasts until the node is trusted.
     pub(crate) torn: bool,
-    /// A search has begun the log anew, beyond the checkpoint.
-    pub(crate) way_back: bool,
+    /// Where the log ended before it was begun anew, beyond the checkpoint.
+    pub(crate) way_back: Option<LogId>,
+    /// That was in order to save writes, and not by a search.
+    pub(crate) keeps_new_log: bool,
     /// The sound records of every such log.
     pub(crate) aside: Vec<Record>,
     /// The next start will not be able to tell whose data this is, unless it reaches the floor.
@@ -113,15 +115,18 @@ impl Disk {
     pub(crate) fn reset_log(&mut self) {
         self.records.clear();
         (self.start, self.start_epoch_id) = (self.checkpoint.id, self.checkpoint.epoch_id);
-        (self.synced, self.way_back) = (self.start.position, false);
+        (self.synced, self.way_back) = (self.start.position, None);
     }
 
     /// Sets the log aside for an empty one that continues from `start`, beyond the checkpoint.
     pub(crate) fn begin_anew(&mut self, start: Stamp) {
+        if self.checkpoint != State::default() {
+            self.way_back = self.way_back.or(Some(self.end()));
+        }
+        self.keeps_new_log = true;
         self.aside.append(&mut self.records);
         (self.start, self.start_epoch_id, self.synced) =
             (start.id, start.epoch_id, start.id.position);
-        self.way_back |= self.checkpoint != State::default();
     }
 
     /// What a starting process does: sees to it that the log holds the checkpoint or starts after

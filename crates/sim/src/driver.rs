@@ -112,6 +112,7 @@ impl World {
             had,
             torn: machine.disk.torn,
             way_back: machine.disk.way_back,
+            keeps_new_log: machine.disk.keeps_new_log,
             store: machine.disk.health,
             seen: machine.disk.seen.clone(),
             config_copy: machine.disk.config.clone(),

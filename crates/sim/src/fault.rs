@@ -372,7 +372,8 @@ impl World {
             }
             Loss::Stranded(count) => {
                 machine.disk.trim(Position(machine.disk.synced.0 - count));
-                machine.disk.way_back = true;
+                machine.disk.way_back = Some(machine.disk.checkpoint.id);
+                machine.disk.keeps_new_log = false;
             }
             Loss::Holes { parity, spared } => self.make_holes(index, parity, spared),
             Loss::Store => {

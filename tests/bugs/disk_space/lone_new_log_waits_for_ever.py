@@ -5,14 +5,14 @@ sound, but it no longer goes back to that while it hears nobody, and still repor
 has lost its store, the dry run offers to lose everything, and `accept-loss --yes` says "try again shortly" for ever.
 The runbook's remedy for that is "Wait". It should say to start a second node, or go back.
 
-With `control` a second node is started on an empty folder first.
+One command must keep the old store, as its dry run has shown. With `control` a second node is started on an empty
+folder first. With `other` that node is also the one that is asked. With `running` n1 is not restarted.
 """
 
 import os
 import re
 import shutil
 import sys
-import time
 
 from new_log_is_given_up import leave_n1_behind
 
@@ -26,15 +26,28 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     need(wait_for(lambda: cluster.ask(0, "SET", "x", 1) == "OK", 12), "no log was begun anew")
     cluster.kill(0)
     need(not any("installing" in line for line in cluster.log(1)), "the copy came too soon")
-    cluster.kill(1)
-    cluster.start(1)
-    if is_control:
-        shutil.rmtree(cluster.folders[2])
+    cluster.rate = 1e9
+    if "running" not in sys.argv[2:]:
+        cluster.kill(1)
+        cluster.start(1)
+    shutil.rmtree(cluster.folders[2])
+    asked = 2 if "other" in sys.argv[2:] else 1
+    if has_company := is_control or asked == 2:
         cluster.start(2)
-    time.sleep(20)
-    offer = re.findall(r"add (--yes .*) to go on", cluster.command("accept-loss", 1)[1])[0]
-    said = cluster.command("accept-loss", 1, *offer.split())[1].splitlines()[-1]
-    return "still looking" in said, f"accept-loss {offer}: {said}"
+
+    def dry_run() -> list[tuple[str, str]]:
+        return re.findall(r"add (--yes --after (\d+).*) to go on", cluster.command("accept-loss", asked)[1])
+
+    need(wait_for(dry_run, 30), "no loss is offered")
+    if not wait_for(lambda: any(int(after) > 1000 for _, after in dry_run()), 20):
+        return True, f"the offer leaves out the old store: {dry_run()}"
+    offer = dry_run()[0][0]
+    said = cluster.command("accept-loss", asked, *offer.split())[1].splitlines()[-1]
+    if not has_company:
+        cluster.start(2)
+    found = wait_for(lambda: [i for i in (1, 2) if cluster.ask(i, "SET", "x", 2) == "OK"], 40)
+    keys = cluster.ask(found[0], "DBSIZE") if found else None
+    return "still looking" in said or keys != 1001, f"accept-loss {offer}: {said}; {keys} keys are served"
 
 
 if __name__ == "__main__":

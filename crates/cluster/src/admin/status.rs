@@ -51,6 +51,9 @@ pub struct Status {
     /// What else that offer rests on. Release 0.3 leaves it out.
     #[serde(default)]
     pub loss_outlook: Option<Outlook>,
+    /// The members that would first go back to their old stores, for which they start again.
+    #[serde(default)]
+    pub loss_restarts: Vec<String>,
     /// Why this node, as primary, is holding writes back or refusing them.
     pub throttled: Option<String>,
     /// The cause of `throttled`, in a form for programs.
@@ -261,6 +264,10 @@ impl Status {
                 zone_risk: driver.machine.zone_risk(has_room).map(|risk| risk.to_string()),
                 loss_after,
                 loss_outlook: loss_after.and(Some(seen.outlook)),
+                loss_restarts: (seen.members.iter())
+                    .filter(|it| it.reachable && it.report.and_then(|it| it.goes_back_to).is_some())
+                    .map(|it| it.name.to_string())
+                    .collect(),
                 throttled: throttle.map(|throttle| throttle.to_string()),
                 throttled_by: throttle.map(Throttle::cause),
                 log_bytes,

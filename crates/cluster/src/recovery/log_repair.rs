@@ -112,18 +112,10 @@ pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
     }
 }
 
-/// Whether its log was begun [anew](crate::backup::anew) to save writes, and not by a search, and it hears
-/// nobody. No disk need have failed then. And it loses nothing by waiting, since no election is held alone.
-fn should_await_others(shared: &Shared) -> Result<bool, Error> {
-    let members = shared.machine(|it| it.status().members);
-    let is_alone = members.iter().all(|it| it.name == shared.name || !it.reachable);
-    Ok(is_alone && shared.folder.has_begun_log_anew()?)
-}
-
 /// The error ends the node, which then starts again from its store.
 fn consider_going_back(shared: &Shared) -> Result<(), Error> {
     let is_due = || shared.is_running() && shared.machine(|it| it.should_go_back());
-    if !is_due() || should_await_others(shared)? {
+    if !is_due() {
         return Ok(());
     }
     // No copy is installed meanwhile.

@@ -4,13 +4,19 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use abreast_log::{DiskError, Epoch, Finds, Mark, Outline, Position, Writer};
-use abreast_replication::{Config, Stamp};
+use abreast_replication::{Config, LogId, Stamp};
 
 use crate::Error;
 use crate::data_dir::{DataDir, Extent, Loss, Restoration, WayBack};
 use crate::wal::GROUP_BYTES;
 
 impl WayBack {
+    /// Where it leads the store at `checkpoint`, if the log that was set aside is sound.
+    pub(crate) fn end(&self, checkpoint: Mark) -> LogId {
+        let (epoch, position) = self.outline.end();
+        LogId { epoch, position }.max(checkpoint.into())
+    }
+
     /// Has the next start go back, and says whether there is a way.
     pub(crate) fn choose(folder: &DataDir) -> Result<bool, Error> {
         let Some(way) = folder.way_back()? else { return Ok(false) };

@@ -37,9 +37,13 @@ impl Node {
         if !self.should_log_anew() || start.id <= end || start.id.position <= end.position {
             return false;
         }
+        if self.log.readable > LogId::default().position {
+            let is_whole = self.footing == Footing::Whole;
+            self.way_back = Some(if is_whole { end } else { self.way_back.unwrap_or_default() });
+        }
+        self.keeps_new_log = true;
         self.log.begin_anew(self.now, start);
         (self.footing, self.store) = (Footing::LogOnly(start.id), StoreHealth::Wrong);
-        self.way_back |= self.log.readable > LogId::default().position;
         (self.trusted, self.is_only_doubted) =
             (self.is_weakened(Mutation::TrustLogBegunAnew), false);
         self.stop_serving();

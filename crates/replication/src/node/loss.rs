@@ -13,6 +13,7 @@ use abreast_log::Position;
 use super::Node;
 use super::elect::Voice;
 use super::peers::Peer;
+use super::search::once_gone_back;
 use crate::mutation::Mutation;
 use crate::{
     AcceptedLoss, CommandError, Footing, LogId, Name, Offer, Outlook, Reach, Report, Stamp,
@@ -39,6 +40,7 @@ impl Node {
         if self.may_miss_a_history(voices) {
             return Position::ZERO;
         }
+        let voices = &once_gone_back(voices);
         let whole_through = |&Report { durable, committed, .. }: &Report| {
             if self.is_weakened(Mutation::NameLogEnd) {
                 return durable.position;
@@ -120,7 +122,7 @@ impl Node {
     }
 
     pub(super) fn outlook(&self) -> Outlook {
-        let (_, kept) = self.best(self.usable_reports().iter());
+        let (_, kept) = self.best(once_gone_back(&self.usable_reports()).iter());
         Outlook { kept, is_outdated: self.is_outdated() }
     }
 
@@ -140,7 +142,7 @@ impl Node {
     /// Refuses an `acceptance` if things are worse by now than its operator knew.
     fn check_acceptance(&self, acceptance: Acceptance) -> Result<(), CommandError> {
         let (Acceptance { offer, outlook, named, .. }, voices) =
-            (acceptance, self.usable_reports());
+            (acceptance, once_gone_back(&self.usable_reports()));
         let shown = offer.outlook.filter(|_| !self.is_weakened(Mutation::IgnoreOutlook));
         let after = self.loss_after(&voices);
         if !self.is_weakened(Mutation::ForceGreaterLoss) {

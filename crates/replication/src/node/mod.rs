@@ -146,7 +146,11 @@ pub struct Node {
     /// How far a search may take the log. None once it is trusted.
     sought: Option<LogId>,
     /// See [`Start::way_back`].
-    way_back: bool,
+    way_back: Option<LogId>,
+    /// See [`Start::keeps_new_log`].
+    keeps_new_log: bool,
+    /// See [`Report::goes_back_to`].
+    goes_back_to: Option<LogId>,
     /// See [`Report::searching`].
     searching: Option<LogId>,
     /// See [`Report::search_failed`].
@@ -235,6 +239,8 @@ impl Node {
             had: start.had,
             sought,
             way_back: start.way_back,
+            keeps_new_log: start.keeps_new_log,
+            goes_back_to: None,
             searching: sought,
             search_failed: false,
             search_held_up_by: None,

@@ -241,6 +241,8 @@ impl Node {
             searching: self.searching,
             search_failed: self.search_failed,
             search_held_up_by: self.search_held_up_by,
+            goes_back_to: self.goes_back_to,
+            accepts_loss: self.acceptance.is_some(),
             stalled: self.is_stalled(),
             ailment: self.ailment(),
             steady: self.is_steady(),

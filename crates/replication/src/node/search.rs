@@ -10,8 +10,12 @@
 //!
 //! A search may begin a log anew where another node's ends. If that node is then lost, the log is of no
 //! use, so its node goes back to its own store and the log that it had. No election is forced before that.
+//!
+//! A new log that may have confirmed writes is different: without it, its node would count as having lost
+//! data, though the others may only be slow to start. It is given up only when an operator accepts a loss.
 
 use super::Node;
+use super::elect::Voice;
 use super::peers::Peer;
 use crate::mutation::Mutation;
 use crate::{Footing, Incarnation, LogId, Search};
@@ -22,6 +26,17 @@ pub(super) enum Searched {
     NotYet,
     Failed,
     Yes,
+}
+
+/// The `voices` as they will be by the time that an election is forced.
+pub(super) fn once_gone_back(voices: &[Voice]) -> Vec<Voice> {
+    let mut voices = voices.to_vec();
+    for (_, report) in &mut voices {
+        if let Some(end) = report.goes_back_to {
+            (report.durable, report.committed) = (end, report.readable);
+        }
+    }
+    voices
 }
 
 impl Node {
@@ -39,18 +54,24 @@ impl Node {
 
     /// Whether to start again from the store, since no node that could go on with the log is there.
     pub fn should_go_back(&self) -> bool {
-        self.is_stranded_in_vain() && self.has_waited_for_all()
+        let is_accepted = || self.live_reports().iter().any(|(_, report)| report.accepts_loss);
+        self.is_stranded_in_vain()
+            && self.has_waited_for_all()
+            && (!self.may_have_confirmed() || is_accepted())
+    }
+
+    fn may_have_confirmed(&self) -> bool {
+        (self.keeps_new_log || self.trusted) && !self.is_weakened(Mutation::GoBackUnasked)
     }
 
     fn is_stranded_in_vain(&self) -> bool {
         let Footing::LogOnly(start) = self.footing else { return false };
-        if !(self.way_back && self.is_leaderless()) {
+        if !(self.way_back.is_some() && self.is_leaderless()) {
             return false;
         }
         let voices = self.live_reports();
-        // A trusted log may hold acknowledged writes. It stays until others answer and none of them reaches it.
-        let others = voices.iter().filter(|(name, _)| *name != self.name);
-        if self.trusted && others.map(|(_, it)| it.durable).max().is_none_or(|end| end >= start) {
+        let mut others = voices.iter().filter(|(name, _)| *name != self.name);
+        if self.trusted && others.any(|(_, it)| it.durable >= start) {
             return false;
         }
         voices.iter().any(|(name, it)| *name == self.name && it.durable == LogId::default())
@@ -98,10 +119,12 @@ impl Node {
         if self.searching.is_some() && self.is_leaderless() && self.search().is_none() {
             self.searching = None;
         }
+        self.goes_back_to = None;
         if self.is_stranded_in_vain() && !self.is_weakened(Mutation::ForceBeforeGoingBack) {
             // It will have no better log than now, so only a forced election waits.
             self.searching.get_or_insert_default();
             self.search_failed = false;
+            self.goes_back_to = self.way_back.filter(|_| self.may_have_confirmed());
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use abreast_replication::Mutation;
+use abreast_replication::{Command, Footing, Mutation, Offer, Trouble};
 use abreast_sim::Fault::*;
 use abreast_sim::{Loss, Promise, Settings, Violation, World};
 
@@ -233,4 +233,62 @@ fn a_log_that_is_begun_anew_stands_for_nothing_until_it_has_caught_up() {
         run(seed, Some(Mutation::TrustLogBegunAnew)).is_err_and(|it| it.promise == Promise::Saved)
     };
     assert!((0..40).any(loses));
+}
+
+/// Machines 1 and 3 are left behind, and 2 fails. Machine 1 begins its log anew and confirms writes. Then
+/// the primary fails, and machine 1 hears only 3 for a long time.
+fn strand_a_new_log(seed: u64, weakening: Option<Mutation>) -> Result<World, Violation> {
+    let mut world = World::new(seed, Settings { members: 4, weakening, ..Settings::default() });
+    world.run_until_whole()?;
+    world.inject(Kill(3));
+    world.run_for(ms(5000))?;
+    fall_out_of_reach(&mut world, false)?;
+    world.inject(Kill(2));
+    world.run_for(ms(4000))?;
+    keep_writing(&mut world, ms(2000))?;
+    assert_eq!((world.counts.logs_begun_anew, world.counts.installs), (1, 0));
+    world.inject(PowerCut(0));
+    if seed.is_multiple_of(2) {
+        world.inject(PowerCut(1));
+        world.inject(Start(1));
+    }
+    world.inject(Start(3));
+    world.run_for(ms(15_000))?;
+    Ok(world)
+}
+
+#[test]
+fn a_new_log_that_has_confirmed_writes_waits_for_the_primary_to_return() {
+    let run = |seed, weakening| {
+        let mut world = strand_a_new_log(seed, weakening).unwrap();
+        let report = world.status(1).and_then(|it| it.members[1].report);
+        world.inject(Start(0));
+        report.is_some_and(|it| !it.lost) && world.run_until(|it| it.primary() == Some(0)).is_ok()
+    };
+    for seed in 0..20 {
+        assert!(run(seed, None) && !run(seed, Some(Mutation::GoBackUnasked)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_loss_that_any_node_accepts_keeps_the_store_behind_a_new_log_as_was_shown() {
+    let run = |seed: u64| {
+        let mut world = strand_a_new_log(seed, None)?;
+        let asked = if seed % 4 < 2 { 1 } else { 3 };
+        let status = world.status(asked).unwrap();
+        let after = status.troubles.iter().find_map(Trouble::loss_after).unwrap();
+        let [own, other] = [1, 3].map(|machine| status.members[machine].report.unwrap());
+        assert!(own.footing != Footing::Whole && after > other.durable.position, "seed {seed}");
+        world.forgive_after(after);
+        let offer = Offer { after, outlook: Some(status.outlook) };
+        // The command may not outlast the restart, so `abreast accept-loss` repeats it.
+        for _ in 0..2 {
+            world.inject(Command(asked, Command::AcceptOffer { offer, unchecked: None }));
+            world.run_for(ms(15_000))?;
+        }
+        world.run_until(|world| world.primary().is_some())
+    };
+    for seed in 0..20 {
+        run(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
 }
