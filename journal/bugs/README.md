@@ -654,8 +654,8 @@
 | [B649](649-deleted-runs-block-archive.md) | deleted runs that did not all fit were copied until the disk was full | mended | [1](../../tests/bugs/storage/deleted_runs_block_archive.py) |
 | [B650](650-restart-leaves-truncated-log.md) | a restart for a deleted pool did not wait for the checkpoint past a truncated segment | mended | [1](../../tests/bugs/storage/restart_leaves_truncated_log.py) |
 | [B651](651-old-hold-refuses-write.md) | a write is refused at once, for a hold of a reading script long before | mended | [1](../../tests/bugs/scripting/old_hold_refuses_write.py) |
-| [B652](652-lone-new-log-waits-for-ever.md) | on a lone node with a new log, accept-loss says to wait for a search that cannot end | **open** | [1](../../tests/bugs/disk_space/lone_new_log_waits_for_ever.py) |
-| [B653](653-new-log-given-up-in-company.md) | a restarted backup gives up its new log if it hears a node that is of no help | **open** | [1](../../tests/bugs/disk_space/new_log_given_up_in_company.py) |
+| [B652](652-lone-new-log-waits-for-ever.md) | on a lone node with a new log, accept-loss says to wait for a search that cannot end | mended | [1](../../tests/bugs/disk_space/lone_new_log_waits_for_ever.py) |
+| [B653](653-new-log-given-up-in-company.md) | a restarted backup gives up its new log if it hears a node that is of no help | mended | [1](../../tests/bugs/disk_space/new_log_given_up_in_company.py) |
 | [B654](654-large-value-looks-idle.md) | a cut-over from a replica that is receiving one large value exits with 0 | mended | [1](../../tests/bugs/migration/large_value_looks_idle.py) |
 | [B655](655-sentinels-block-cut-over.md) | with Sentinels on its master, no cut-over from a replica succeeds | mended | [1](../../tests/bugs/migration/sentinels_block_cut_over.py) |
 | [B656](656-migrating-slot-loses-keys.md) | a cut-over exits with 0 while a Redis Cluster's first slot is half moved | mended | [1](../../tests/bugs/migration/migrating_slot_loses_keys.py) |
