@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use crate::common::{Client, eventually, start};
-use abreast_cluster::Storage;
+use abreast_cluster::{Node, Storage};
 use abreast_engine::InMemory;
 use abreast_store::Store;
 
@@ -23,15 +23,14 @@ fn evict(store: &Store, client: &mut Client, objects: usize) {
     });
 }
 
-/// The first line of a block's reply. These nodes take no write until they have checkpointed the last
-/// large one, and refuse it, with no attempt, if a busy machine makes that take 3 s.
-fn exec_once_admitted(client: &mut Client, block: &[&str]) -> String {
-    let mut reply = String::new();
-    eventually(|| {
-        reply = client.ask(&[&["MULTI"], block, &["EXEC"]].concat());
-        reply != "-TRYAGAIN the primary is overloaded"
-    });
-    reply
+/// These nodes take no write until they have checkpointed the last large one, which a busy machine makes slow.
+fn wait_until_checkpointed(nodes: &[Arc<Node>; 2]) {
+    let primary = nodes[0].service().unwrap();
+    let written = primary.store.readable().position;
+    for node in nodes {
+        eventually(|| node.service().is_some_and(|it| it.store.checkpointed().position >= written));
+    }
+    eventually(|| primary.may_write().is_ok());
 }
 
 #[test]
@@ -68,24 +67,22 @@ fn parked_requests_are_answered_in_order_and_take_effect_once() {
 #[test]
 fn an_attempt_at_a_block_that_is_given_up_leaves_the_connection_as_it_was() {
     let (dir, free) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(1 << 40)));
-    let (_nodes, mut client) = start(dir.path(), &free, 0, &Storage::default());
+    let (nodes, mut client) = start(dir.path(), &free, 0, &Storage::default());
     // Reading it is too much work for a first attempt, which is given up at that point.
     // A string this near the limit is one object, which every command on it has to read.
     client.ask_until("SETRANGE large 67000000 x", ":");
     for command in ["STRLEN large", "APPEND large x"] {
-        client.ask(&["RESET"]);
-        let block = ["CLIENT GETNAME", "CLIENT SETNAME later", "CLIENT GETNAME", command];
-        assert_eq!(exec_once_admitted(&mut client, &block), "*4");
+        wait_until_checkpointed(&nodes);
+        client.ask(&["RESET", "MULTI", "CLIENT GETNAME", "CLIENT SETNAME later", "CLIENT GETNAME"]);
+        assert_eq!(client.ask(&[command, "EXEC"]), "*4");
         assert_eq!([(); 5].map(|()| client.ask(&[""]))[..4], ["$-1", "+OK", "$5", "later"]);
         assert_eq!(client.ask(&["CLIENT GETNAME", ""]), "later");
     }
+    wait_until_checkpointed(&nodes);
     // This block is refused in the end, since it needs too much memory.
-    let writes = Vec::from_iter((0..20).map(|key| format!("SETRANGE {key} 60000000 x")));
-    let block = Vec::from_iter(
-        ["CLIENT SETNAME never"].into_iter().chain(writes.iter().map(String::as_str)),
-    );
-    let refusal = exec_once_admitted(&mut client, &block);
-    assert!(refusal.starts_with("-ERR too much data"), "{refusal}");
+    client.ask(&["MULTI", "CLIENT SETNAME never"]);
+    (0..20).for_each(|key| _ = client.ask(&[&format!("SETRANGE {key} 60000000 x")]));
+    assert!(client.ask(&["EXEC"]).starts_with("-ERR too much data"));
     assert_eq!(client.ask(&["CLIENT GETNAME", ""]), "later");
 }
 
