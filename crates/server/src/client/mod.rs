@@ -80,6 +80,8 @@ pub(crate) struct Client {
     pub(crate) role: Option<Role>,
     /// How many wrong passwords it has given.
     pub(crate) failures: u8,
+    /// How many requests it has made since it last had a user.
+    pub(crate) stranger_requests: u16,
     /// `entry` has a copy, for other connections to list.
     settings: Settings,
     /// Its id, address and names, as `CLIENT LIST` shows them.
@@ -115,6 +117,7 @@ impl Client {
             written: Position::ZERO,
             role,
             failures,
+            stranger_requests: 0,
             entry,
             subscriptions,
             tracker: None,

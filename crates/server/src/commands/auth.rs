@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use abreast_budget::LogLimit;
 use abreast_commands::{Access, Command, Database, Permission, ServerCommand};
-use abreast_resp::Reply;
+use abreast_resp::{Limits, Reply};
 use abreast_security::{DEFAULT_USER, Role};
 use parking_lot::Mutex;
 
@@ -16,6 +16,9 @@ use crate::errors;
 
 /// After this many wrong passwords a connection can no longer sign in.
 const MAX_FAILURES: u8 = 10;
+/// How many requests a client may make while it has no user, and how large each may be.
+const MAX_STRANGER_REQUESTS: u16 = 1000;
+pub(crate) const STRANGER_LIMITS: Limits = Limits { max_request_bytes: 16 << 10, max_args: 16 };
 
 pub(crate) const NO_AUTH: &str = "NOAUTH Authentication required.";
 pub(crate) const NO_AUTH_FOR_HELLO: &str = "NOAUTH HELLO must be called with the client already \
@@ -129,7 +132,13 @@ impl Client {
         Err(WRONG_PASSWORD)
     }
 
-    pub(crate) fn is_locked_out(&self) -> bool {
+    /// Counts a request that it began with no user, and says whether it may make another.
+    pub(crate) fn count_strangers_request(&mut self) -> bool {
+        self.stranger_requests = if self.role.is_some() { 0 } else { self.stranger_requests + 1 };
+        self.stranger_requests < MAX_STRANGER_REQUESTS && !self.is_locked_out()
+    }
+
+    fn is_locked_out(&self) -> bool {
         self.failures >= MAX_FAILURES
     }
 }

@@ -27,6 +27,9 @@ const MAX_HOLD: Duration = Duration::from_secs(3);
 /// Pacing holds a write back for less than this.
 const USUAL_HOLD: Duration = Duration::from_millis(100);
 
+/// What comes after so long without input was not waiting in the socket.
+const PIPELINE_GAP: Duration = Duration::from_millis(500);
+
 /// The CPU time that a request may use on a thread that has other clients.
 pub(crate) const QUICK_CPU: Duration = Duration::from_millis(5);
 
@@ -144,6 +147,8 @@ impl RequestFlags {
 pub(crate) struct HeldBack {
     overload: Option<Instant>,
     clock: Option<Instant>,
+    /// Those two outlast a refusal, since what was sent behind it has waited too. This is when that ran out.
+    idle_since: Option<Instant>,
     lock: Option<Backoff>,
     /// The arrival of the last requests that have had to wait for a check of the clock.
     check: Option<Moment>,
@@ -161,7 +166,9 @@ pub(crate) struct HeldBack {
 impl HeldBack {
     /// The session has stopped for `pause`.
     #[inline]
-    pub(crate) fn pause(&mut self, pause: &Pause, now: impl FnOnce() -> Instant) {
+    pub(crate) fn pause(&mut self, pause: &Pause, now: impl Fn() -> Instant) {
+        let was_refused = self.overload.is_some() || self.clock.is_some();
+        self.idle_since = (was_refused && matches!(pause, Pause::Input)).then(&now);
         self.paused_at = matches!(pause, Pause::Overload | Pause::Check(_)).then(now);
     }
 
@@ -170,6 +177,9 @@ impl HeldBack {
     pub(crate) fn resume(&mut self, now: Instant) {
         if let Some(paused_at) = self.paused_at.take() {
             self.spent += now - paused_at;
+        }
+        if self.idle_since.take().is_some_and(|since| now - since >= PIPELINE_GAP) {
+            (self.overload, self.clock) = (None, None);
         }
     }
 

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use abreast_commands::{Command, Flags, ServerCommand, wrong_arity};
 use abreast_lobby::{Admitted, Guest, Lobby};
-use abreast_resp::{Limits, Reply};
+use abreast_resp::Reply;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::client::Client;
 use crate::client::input::Input;
-use crate::commands::auth;
+use crate::commands::auth::{self, STRANGER_LIMITS};
 use crate::net::closing;
 use crate::net::connection::Connection;
 use crate::net::inbox::Inbox;
@@ -25,9 +25,7 @@ use crate::stats::counters::count_unsigned;
 use crate::{Options, REQUEST_LIMITS};
 
 pub(super) const NO_ROOM: &[u8] = b"-ERR max number of clients reached\r\n";
-const STRANGER_LIMITS: Limits = Limits { max_request_bytes: 16 << 10, max_args: 16 };
-/// How many requests a stranger may make, and how long it may take.
-const MAX_REQUESTS: usize = 1000;
+/// How long a stranger may take.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Strangers share a sixteenth of `--memory` within these bounds, or a hundredth if that is more.
 /// The upper one holds 10,000 clients that are all in mid-handshake, as after a failover.
@@ -90,16 +88,15 @@ pub(super) async fn enter(
 
 /// Answers requests until one signs in. Says whether one did.
 async fn sign_in(client: &mut Client, input: &mut Input, guest: &mut Guest) -> io::Result<bool> {
-    let mut requests = 0;
     while client.role.is_none() {
-        if requests == MAX_REQUESTS {
-            return Ok(false);
-        }
         let mut bytes = Vec::new();
         let mut reply = Reply::new(&mut bytes, client.protocol);
         input.parse_next();
         let goes_on = match (input.peek(), input.error()) {
-            (Some(request), _) => Some(request.with_args(|args| answer(client, args, &mut reply))),
+            (Some(request), _) => Some(
+                request.with_args(|args| answer(client, args, &mut reply))
+                    && client.count_strangers_request(),
+            ),
             (None, Some(error)) => {
                 reply.error(format!("ERR {error}"));
                 Some(false)
@@ -112,7 +109,6 @@ async fn sign_in(client: &mut Client, input: &mut Input, guest: &mut Guest) -> i
         match goes_on {
             Some(true) => {
                 input.pop();
-                requests += 1;
                 if client.role.is_none() && !bytes.is_empty() {
                     // One reply a turn.
                     tokio::task::yield_now().await;
@@ -142,5 +138,5 @@ fn answer(client: &mut Client, args: &[&[u8]], reply: &mut Reply<'_>) -> bool {
         Some((command, _)) if command.has(Flags::NO_AUTH) => client.answer(command, args, reply),
         _ => reply.error(auth::NO_AUTH),
     }
-    !client.is_locked_out()
+    true
 }

@@ -274,7 +274,10 @@ impl Link {
         let mut deadline = None;
         match *pause {
             Pause::Input => self.closing = self.takes_no_input() || session.has_lost_primary(),
-            Pause::Close => self.closing = true,
+            Pause::Close => {
+                self.closing = true;
+                session.held_back.leave_seat_during(pause);
+            }
             Pause::Memory
                 if session.account.poll_room(&Context::from_waker(&self.waker)).is_ready() =>
             {

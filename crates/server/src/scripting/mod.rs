@@ -12,6 +12,7 @@ mod loaded;
 mod running;
 mod scripts;
 mod table;
+mod writers;
 
 use std::cell::Cell;
 use std::sync::atomic::AtomicU64;
@@ -36,6 +37,7 @@ type Outcome<T = ()> = Result<T, Failure>;
 #[derive(Default)]
 pub(crate) struct Scripting {
     scripts: Cache,
+    new_writers: writers::NewWriters,
     /// The generation that this node last began, as the primary.
     last_flush: AtomicU64,
     /// Copies of those in the store. The table says which are current, so all have generation 0.

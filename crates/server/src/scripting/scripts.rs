@@ -114,9 +114,15 @@ impl ScriptRequest<'_> {
             ScriptCommand::Eval { .. } => self.compile(self.args[1], view, changes)?,
             _ => self.find(self.args[1], view, changes)?.ok_or(NO_SCRIPT)?,
         };
+        let new_writers = changes.added.is_some().then_some(&self.node().new_writers);
+        if new_writers.is_some_and(|it| it.contains(script.sha())) {
+            script.note_write();
+        }
         let calls = Calls::new(self, view, &script, ScriptKind::Script);
         let calls = calls.with_flags(script.flags(), read_only)?;
-        Ok(calls.host(|calls| abreast_script::eval(&script, arguments, calls, reply))?)
+        let ran = calls.host(|calls| abreast_script::eval(&script, arguments, calls, reply));
+        new_writers.filter(|_| script.has_written()).inspect(|it| it.add(script.sha()));
+        Ok(ran?)
     }
 
     /// On a backup, or from a user who may not write, it reaches only this node's cache.

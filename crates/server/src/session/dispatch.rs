@@ -31,9 +31,26 @@ impl Session {
         flags: RequestFlags,
     ) -> Handled {
         match self.client.port {
+            _ if self.client.has_logged_out() => self.handle_stranger(request, args, flags),
             sentinel::Port::Cluster => self.handle_or_redirect(request, args, flags),
             _ => self.dispatch(request, args, flags),
         }
+    }
+
+    /// Answers what was read before the client logged out, within the lobby's limits.
+    #[cold]
+    fn handle_stranger(
+        &mut self,
+        request: &Request<'_>,
+        args: &[&[u8]],
+        flags: RequestFlags,
+    ) -> Handled {
+        let limits = auth::STRANGER_LIMITS;
+        if args.len() > limits.max_args || request.bytes.len() > limits.max_request_bytes {
+            return self.error(auth::NO_AUTH).and(Err(Pause::Close));
+        }
+        self.dispatch(request, args, flags)?;
+        if self.client.count_strangers_request() { Ok(()) } else { Err(Pause::Close) }
     }
 
     pub(super) fn dispatch(
