@@ -666,3 +666,6 @@
 | [B661](661-old-cursor-in-moved-database.md) | a cursor of 0.3 starts its scan again if its database has ever moved | **open** | [1](../../tests/bugs/transactions/old_cursor_starts_again.py) |
 | [B662](662-short-names-collide-across-databases.md) | A load that is run again keeps deleted keys whose short names collide across databases | **open** | [1](../../tests/bugs/migration/short_names_collide_across_databases.py) |
 | [B663](663-log-truncated-during-pool-copy.md) | A log that is truncated while a deleted pool is being put back loses writes | **open** | [1](../../tests/bugs/storage/log_truncated_during_pool_copy.py) |
+| [B671](671-late-writer-always-refused.md) | a script that writes late is refused every time | mended | [1](../../tests/bugs/scripting/late_writer_is_always_refused.py) |
+| [B672](672-old-overload-refuses-at-once.md) | after one refusal for overload, a connection's next write is not held | mended | [1](../../tests/bugs/requests/old_overload_refuses_at_once.py) |
+| [B673](673-pipeline-behind-reset.md) | what is pipelined behind `RESET` escapes a stranger's limits | mended | [1](../../tests/bugs/memory/pipeline_behind_reset_escapes_limits.py) |
