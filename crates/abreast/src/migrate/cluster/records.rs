@@ -7,7 +7,7 @@ use abreast_commands::{Database, MAX_NAMED_LOSSES, SHARED_LIBRARY};
 use abreast_script::Sha;
 use anyhow::bail;
 use redis::{Cmd, FromRedisValue, ToRedisArgs};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::Primary;
 use super::block::Block;
@@ -19,17 +19,17 @@ use crate::migrate::survey::KEYS_A_QUESTION;
 /// How long the cluster keeps expired keys for an importer that has fallen silent.
 pub(crate) const HOLD: Duration = Duration::from_secs(10 * 60);
 
-/// A set of keys, by the hashes of their databases and names.
+/// A set of keys, by the hashes of their names in each database.
 #[derive(Default)]
-pub(crate) struct KeySet(HashSet<u64>);
+pub(crate) struct KeySet([HashSet<u128>; Database::COUNT]);
 
 impl KeySet {
     pub(crate) fn insert(&mut self, database: u8, name: &[u8]) {
-        self.0.insert(xxh3_64_with_seed(name, database.into()));
+        self.0[usize::from(database)].insert(xxh3_128(name));
     }
 
     pub(crate) fn contains(&self, database: u8, name: &[u8]) -> bool {
-        self.0.contains(&xxh3_64_with_seed(name, database.into()))
+        self.0[usize::from(database)].contains(&xxh3_128(name))
     }
 }
 

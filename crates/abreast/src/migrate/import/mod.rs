@@ -91,23 +91,28 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         Source::Server(server) => {
             let (import, server) = (&format!("{}{only}", server.address), Arc::new(server));
             let is_in_cluster = server.is_in_cluster().context(UNUSABLE)?;
-            let is_shard = is_in_cluster && server.has_other_shards().context(UNUSABLE)?;
-            let was_only_shard = is_in_cluster && !is_shard;
+            let other_shards = || if is_in_cluster { server.other_shards() } else { Ok(None) };
+            let at_start = other_shards().context(UNUSABLE)?;
             let to = Destination { cluster, import, omissions };
             let import = Import { args, to, is_server: true };
             remember_flush(to, args.flush)?;
-            if is_shard {
-                omissions.add(OTHER_SHARDS, "the source is one node of a Redis Cluster");
+            if let Some(why) = at_start {
+                omissions.add(OTHER_SHARDS, why);
             }
+            let name_new_shards = || {
+                if at_start.is_none()
+                    && let Some(why) = other_shards().context("cannot look for new shards")?
+                {
+                    omissions.add(OTHER_SHARDS, why);
+                }
+                anyhow::Ok(())
+            };
             if args.follow {
                 import.copy_and_follow(&server)?;
-                if was_only_shard
-                    && server.has_other_shards().context("cannot look for new shards")?
-                {
-                    omissions.add(OTHER_SHARDS, "the source's Redis Cluster has grown");
-                }
+                name_new_shards()?;
             } else {
                 let file = server.snapshot(args.database.map(|only| only.from), omissions)?;
+                name_new_shards()?;
                 import
                     .copy(Snapshot::check(file, args, cluster, omissions).context(UNREADABLE)?)?;
             }

@@ -3,6 +3,8 @@
 pub(super) mod backlog;
 mod key_by_key;
 pub(super) mod link;
+mod lull;
+mod shards;
 mod upstream;
 
 use std::collections::HashMap;
@@ -23,6 +25,7 @@ use super::report::{self, Omissions};
 use crate::access::{Access, Paused, explain};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(60);
+const OTHERS_ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const WANTS_PASSWORD: &str =
     "the source wants a password: give --source-password-file, or set ABREAST_SOURCE_PASSWORD";
 
@@ -244,26 +247,16 @@ impl Server {
         Offset::of(&info).context("its INFO has no offset")
     }
 
-    /// Whether it is a node of a Redis Cluster.
-    pub(super) fn is_in_cluster(&self) -> anyhow::Result<bool> {
-        let source = &mut self.connect()?;
-        Ok(match ask_if_allowed::<InfoDict>(source, &cmd("INFO"))? {
-            Some(info) => info.get("cluster_enabled") == Some(1),
-            // Every user may send this.
-            None => {
-                let hello = cmd("HELLO").arg(2).query::<HashMap<String, Value>>(source);
-                let hello = hello.map_err(explain).context("it refuses both INFO and HELLO")?;
-                hello.get("mode") == Some(&Value::BulkString(b"cluster".into()))
-            }
-        })
+    /// Whether `HELLO`, which every user may send, gives this value for `field`.
+    fn greets_with(&self, field: &str, value: &str) -> anyhow::Result<bool> {
+        let hello = cmd("HELLO").arg(2).query::<HashMap<String, Value>>(&mut self.connect()?);
+        let hello = hello.map_err(explain).context("it refuses both INFO and HELLO")?;
+        Ok(hello.get(field) == Some(&Value::BulkString(value.into())))
     }
 
-    /// True unless its Redis Cluster is known to have only one shard.
-    pub(super) fn has_other_shards(&self) -> anyhow::Result<bool> {
-        let info = ask_if_allowed::<InfoDict>(&mut self.connect()?, cmd("CLUSTER").arg("INFO"))?;
-        let nodes = ask_if_allowed::<String>(&mut self.connect()?, cmd("CLUSTER").arg("NODES"))?;
-        let is_moving_slot = nodes.is_some_and(|it| it.contains("->-"));
-        Ok(is_moving_slot || info.and_then(|info| info.get("cluster_size")) != Some(1))
+    /// The answer of the server at `address`, if it gives one to the source's user.
+    fn ask_other<T: FromRedisValue>(&self, address: &str, request: &Cmd) -> Option<T> {
+        request.query(&mut self.access.connect(address, Some(OTHERS_ANSWER_WITHIN)).ok()?).ok()
     }
 }
 

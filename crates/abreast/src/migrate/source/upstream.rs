@@ -5,15 +5,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use redis::{InfoDict, cmd};
 
-use super::{Offset, Server, ask_if_allowed, host_and_port};
+use super::lull::{Intake, Lull};
+use super::{Offset, Server, ask_if_allowed, ensure_not_cut_off, host_and_port};
 
-/// A master pings its replicas every 10 s, unless it is set up otherwise.
-const NEWS_WITHIN: Duration = Duration::from_secs(15);
-/// A replica that is catching up is never idle for so long.
-const IDLE: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-const MASTER_ANSWERS_WITHIN: Duration = Duration::from_secs(5);
 const LONGEST_CHAIN: usize = 8;
+const HIDDEN_MASTER: &str = "the source is a replica whose master cannot be asked";
 
 impl Server {
     /// The end of all the writes that the source has, or has yet to get from its masters.
@@ -21,55 +18,52 @@ impl Server {
         let (mut goal, mut address) = (self.latest_offset()?, self.address.clone());
         let request = cmd("INFO").arg("replication").clone();
         let Some(mut info) = ask_if_allowed(&mut self.connect()?, &request)? else {
+            ensure!(
+                self.greets_with("role", "master")?,
+                "the source is a replica, which may lag, and its user needs INFO to show that it does not"
+            );
             return Ok(goal);
         };
         for _ in 0..LONGEST_CHAIN {
             let Some(master) = master_of(&address, &info) else { return Ok(goal) };
-            let connection = self.access.connect(&master, Some(MASTER_ANSWERS_WITHIN)).ok();
-            let answer = connection.and_then(|mut it| request.query::<InfoDict>(&mut it).ok());
+            let answer = self.ask_other::<InfoDict>(&master, &request);
             // From here that address may lead to another server, or to none.
             let offset =
                 answer.as_ref().and_then(Offset::of).filter(|it| it.history == goal.history);
             let Some(found) = answer.zip(offset) else { break };
             ((info, goal), address) = (found, master);
         }
-        self.offset_after_news()
+        self.offset_in_lull()
     }
 
-    /// Waits until the source has heard from its master, and has nothing more coming.
-    fn offset_after_news(&self) -> anyhow::Result<Offset> {
-        let (began, mut last, mut moved) = (Instant::now(), self.latest_offset()?, None::<Instant>);
-        let (mut changes, _) = self.intake()?;
-        while moved.is_none_or(|it| it.elapsed() < IDLE) {
-            ensure!(
-                began.elapsed() < NEWS_WITHIN,
-                "the source is a replica whose master cannot be asked, and {}",
-                if moved.is_some() { "is still sending writes" } else { "has fallen silent" }
-            );
+    /// Waits for a [`Lull`] on the source's link to its master.
+    fn offset_in_lull(&self) -> anyhow::Result<Offset> {
+        let mut lull = Lull::new(self.intake()?, Instant::now());
+        loop {
             std::thread::sleep(POLL_INTERVAL);
-            let offset = self.latest_offset().context("cannot watch the source")?;
-            let (count, is_within_command) = self.intake()?;
-            // Pings and messages, such as Sentinels', are news but no writes.
-            let may_be_write = moved.is_none() || count.is_none();
-            if offset != last && may_be_write || count != changes || is_within_command {
-                moved = Some(Instant::now());
+            let (asked, intake) =
+                (Instant::now(), self.intake().context("cannot watch the source")?);
+            if let Some(offset) =
+                lull.observe(intake, asked..Instant::now()).context(HIDDEN_MASTER)?
+            {
+                return Ok(offset);
             }
-            (last, changes) = (offset, count);
         }
-        Ok(last)
     }
 
-    /// A count that moves with each write, and whether it has received only a part of a command.
-    fn intake(&self) -> anyhow::Result<(Option<u64>, bool)> {
+    fn intake(&self) -> anyhow::Result<Intake> {
         let info: InfoDict = cmd("INFO").query(&mut self.connect()?)?;
-        let [read, applied] =
-            ["slave_read_repl_offset", "slave_repl_offset"].map(|it| info.get::<u64>(it));
-        Ok((info.get("rdb_changes_since_last_save"), read > applied))
+        ensure_not_cut_off(&info)?;
+        Ok(Intake {
+            applied: Offset::of(&info).context("its INFO has no offset")?,
+            read: info.get("slave_read_repl_offset"),
+            changes: info.get("rdb_changes_since_last_save"),
+        })
     }
 }
 
 /// The address of the master of the server at `address`, whose `INFO` this is.
-fn master_of(address: &str, info: &InfoDict) -> Option<String> {
+pub(super) fn master_of(address: &str, info: &InfoDict) -> Option<String> {
     let (host, port) = (info.get::<String>("master_host")?, info.get("master_port")?);
     let is_local =
         host == "localhost" || host.parse().is_ok_and(|it: std::net::IpAddr| it.is_loopback());
