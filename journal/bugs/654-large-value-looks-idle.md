@@ -12,7 +12,7 @@ B605's fix watches an offset that moves only after a whole command.
 
 ## Fix
 
-A replica that has read more than it has applied is not idle. Redis 6 may not tell that, and then still has this bug. No tester has seen this fix.
+A replica that has read more than it has applied is not idle. Redis 6 may not tell that, which [B664](664-lagging-replica-looks-idle.md) deals with. No tester has seen this fix.
 
 ## Test
 

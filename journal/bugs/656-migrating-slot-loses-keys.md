@@ -12,7 +12,7 @@ B637's fix counts only the nodes that own a slot.
 
 ## Fix
 
-A slot that `CLUSTER NODES` shows as moving counts as another shard. A user without `cluster|nodes` still cannot see that. No tester has seen this fix.
+A slot that `CLUSTER NODES` shows as moving counts as another shard. [B666](666-half-moved-slot-goes-unseen.md) deals with the imports that cannot see that. No tester has seen this fix.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # B662: A load that is run again keeps deleted keys whose short names collide across databases
 
-Found by a tester of the fixes to import. It is open.
+Found by a tester of the fixes to import.
 
 ## How it showed
 
@@ -8,12 +8,14 @@ A load into a cluster with a key of its own was killed, the source deleted keys,
 
 ## Cause
 
-`KeySet` uses the database's number as XXH3's seed. For short names, another name with another seed can give the same hash.
+`KeySet` used the database's number as XXH3's seed. For short names, another name with another seed can give the same hash.
 
 ## Fix
 
-None has been tried: it was found too late to test one. The database's number could be hashed with the name instead.
+Each database has a set of its own, of hashes of 128 bits. The other seeded hashes are checksums, filters and draws, none of which stands for a name.
+
+**Cost.** Such a second run holds 16 bytes for each key, where it held 8.
 
 ## Test
 
-`tests/bugs/migration/short_names_collide_across_databases.py`, which is expected to fail.
+`tests/bugs/migration/short_names_collide_across_databases.py`, which was seen to fail without the fix.

@@ -27,10 +27,8 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 - A load that fails over new -> 0.3.0 -> new exits with 1, "the import was paused for too long", though the copy is exact (seen once).
 - This build's `accept-loss` dry run on a 0.3.0 node ends in that node's list of subcommands (`LOSS-SHOWN` is unknown).
 - A load that was paused for ten minutes says "the cluster has taken no writes for 300s".
-- Valkey 9.1 stores members for `ZRANGESTORE … LIMIT` with a negative offset, and Abreast none. Redis 6.2's `GEOSEARCHSTORE` differed once. Follows of both differed with exit code 0.
 - Redis sends replicas nothing for a `BITFIELD … OVERFLOW FAIL` that only grows a string, so a follow differs as a Redis replica does. A few consumers were missing too; probably likewise, not confirmed.
 - A stream's `max-deleted-entry-id` above its last id is lowered by an import. A library with a NUL byte makes Valkey 9.1 refuse an export.
-- By reading: `export` does not wait for the comparison of digests that it starts, so a node that is about to be found wrong exports with 0.
 - By reading: an import's name is its source's address, so shards that are each imported from `localhost:6379` take each other over, and are advised to `--flush`.
 - By reading: other shards are looked for only at the start of a follow. `WAIT` on a source at offset 0 counts the importer before its load.
 - By reading: a follower notices neither a truncated open segment nor deleted `*.run` files (ways round B533).
@@ -69,7 +67,6 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 - A killed load of a server into 0.3.0 nodes exits with 1 on its rerun if the source has deleted keys, and names them. `2db40dcb` does the same.
 - Following Valkey, XINFO GROUPS counted fewer consumers than the master. Probably Valkey does not replicate those of empty reads; not compared with a real replica. Later runs left that count out.
 - Hexadecimal range bounds that overflow or underflow (ZCOUNT z 0x1p2100 inf) are refused; Redis 7 takes them.
-- By reading: `repl-ping-replica-period 1` with a hidden master may never look idle; a slotless node of a one-shard Redis Cluster may import nothing with exit 0.
 - Not run: B598's delayed blocks, B599's refused libraries, B636, SCRIPT KILL during B563's rehearsal, TLS.
 
 ## Later fixes
@@ -80,12 +77,6 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 - `lost_run_bytes` stays high after `look_after` has put runs back, so a stranded pool may wait for more room than it needs.
 - On a full disk, an XREADGROUP waiter whose group or stream is deleted gets TRYAGAIN, not the error for that (seen on both builds).
 - `status`'s "no backup in another zone" line does not name the new remedy, `member remove`.
-
-## The fixes of B654 to B657, by reading only
-
-- B655: a lagging replica that works through over a second of nothing but `PUBLISH` could look idle, and the cut-over would exit with 0 without the writes behind that.
-- B656: if the source's user lacks `cluster|nodes`, a half-moved slot may still give exit code 0.
-- B654 remains on a source that does not report `slave_read_repl_offset`, such as Redis 6.
 
 ## The last fixes to elections and lost files
 

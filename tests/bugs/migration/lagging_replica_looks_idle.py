@@ -57,11 +57,16 @@ def by_message(source: socket.socket, sink: socket.socket) -> None:
             time.sleep(end / 2_000_000)
 
 
+def late(source: socket.socket, sink: socket.socket) -> None:
+    """Delays only the replica's link. The import's try at the master is refused at once."""
+    delayed((lambda: 0) if is_cutting_over.is_set() else (lambda: delay))(source, sink)
+
+
 LINKS: dict[str, Carrier] = {
     "messages": by_message,
     "stall": stalling,
     "no-info": stalling,
-    "delay": delayed(lambda: delay),
+    "delay": late,
 }
 AHEAD = {
     "messages": [("PUBLISH", "news", "x" * 961)] * 10_000,
