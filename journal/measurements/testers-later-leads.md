@@ -55,11 +55,11 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 
 ## The fixes to lost files and archives
 
-- A clean stop waits only 3 s (`LAST_TRIES`) for the checkpoint past a truncated segment, then exits 0. With 3.6 million keys on busy cores that lost acknowledged writes in 1 of 2 runs (two other sizes held; the control passed), so it is not filed. A slow disk should make it sure.
 - `rm -rf` of a running node's folder can lose the race ("Directory not empty"), and the node then goes on. Seen once.
 - From reading: a manifest or note that is replaced by an older one of the same size goes unnoticed.
 - From reading: a follower whose only refusals come from addresses in `former` never gives up.
-- From reading: in an emptied folder, the pool's copy may take the freed reserve before the log's copy does, and the restart waits only 3 s.
+- From reading: in an emptied folder, the pool's copy may take the freed reserve before the log's copy does. No restart follows any more, and the old pool's room then comes free.
+- No bug: a stop just after only `.run` files were deleted. It calls `look_after` itself, as `files_are_put_back.py manifest stop` shows.
 - Not tried: B622, B623, B625, and damage to `backup.json`.
 
 ## The fixes to import
@@ -73,13 +73,10 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 
 - Read but not run: "Stop if another history turns up", the intermediate certificate, the scan behind its own swap, MAX-DELAY's excuses, Python's streamed user, the copied pool.
 - `standing_loss` notices the other history only while a node whose log ends exactly at `loss.kept` answers.
-- `Pool::put_back` no longer puts back deleted runs if the pool is there: delete only `.run` files, and send SIGTERM before `look_after` runs.
-- `lost_run_bytes` stays high after `look_after` has put runs back, so a stranded pool may wait for more room than it needs.
 - On a full disk, an XREADGROUP waiter whose group or stream is deleted gets TRYAGAIN, not the error for that (seen on both builds).
 - `status`'s "no backup in another zone" line does not name the new remedy, `member remove`.
 
 ## The last fixes to elections and lost files
 
 - Read only, not run: B642 and B649 (full disks), and real rollbacks of etcd (B644, B645, B647).
-- From reading: if the manifest cannot be saved after the pool's copy, the next try needs room for a second copy.
 - From reading: a primary that pauses again and again resets its witnesses' trail each time, so two nodes without etcd may keep waiting.

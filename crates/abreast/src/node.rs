@@ -252,10 +252,10 @@ fn serve(args: Args, memory: ByteSize) -> anyhow::Result<()> {
     })?;
     tracing::info!("stopping");
     let deadline = Instant::now() + STOP_WAIT;
-    node.stop();
+    let stopped = node.stop();
     server.drain(deadline.max(Instant::now() + STOP_WAIT / 2));
     node.outlast_balancers();
-    Ok(())
+    Ok(stopped?)
 }
 
 impl Args {

@@ -118,6 +118,12 @@ pub enum Error {
     /// The next start undoes a restoration that began the log anew.
     #[error("no store that reaches the log is left, so this node goes back to its own")]
     LogIsStranded,
+    /// A stop has left the folder unfit for the next start.
+    #[error(
+        "files in the data folder were deleted or cut short, and that could not be made good before \
+        the stop: the next start needs another node's copy"
+    )]
+    FilesAreLost,
     /// The rules of replication say that this process must stop.
     #[error(transparent)]
     Halted(#[from] Halt),

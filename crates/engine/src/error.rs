@@ -11,9 +11,6 @@ pub enum Error {
     /// The files are damaged or are from another version, so a copy from another node would help.
     #[error("the store's data is damaged, or is from another version: {0}")]
     Corrupt(String),
-    /// The engine has saved a copy of a file that was deleted under it, and can go on only from that.
-    #[error("the store's file was deleted or replaced, and has been written again")]
-    MustReopen,
     /// The disk is full, so trying again may help.
     #[error("the store's disk is full")]
     NoSpace,

@@ -58,7 +58,7 @@ impl Store {
     /// is a last resort, since the stretch between two marks then has no digest to compare. It waits for a
     /// full disk too: the next wipe may be any amount of log away.
     pub fn keep_up_with_larger_nodes(&self, bytes: u64) -> Option<Position> {
-        let Shared { queue, options, prefixes, .. } = &*self.shared;
+        let Shared { queue, options, .. } = &*self.shared;
         let is_outgrown = || {
             queue.unrequested_bytes() >= options.overlong_bytes()
                 && self.shared.would_overflow(bytes)
@@ -68,12 +68,21 @@ impl Store {
             self.wait_for_eviction();
         };
         is_outgrown().then(save_and_evict)?;
-        let publishing = self.publishing.lock();
-        let prefix = is_outgrown().then(|| Arc::clone(&prefixes.current()))?;
-        let (position, published_bytes) = (prefix.end.position, queue.published());
-        self.request(checkpoint::Request { prefix, point: Point::Plain, published_bytes });
-        drop(publishing);
+        let position = self.request_unmarked_checkpoint(is_outgrown)?;
         save_and_evict();
+        Some(position)
+    }
+
+    /// Begins a checkpoint of all that is readable, if one `is_needed`, and says where. It has no digest
+    /// to compare. No batch may be [replayed directly](Self::replay_directly) during the call.
+    pub fn request_unmarked_checkpoint(
+        &self,
+        is_needed: impl FnOnce() -> bool,
+    ) -> Option<Position> {
+        let _publishing = self.publishing.lock();
+        let prefix = is_needed().then(|| Arc::clone(&self.shared.prefixes.current()))?;
+        let (position, published_bytes) = (prefix.end.position, self.shared.queue.published());
+        self.request(checkpoint::Request { prefix, point: Point::Plain, published_bytes });
         Some(position)
     }
 

@@ -48,7 +48,7 @@ impl Error {
 
     /// Whether the files are sound, and only have to be opened again.
     pub fn must_reopen(&self) -> bool {
-        matches!(self, Self::Engine(abreast_engine::Error::MustReopen) | Self::Overtaken)
+        matches!(self, Self::Overtaken)
     }
 
     /// Whether the disk is full, so that trying again may help.

@@ -156,6 +156,8 @@ impl Store {
                 checkpoint::compaction::run(shared, &*engine, thread)
             })?;
         }
+        let watched = engine.clone();
+        store.spawn("lost-files", move |shared| checkpoint::lost_files::run(shared, &*watched))?;
         store.spawn("checkpoint", move |shared| {
             checkpoint::run(shared, &*engine, &requests);
             Ok(())
@@ -415,22 +417,6 @@ impl Store {
         let engine = self.shared.engine.load_full().ok_or(Error::Closed)?;
         let pace = |_| self.shared.check_open();
         digest_all(&*engine.snapshot(), self.hash_secret(), &pace).map(drop)
-    }
-
-    /// Writes again those of its files that have been deleted or renamed. It does so by itself within a second.
-    pub fn put_back_files(&self) -> Result<(), Error> {
-        let engine = self.shared.engine.load_full().ok_or(Error::Closed)?;
-        engine.put_off_reopening(false);
-        Ok(engine.put_back_files()?)
-    }
-
-    /// Putting a file back may end its checkpoints. From the first call on, that waits for a call at which
-    /// the owner `needs_checkpoint` no longer. That is told whether one is under way.
-    pub fn put_off_reopening_while(&self, needs_checkpoint: impl FnOnce(bool) -> bool) {
-        let Some(engine) = self.shared.engine.load_full() else { return };
-        let must_wait =
-            || !self.is_checkpoint_stuck() && needs_checkpoint(self.shared.queue.due() > 0);
-        engine.put_off_reopening(!engine.wants_reopening() || must_wait());
     }
 
     /// Whether nothing has been written since its data was [restored](crate::note_restored) from an archive.

@@ -3,8 +3,16 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::{BLOCK, File, FileId, Open, Vfs};
+
+static BYTES_PUT_BACK: AtomicU64 = AtomicU64::new(0);
+
+/// How much this process has copied of files that had lost their names. It should not end while this grows.
+pub fn bytes_put_back() -> u64 {
+    BYTES_PUT_BACK.load(Relaxed)
+}
 
 impl dyn Vfs {
     /// Whether there is a file or folder at `path`. A failure of the disk is not taken for a no.
@@ -69,13 +77,40 @@ impl dyn Vfs {
     /// Gives `path` a copy of a `file` that is still open but has lost that name, durably and atomically.
     /// Zeros are left as holes. Its folder is made again if need be.
     pub fn put_back(&self, file: &dyn File, path: &Path) -> io::Result<()> {
-        const STEP_BYTES: usize = 128 << 10;
         self.put_back_dir(parent(path))?;
+        self.copy_to(file, path, |copy| copy.sync())?;
+        self.sync_dir(parent(path))
+    }
+
+    /// The same for many `files` in `dir`. They all get their names before the first sync, so however slow
+    /// the disk is, they soon survive the process. A power cut may tear them, so they must have checksums.
+    pub fn put_back_all(&self, dir: &Path, files: &[(&dyn File, &Path)]) -> io::Result<()> {
+        self.put_back_dir(dir)?;
+        let mut copies = Vec::new();
+        let mut outcome = files.iter().try_for_each(|(file, path)| {
+            self.copy_to(*file, path, Ok).map(|copy| copies.push((copy, path)))
+        });
+        for (copy, path) in copies {
+            outcome = copy.sync().inspect_err(|_| _ = self.remove_file(path)).and(outcome);
+        }
+        self.sync_dir(dir).and(outcome)
+    }
+
+    /// Copies `file` to a draft, calls `finish` with that, and renames it to `path`.
+    fn copy_to<T>(
+        &self,
+        file: &dyn File,
+        path: &Path,
+        finish: impl FnOnce(Box<dyn File>) -> io::Result<T>,
+    ) -> io::Result<T> {
+        const STEP_BYTES: usize = 128 << 10;
+        /// No sync of a long copy is to take so long that it passes for a hung disk.
+        const SYNC_BYTES: u64 = 256 << 20;
         let draft = path.with_extension("new");
         let mut room = vec![0; STEP_BYTES + BLOCK];
         // It may have direct I/O.
         let skip = room.as_ptr().align_offset(BLOCK);
-        let mut write_draft = || {
+        let write_draft = || {
             let (copy, size) = (self.open(&draft, Open::Write)?, file.size()?);
             copy.set_len(0)?;
             for offset in (0..size).step_by(STEP_BYTES) {
@@ -84,13 +119,16 @@ impl dyn Vfs {
                 if bytes.iter().any(|byte| *byte != 0) {
                     copy.write_all_at(bytes, offset)?;
                 }
+                if (offset + STEP_BYTES as u64).is_multiple_of(SYNC_BYTES) {
+                    copy.sync()?;
+                }
+                BYTES_PUT_BACK.fetch_add(bytes.len() as u64, Relaxed);
             }
             copy.set_len(size)?;
-            copy.sync()
+            finish(copy)
         };
-        write_draft().inspect_err(|_| _ = self.remove_file(&draft))?;
-        self.rename(&draft, path)?;
-        self.sync_dir(parent(path))
+        let finished = write_draft().inspect_err(|_| _ = self.remove_file(&draft))?;
+        self.rename(&draft, path).map(|()| finished)
     }
 
     /// Makes a folder again if it has gone, but none above it.

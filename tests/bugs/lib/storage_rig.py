@@ -8,11 +8,13 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any
 
 from cluster import Conn, Err
 from scenes import NoScene as NoScene
 from scenes import main
+from shim import Shim
 
 run = main
 
@@ -117,6 +119,44 @@ class Cluster:
         for i in self.processes:
             self.kill(i)
         shutil.rmtree(self.root, ignore_errors=True)
+
+
+class SlowDisk(Shim):
+    """Between `begin` and `end`, the stores of nodes that have loaded it find their disk slow, or full."""
+
+    SOURCE = r"""
+    #include <pthread.h>
+    #include <stdio.h>
+
+    static int is_slow(int fd) {
+        char link[32], path[512] = "";
+        if (access(SWITCH, F_OK)) return 0;
+        snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+        return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/store") && on_thread("");
+    }
+    int fsync(int fd) { if (is_slow(fd)) usleep(SYNC_MS * 1000); return syscall(SYS_fsync, fd); }
+    int fdatasync(int fd) { if (is_slow(fd)) usleep(SYNC_MS * 1000); return syscall(SYS_fdatasync, fd); }
+    ssize_t pwrite64(int fd, const void *bytes, size_t size, off64_t at) {
+        static pthread_mutex_t disk = PTHREAD_MUTEX_INITIALIZER;
+        if (IS_FULL && is_slow(fd)) return errno = ENOSPC, -1;
+        if (MS_A_MB && is_slow(fd)) {
+            pthread_mutex_lock(&disk);
+            usleep(size * MS_A_MB / 1000);
+            pthread_mutex_unlock(&disk);
+        }
+        return syscall(SYS_pwrite64, fd, bytes, size, at);
+    }
+    """
+
+    def __init__(self, cluster: Cluster, sync_ms: int = 0, ms_a_mb: int = 0, is_full: bool = False) -> None:
+        self.switch = Path(cluster.root, "slow")
+        super().__init__(self.SOURCE, SWITCH=f'"{self.switch}"', SYNC_MS=sync_ms, MS_A_MB=ms_a_mb, IS_FULL=int(is_full))
+
+    def begin(self) -> None:
+        self.switch.touch()
+
+    def end(self) -> None:
+        self.switch.unlink()
 
 
 def value(number: int, size: int = 1000) -> bytes:

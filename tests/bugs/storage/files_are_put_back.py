@@ -2,7 +2,7 @@
 
 Promise (integrity.md): each is noticed, and made good. One node has been rebuilt, so its runs are files of their own.
 The argument names the harm: see HARMS. Writes go on, and all nodes are then killed.
-With `stop`, they are stopped at once instead.
+With `stop`, they are stopped at once instead. With `slow`, each sync takes 50 ms from the harm on.
 
 With `moved`, each whole folder is renamed, and an empty one takes its place. The nodes must leave that alone and end,
 and the folders that were moved must have every write.
@@ -16,7 +16,7 @@ import sys
 import time
 from collections.abc import Callable
 
-from storage_rig import Cluster, need, run, value, wait_for
+from storage_rig import Cluster, SlowDisk, need, run, value, wait_for
 
 
 def delete(path: str) -> None:
@@ -56,26 +56,11 @@ def move_folders(cluster: Cluster) -> str | None:
     return f"the nodes wrote {left} in other folders" if left else None
 
 
-def wait_until_quiet(cluster: Cluster) -> None:
-    """Waits until no draft is being written, and for 4 s no node has logged anything or changed its store."""
-
-    def state() -> list[object]:
-        files = glob.glob(f"{cluster.root}/n?/store/*") + glob.glob(f"{cluster.root}/n?.log")
-        try:
-            return [(path, os.stat(path).st_mtime_ns) for path in sorted(files) if not path.endswith(".json")]
-        except FileNotFoundError:
-            return [time.time()]
-
-    def is_quiet() -> bool:
-        before = state()
-        return not wait_for(lambda: state() != before or glob.glob(f"{cluster.root}/n?/*/[0-9a-fmp]*.new"), 4)
-
-    need(wait_for(is_quiet, 60), "the nodes did not come to rest")
-
-
 def scene(program: str, _: bool) -> tuple[bool, str]:
     cluster, mode, keys = Cluster(program), sys.argv[2], 9000
-    cluster.start_all()
+    disk = SlowDisk(cluster, sync_ms=50) if "slow" in sys.argv else None
+    with disk.preloaded() if disk else contextlib.nullcontext():
+        cluster.start_all()
     cluster.fill(range(8000), 10_000)
     need(cluster.command("verify", 0)[0] == 0 and cluster.command("rebuild", 0, "n2")[0] == 0, "no rebuild began")
     need(wait_for(lambda: glob.glob(f"{cluster.folders[2]}/store/*.run"), 30), "the rebuild did not end")
@@ -83,6 +68,8 @@ def scene(program: str, _: bool) -> tuple[bool, str]:
     need(cluster.wait_until_all_serve(30), "a node does not serve")
     cluster.fill(range(8000, keys))
 
+    if disk:
+        disk.begin()
     if mode == "moved":
         if complaint := move_folders(cluster):
             return True, complaint
@@ -96,12 +83,15 @@ def scene(program: str, _: bool) -> tuple[bool, str]:
             process.terminate()
         need(wait_for(lambda: all(map(cluster.has_exited, range(3))), 30), "a node did not stop")
     elif mode != "moved":
-        wait_until_quiet(cluster)
+        time.sleep(4)
         if not cluster.wait_until_all_serve(30) or not wait_for(lambda: cluster.primary() is not None, 15):
             return True, f"a node does not serve: {[cluster.log(i)[-3:] for i in range(3)]}"
         cluster.fill(range(keys, keys := keys + 100))
     for i in range(3):
         cluster.kill(i)
+    if disk:
+        disk.assert_struck()
+        disk.end()
     for i in range(3):
         shutil.rmtree(f"{cluster.folders[i]}/kept", ignore_errors=True)
         cluster.start(i)

@@ -63,6 +63,11 @@ impl Replayer {
         worker.into_iter().for_each(Worker::join);
     }
 
+    /// Whether `store` has published all that it has been allowed.
+    pub(crate) fn is_done(&self, store: &Store) -> bool {
+        store.published() >= self.orders.lock().through
+    }
+
     pub(crate) fn holdup(&self) -> Option<Holdup> {
         self.current.lock().as_ref()?.holdup()
     }

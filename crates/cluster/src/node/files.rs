@@ -10,6 +10,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use abreast_log::Position;
@@ -38,11 +39,6 @@ pub(crate) fn put_back(shared: &Shared) -> Result<bool, Error> {
 fn try_to_put_back(shared: &Shared) -> Result<bool, Error> {
     let (vfs, checkpoint) = (shared.ballast.drawing_vfs(), shared.store().checkpointed().position);
     shared.folder.check_in_place()?;
-    let has_primary = shared.machine(|it| it.primary()).is_some();
-    shared.store().put_off_reopening_while(|is_under_way| {
-        (has_primary || is_under_way)
-            && matches!(shared.tail.log.truncated_through(checkpoint), Ok(Some(_)))
-    });
     shared.folder.put_back_lock(&*vfs)?;
     let small_files = shared.keeper.put_back().inspect_err(|error| {
         shared.ballast.ask_for_slice();
@@ -89,23 +85,83 @@ pub(crate) async fn keep_passing_holes(shared: &Arc<Shared>) {
 
 /// Waits a little for that checkpoint, before a clean stop.
 pub(crate) fn wait_for_whole_log(shared: &Shared) {
-    keep_trying(|| !shared.is_running() || !matches!(truncated_through(shared), Ok(Some(_))));
+    keep_trying(|| !shared.is_running() || !has_hole(shared));
 }
 
-/// Puts everything back, before the open files end with the process.
-pub(crate) fn put_back_at_last(shared: &Shared) {
-    keep_trying(|| {
+fn has_hole(shared: &Shared) -> bool {
+    matches!(truncated_through(shared), Ok(Some(_)))
+}
+
+/// Saves what would end with the process, at a clean stop.
+#[derive(Default)]
+pub(crate) struct Rescue {
+    /// The store's count for a checkpoint past a hole.
+    checkpoint_progress: AtomicU64,
+}
+
+impl Rescue {
+    /// Changes whenever it gets further, and never if no file was lost.
+    pub(crate) fn progress(&self) -> [u64; 2] {
+        [self.checkpoint_progress.load(Relaxed), abreast_vfs::bytes_put_back()]
+    }
+
+    /// The driver and the node's workers must have stopped, but not replay or the store.
+    pub(crate) fn run(&self, shared: &Shared) -> Result<(), Error> {
+        let mut is_whole = put_back_at_last(shared);
+        if has_hole(shared) {
+            self.pass_hole(shared);
+            is_whole = put_back_at_last(shared) && !has_hole(shared);
+        }
+        is_whole.then_some(()).ok_or(Error::FilesAreLost)
+    }
+
+    /// Finishes the checkpoint past a hole, or takes one if no primary has marked it.
+    fn pass_hole(&self, shared: &Shared) {
+        tracing::warn!("a file of the log has been cut short: the stop waits for a checkpoint");
+        let store = shared.store();
+        store.hurry_checkpoints_until(|| {
+            let is_replayed = shared.replayer.is_done(&store);
+            store.request_unmarked_checkpoint(|| {
+                is_replayed
+                    && store.checkpoint_progress().is_none()
+                    && store.checkpointed().position < store.readable().position
+            });
+            let Some(progress) = store.checkpoint_progress() else {
+                return is_replayed || shared.has_failed();
+            };
+            self.checkpoint_progress.store(progress + 1, Relaxed);
+            shared.has_failed() || store.is_checkpoint_stuck()
+        });
+        if shared.tail.log.ends_in_truncated_segment() {
+            // If this fails, the hole remains.
+            _ = shared.disk.writer.lock().leave_truncated_segment();
+        }
+    }
+}
+
+/// Puts everything back, before the open files end with the process. False if something is known to be missing.
+pub(crate) fn put_back_at_last(shared: &Shared) -> bool {
+    let mut is_store_whole = true;
+    let is_done = keep_trying(|| {
         let Some(_swapping) = shared.swapping.try_lock_for(INTERVAL) else { return false };
         let Ok(is_done) = put_back(shared) else { return true };
-        // After any other failure, trying again is of no use.
-        let is_store_done = !shared.store().put_back_files().is_err_and(|it| it.is_missing_file());
-        is_done && is_store_done
+        is_store_whole = match shared.store().put_back_files() {
+            Err(error) if error.is_missing_file() => return false,
+            // After any other failure, trying again is of no use.
+            outcome => outcome.unwrap_or_else(|error| !error.is_no_space()),
+        };
+        is_done
     });
+    is_done && is_store_whole
 }
 
-fn keep_trying(is_done: impl Fn() -> bool) {
+fn keep_trying(mut is_done: impl FnMut() -> bool) -> bool {
     let deadline = clock::now() + LAST_TRIES;
-    while !is_done() && clock::now() < deadline {
+    while !is_done() {
+        if clock::now() >= deadline {
+            return false;
+        }
         std::thread::sleep(INTERVAL / 10);
     }
+    true
 }

@@ -47,7 +47,8 @@ use crate::{
 
 /// How long a stopping primary tries to hand over.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
-/// How long a stop waits for threads, which a hung disk may hold for ever.
+/// How long a stop waits for threads, which a hung disk may hold for ever. It waits so long again
+/// whenever the [rescue](files::Rescue) of lost files has got further.
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(20);
 /// Lets a failed node's last messages out, which make the failover quicker.
 const LAST_WORDS: Duration = Duration::from_millis(50);
@@ -403,14 +404,16 @@ impl Node {
         error
     }
 
-    /// Hands over if this node is primary, and stops. Blocks for a bounded time.
-    pub fn stop(&self) {
-        self.shut_down(true);
+    /// Hands over if this node is primary, and stops. Blocks for a bounded time, or for as long as the
+    /// work on files that were deleted or truncated advances. Fails if those could not be made good.
+    pub fn stop(&self) -> Result<(), Error> {
+        self.shut_down(true)
     }
 
-    fn shut_down(&self, hand_over: bool) {
-        let Some(workers) = self.workers.lock().take() else { return };
-        let shared = Arc::clone(&self.shared);
+    fn shut_down(&self, hand_over: bool) -> Result<(), Error> {
+        let Some(workers) = self.workers.lock().take() else { return Ok(()) };
+        let (shared, rescue) = (Arc::clone(&self.shared), Arc::<files::Rescue>::default());
+        let (watched, at_first) = (Arc::clone(&rescue), rescue.progress());
         let (done, finished) = std::sync::mpsc::channel();
         std::thread::spawn(move || {
             if hand_over {
@@ -421,23 +424,33 @@ impl Node {
             shared.ballast.stop_waiting();
             let senders = shared.stop_driver();
             workers.into_iter().chain(senders).for_each(Worker::join);
+            let mut rescued = Ok(());
             if hand_over {
-                files::put_back_at_last(&shared);
+                rescued = rescue.run(&shared);
                 watermark::leave(&shared);
             }
             let store = shared.store();
             shared.replayer.stop(&store);
-            done.send(shared.folder.unlock())
+            _ = done.send((shared.folder.unlock().is_ok(), rescued));
         });
-        if !matches!(finished.recv_timeout(SHUTDOWN_LIMIT), Ok(Ok(()))) {
+        let (is_clean, rescued) = loop {
+            let before = watched.progress();
+            if let Ok(outcome) = finished.recv_timeout(SHUTDOWN_LIMIT) {
+                break outcome;
+            } else if watched.progress() == before {
+                break (false, (before == at_first).then_some(()).ok_or(Error::FilesAreLost));
+            }
+        };
+        if !is_clean {
             tracing::warn!("the node did not stop cleanly");
         }
+        rescued
     }
 }
 
 impl Drop for Node {
     fn drop(&mut self) {
-        self.shut_down(false);
+        _ = self.shut_down(false);
     }
 }
 

@@ -138,7 +138,7 @@ fn a_stopping_primary_hands_over() {
     let mut cluster = Cluster::start();
     cluster.write(100);
     let primary = cluster.primary().0;
-    cluster.node(primary).stop();
+    cluster.node(primary).stop().unwrap();
     cluster.kill(primary);
     cluster.write(100);
     cluster.launch(primary);

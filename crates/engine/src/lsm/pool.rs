@@ -33,8 +33,9 @@ use std::time::{Duration, Instant};
 
 use abreast_vfs::{Anchor, BLOCK, File, Open, Vfs};
 use abreast_view::prefetch::prefetch;
+use arc_swap::{ArcSwap, Guard};
 use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::tally::Tally;
 use super::timer::Timer;
@@ -66,21 +67,16 @@ pub(super) fn ranges_of(extents: &[Extent]) -> impl Iterator<Item = Range<Extent
 pub(super) struct Pool {
     vfs: Arc<dyn Vfs>,
     dir: PathBuf,
-    /// An export has none.
-    file: Option<Box<dyn File>>,
+    /// An export has none. It is replaced if the file has to be [put back](Self::put_back).
+    opened: Option<ArcSwap<Opened>>,
+    /// Shared by those who change the file. Its copy takes this alone, so that it misses no change.
+    changing: RwLock<()>,
     /// The folder that holds `dir`.
     home: Anchor,
-    is_put_back: AtomicBool,
-    /// See [`Engine::put_off_reopening`](crate::Engine::put_off_reopening).
-    pub(super) is_put_off: AtomicBool,
     /// The file has lost its name, and there was no room to put it back.
     is_stranded: AtomicBool,
-    /// The size of the runs' own files that had then lost theirs too.
-    lost_run_bytes: AtomicU64,
     /// How runs are opened. A copy is only ever opened to be judged, so it is read from the disk.
     reading: Open,
-    /// The same file, opened again for reads that do not wait.
-    handles: Vec<Box<dyn File>>,
     /// How many more own files it may keep open. The others are opened for each read.
     spare_handles: AtomicU64,
     extent_bytes: u64,
@@ -101,6 +97,29 @@ pub(super) struct Pool {
     writes: Timer,
     write_backs: Timer,
     syncs: Timer,
+}
+
+/// The pool's file.
+struct Opened {
+    file: Box<dyn File>,
+    /// The same file, opened again for reads that do not wait.
+    handles: Vec<Box<dyn File>>,
+}
+
+impl Opened {
+    fn new(vfs: &dyn Vfs, path: &Path, how: Open) -> Result<Option<Self>> {
+        let Some(file) = open_if_there(vfs, path, how)? else { return Ok(None) };
+        let handles = (0..READ_HANDLES).map(|_| open_if_there(vfs, path, Open::Read));
+        Ok(handles.collect::<Result<Option<_>>>()?.map(|handles| Self { file, handles }))
+    }
+
+    /// This thread's share of the `handles`.
+    #[inline]
+    fn handle(&self) -> &dyn File {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static HANDLE: usize = THREADS.fetch_add(1, Relaxed) % READ_HANDLES);
+        &*self.handles[HANDLE.with(|handle| *handle)]
+    }
 }
 
 /// Every extent below `end` is in one of these sets, or has an owner.
@@ -135,22 +154,17 @@ impl Pool {
         how: Open,
     ) -> Result<Arc<Self>> {
         assert!(extent_bytes.is_multiple_of(BLOCK as u64), "no two runs share a disk block");
-        let file = open_if_there(&**vfs, &dir.join(FILE), how)?;
-        let size = file.as_ref().map_or(Ok(0), |file| file.size())?;
-        let reopen = |_| open_if_there(&**vfs, &dir.join(FILE), Open::Read).transpose();
-        let handles = (0..READ_HANDLES).map_while(reopen).collect::<Result<_>>()?;
+        let opened = Opened::new(&**vfs, &dir.join(FILE), how)?;
+        let size = opened.as_ref().map_or(Ok(0), |it| it.file.size())?;
         let end = size.div_ceil(extent_bytes) as Extent;
         Ok(Arc::new(Self {
             vfs: Arc::clone(vfs),
             dir: dir.to_owned(),
-            file,
+            opened: opened.map(ArcSwap::from_pointee),
+            changing: RwLock::default(),
             home: Anchor::new(&**vfs, dir.parent().unwrap_or(dir)),
-            is_put_back: false.into(),
-            is_put_off: false.into(),
             is_stranded: false.into(),
-            lost_run_bytes: 0.into(),
             reading: if how == Open::Write { Open::Read } else { how },
-            handles,
             spare_handles: (vfs.max_open_files() / OPEN_FILES_SHARE).into(),
             extent_bytes,
             free: FreeSpace { end, stale: (0..end).collect(), ..FreeSpace::default() }.into(),
@@ -213,21 +227,25 @@ impl Pool {
         self.extent_bytes
     }
 
-    fn file(&self) -> &dyn File {
-        self.file.as_deref().expect("only a pool that has a file has extents, or is written")
+    #[inline]
+    fn slot(&self) -> &ArcSwap<Opened> {
+        self.opened.as_ref().expect("only a pool that has a file has extents, or is written")
+    }
+
+    #[inline]
+    fn opened(&self) -> Guard<Arc<Opened>> {
+        self.slot().load()
+    }
+
+    /// Every change to the file goes through here.
+    fn change<T>(&self, change: impl FnOnce(&dyn File) -> T) -> T {
+        let _changing = self.changing.read();
+        change(&*self.opened().file)
     }
 
     #[inline]
     fn is_disk_behind(&self) -> bool {
         self.awaited_reads.load(Relaxed) >= LONG_QUEUE
-    }
-
-    /// This thread's share of the `handles`.
-    #[inline]
-    fn handle(&self) -> &dyn File {
-        static THREADS: AtomicUsize = AtomicUsize::new(0);
-        thread_local!(static HANDLE: usize = THREADS.fetch_add(1, Relaxed) % READ_HANDLES);
-        &*self.handles[HANDLE.with(|handle| *handle)]
     }
 
     fn free(&self) -> MutexGuard<'_, FreeSpace> {
@@ -251,7 +269,7 @@ impl Pool {
             return Err(Error::Io(io::Error::other("an earlier sync failed")));
         }
         // Not `Error::NoSpace`, whatever the cause, since trying again cannot help.
-        self.syncs.time(|| self.file().sync()).map_err(Error::Io)?;
+        self.syncs.time(|| self.opened().file.sync()).map_err(Error::Io)?;
         *has_failed = false;
         Ok(())
     }
@@ -280,7 +298,7 @@ impl Pool {
         }
         let punched = ranges_of(&unwanted).try_for_each(|range| {
             let len = range.len() as u64 * self.extent_bytes;
-            self.file().punch_hole(u64::from(range.start) * self.extent_bytes, len)
+            self.change(|file| file.punch_hole(u64::from(range.start) * self.extent_bytes, len))
         });
         let mut free = self.free();
         if punched.is_err() {
@@ -296,8 +314,8 @@ impl Pool {
             free.end -= 1;
         }
         let size = u64::from(free.end) * self.extent_bytes;
-        if size < self.file().size()? {
-            self.file().set_len(size)?;
+        if size < self.opened().file.size()? {
+            self.change(|file| file.set_len(size))?;
         }
         Ok(())
     }
@@ -404,8 +422,12 @@ impl RunFile {
 
     /// Fills `buffer` from `offset` on. Returns false instead if it gave up.
     pub(super) fn read(&self, buffer: &mut [u8], offset: u64, on_miss: OnMiss) -> Result<bool> {
+        let opened;
         let file = match &self.place {
-            Place::Extents { .. } => self.pool.file(),
+            Place::Extents { .. } => {
+                opened = self.pool.opened();
+                if on_miss == OnMiss::Wait { &*opened.file } else { opened.handle() }
+            }
             Place::OwnFile(_, Some(file)) => &**file,
             // Opening it may take the disk.
             Place::OwnFile(_, None) if on_miss != OnMiss::Wait => return Ok(false),
@@ -466,10 +488,6 @@ impl RunFile {
                     Ok(false)
                 }
                 OnMiss::GiveUp | OnMiss::Prefetch => {
-                    let file = match self.place {
-                        Place::Extents { .. } => self.pool.handle(),
-                        Place::OwnFile(..) => file,
-                    };
                     self.pool.quick_reads.count(|| file.try_read_exact_at(piece, place))
                 }
             };
@@ -496,14 +514,15 @@ impl RunFile {
         let start = list.len() as u64 * size;
         list.extend((0..(bytes.len() as u64).div_ceil(size)).map(|_| free.allocate(may_reuse)));
         drop(free);
-        let (file, mut done, mut written) = (self.pool.file(), 0, Vec::new());
+        let (mut done, mut written) = (0, Vec::new());
         while done < bytes.len() {
             let (place, len) = self.locate(start + done as u64, bytes.len() - done);
-            self.pool.writes.time(|| file.write_all_at(&bytes[done..done + len], place))?;
+            let piece = &bytes[done..done + len];
+            self.pool.change(|file| self.pool.writes.time(|| file.write_all_at(piece, place)))?;
             written.push(place..place + len as u64);
             done += len;
         }
-        let write_back = || self.pool.file().write_back(&written);
+        let write_back = || self.pool.opened().file.write_back(&written);
         self.pool.writeback.run(bytes.len() as u64, || self.pool.write_backs.time(write_back));
         Ok(())
     }

@@ -358,11 +358,12 @@ fn a_store_whose_files_are_deleted_writes_them_again_at_its_next_checkpoint() {
     let engine = open(&disk);
     disk.vfs().remove_dir_all(COPY.as_ref()).unwrap();
 
-    let objects = placed::members(0..100, Some(100), rng);
-    let changes = [Change { key: placed::key_in(0), clears: false, objects }];
-    ingest(&*source, &changes, 1, false, true).unwrap();
-    for _ in 0..2 {
-        assert!(matches!(ingest(&*engine, &changes, 1, false, true), Err(Error::MustReopen)));
+    // The second goes to the copy.
+    for partition in [0, 3] {
+        let objects = placed::members(0..100, Some(100), rng);
+        let changes = [Change { key: placed::key_in(partition), clears: false, objects }];
+        ingest(&*source, &changes, 1, false, true).unwrap();
+        ingest(&*engine, &changes, 1, false, true).unwrap();
     }
     let engine = open(&disk.restart(Restart::PowerLoss { survival: 0.0 }));
     assert!(state_of(&*engine).unwrap() == state_of(&*source).unwrap());

@@ -1,22 +1,22 @@
 //! Writes files again that have lost their names while open, since they would end with the process.
 
-use std::path::Path;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use abreast_vfs::File;
+use abreast_vfs::Open;
 
-use super::{FILE, Place, Pool, RunFile};
-use crate::lsm::manifest;
+use super::{FILE, Opened, Place, Pool, RunFile};
+use crate::Result;
 use crate::lsm::run::Run;
-use crate::{Error, Result};
 
 /// What a copy leaves free for the manifest.
 const MARGIN_BYTES: u64 = 1 << 20;
 
 impl Pool {
-    pub(in crate::lsm) fn has_lost_name(&self) -> bool {
-        self.file().has_lost_name(&self.dir.join(FILE))
+    fn has_lost_name(&self) -> bool {
+        self.opened().file.has_lost_name(&self.dir.join(FILE))
     }
 
     /// Whether the file has lost its name, and [`Self::put_back`] has yet to be tried, or now has room.
@@ -30,7 +30,6 @@ impl Pool {
     fn bytes_of_copy(&self) -> u64 {
         let free = self.free();
         (u64::from(free.end) - free.holes.len() as u64) * self.extent_bytes
-            + self.lost_run_bytes.load(Relaxed)
     }
 
     fn has_room_for_copy(&self) -> bool {
@@ -42,30 +41,15 @@ impl Pool {
         room.is_none_or(|room| room >= bytes + MARGIN_BYTES)
     }
 
-    /// Copies the file back under its name if it has lost that, and says whether it had. The own files of
-    /// `runs` must fit too, since opening the store again closes them. Save the manifest next, and then call
-    /// [`Self::note_put_back`].
-    pub(in crate::lsm) fn put_back(&self, runs: &[Arc<RunFile>]) -> Result<bool> {
+    /// Copies the file back under its name if it has lost that, and goes on in the copy. Any own files of
+    /// `runs` that went with it are copied too.
+    pub(in crate::lsm) fn put_back(&self, runs: &[Arc<RunFile>]) -> Result<()> {
         self.home.check()?;
         let path = self.dir.join(FILE);
-        let is_there = self.vfs.exists(&path)?;
-        if is_there && !self.has_lost_name() && !self.is_put_back.load(Relaxed) {
-            return Ok(false);
+        if self.vfs.exists(&path)? && !self.has_lost_name() {
+            return Ok(());
         }
-        let lost = self.lost_files(runs.iter().map(|run| &**run))?;
-        if self.is_put_back.load(Relaxed)
-            && is_there
-            && lost.is_empty()
-            && self.vfs.exists(&self.dir.join(manifest::FILE))?
-        {
-            return Err(Error::MustReopen);
-        }
-        self.is_put_back.store(false, Relaxed);
-        self.lost_run_bytes.store(lost.iter().map(|it| it.bytes).sum(), Relaxed);
         self.vfs.put_back_dir(&self.dir)?;
-        if self.is_put_off.load(Relaxed) {
-            return Ok(false);
-        }
         // Checkpoints go on in the open file, so that an archive can still rescue it.
         if !self.has_room_for_copy() {
             if !self.is_stranded.swap(true, Relaxed) {
@@ -76,45 +60,63 @@ impl Pool {
                      or an archive, and stop this node only once `verify` passes"
                 );
             }
-            return Ok(false);
+            return Ok(());
         }
         tracing::error!(path = %path.display(), "this file has been deleted or replaced: writing it again");
-        lost.iter().try_for_each(|it| self.vfs.put_back(it.file, it.path))?;
-        self.vfs.put_back(self.file(), &path)?;
-        Ok(true)
-    }
-
-    /// Nothing that is written from now on reaches the copy, so [`Self::put_back`] fails while that is whole.
-    pub(in crate::lsm) fn note_put_back(&self) {
-        self.is_put_back.store(true, Relaxed);
+        let lost = self.move_to_copy()?;
         self.is_stranded.store(false, Relaxed);
+        // Closing it frees its blocks, which is too slow for a reader's thread.
+        while Arc::strong_count(&lost) > 1 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        drop(lost);
+        self.put_back_runs(runs.iter().map(|run| &**run))
     }
 
-    fn lost_files<'a>(&self, runs: impl Iterator<Item = &'a RunFile>) -> Result<Vec<LostFile<'a>>> {
-        let mut lost = Vec::new();
+    /// Returns the old file, in which reads may still be under way. Nothing changes it any more.
+    fn move_to_copy(&self) -> Result<Arc<Opened>> {
+        let (_no_changes, path) = (self.changing.write(), self.dir.join(FILE));
+        let lost = self.slot().load_full();
+        // What the disk has failed to take must not be read back from it.
+        self.make_durable()?;
+        self.vfs.put_back(&*lost.file, &path)?;
+        match Opened::new(&*self.vfs, &path, Open::Write)? {
+            Some(copy)
+                if copy.file.size()? == lost.file.size()? && !copy.file.has_lost_name(&path) =>
+            {
+                Ok(self.slot().swap(copy.into()))
+            }
+            _ => Err(io::Error::new(io::ErrorKind::NotFound, "the pool's copy is gone too").into()),
+        }
+    }
+
+    /// Copies back the own files of `runs` that have lost their names, if they all fit.
+    fn put_back_runs<'a>(&self, runs: impl Iterator<Item = &'a RunFile>) -> Result<()> {
+        let (mut lost, mut lost_bytes) = (Vec::new(), 0);
         for run in runs {
             let Place::OwnFile(path, Some(file)) = &run.place else { continue };
             let bytes = file.size()?;
             if self.vfs.size_if_there(path)? != Some(bytes) {
-                lost.push(LostFile { path, file: &**file, bytes });
+                lost.push((&**file, &**path));
+                lost_bytes += bytes;
             }
         }
-        Ok(lost)
+        if !lost.is_empty() && self.has_room_for(lost_bytes) {
+            tracing::warn!("files of the store have been deleted: writing them again");
+            self.vfs.put_back_all(&self.dir, &lost)?;
+        }
+        Ok(())
     }
 
-    /// Puts back the own files of `runs` if they all fit, and has compaction rewrite those that a start
-    /// would find missing or too short.
+    /// Puts back the own files of `runs`, and has compaction rewrite those that a start would still find
+    /// missing or too short. Says whether it would find them all.
     pub(in crate::lsm) fn look_after<'a>(
         &self,
         runs: impl Iterator<Item = &'a Run> + Clone,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         self.home.check()?;
-        let lost = self.lost_files(runs.clone().map(|run| &*run.file))?;
-        if !lost.is_empty() && self.has_room_for(lost.iter().map(|it| it.bytes).sum()) {
-            tracing::warn!("files of the store have been deleted: writing them again");
-            lost.iter().try_for_each(|it| self.vfs.put_back(it.file, it.path))?;
-        }
-        let pool_bytes = self.file().size()?;
+        self.put_back_runs(runs.clone().map(|run| &*run.file))?;
+        let (pool_bytes, mut is_whole) = (self.opened().file.size()?, !self.has_lost_name());
         for Run { file, about, .. } in runs {
             let is_short = match &file.place {
                 Place::Extents { list, .. } => {
@@ -126,18 +128,12 @@ impl Pool {
                 }
                 Place::OwnFile(path, _) => self.vfs.size_if_there(path)? != Some(about.size),
             };
+            is_whole &= !is_short;
             if is_short && !file.is_damaged() {
                 tracing::error!(run = about.file_name(), "a run is missing, or has been cut short");
                 file.mark_damaged(true);
             }
         }
-        Ok(())
+        Ok(is_whole)
     }
-}
-
-/// A run's own file that is still open, and has lost its name.
-struct LostFile<'a> {
-    path: &'a Path,
-    file: &'a dyn File,
-    bytes: u64,
 }
