@@ -665,12 +665,14 @@
 | [B660](660-flush-with-no-room-forgets-once.md) | `FLUSHALL` with no room for saved replies or for deletions forgets numbers of `ONCE` | **open** | [1](../../tests/bugs/disk_space/flush_with_little_room.py) |
 | [B661](661-old-cursor-in-moved-database.md) | a cursor of 0.3 starts its scan again if its database has ever moved | **open** | [1](../../tests/bugs/transactions/old_cursor_starts_again.py) |
 | [B662](662-short-names-collide-across-databases.md) | A load that is run again keeps deleted keys whose short names collide across databases | mended | [1](../../tests/bugs/migration/short_names_collide_across_databases.py) |
-| [B663](663-log-truncated-during-pool-copy.md) | A log that is truncated while a deleted pool is being put back loses writes | **open** | [1](../../tests/bugs/storage/log_truncated_during_pool_copy.py) |
+| [B663](663-log-truncated-during-pool-copy.md) | A log that is truncated while a deleted pool is being put back loses writes | mended | [1](../../tests/bugs/storage/log_truncated_during_pool_copy.py) [2](../../tests/bugs/storage/stop_gives_up_on_lost_files.py) [3](../../tests/bugs/storage/pool_is_deleted_under_load.py) |
 | [B664](664-lagging-replica-looks-idle.md) | a cut-over exits with 0 from a lagging replica that gets no write for a second | mended | [1](../../tests/bugs/migration/lagging_replica_looks_idle.py) |
 | [B665](665-replica-without-info-is-trusted.md) | a cut-over from a lagging replica exits with 0 if the source's user lacks INFO | mended | [1](../../tests/bugs/migration/lagging_replica_looks_idle.py) |
 | [B666](666-half-moved-slot-goes-unseen.md) | an import exits with 0 if it cannot see that a slot is half moved | mended | [1](../../tests/bugs/migration/only_shard_lacks_keys.py) |
 | [B667](667-slotless-node-imports-nothing.md) | an import from a node without slots copies nothing, and exits with 0 | mended | [1](../../tests/bugs/migration/only_shard_lacks_keys.py) |
 | [B668](668-delayed-link-looks-prompt.md) | a cut-over exits with 0 from a replica whose link delays everything by seconds | **open** | [1](../../tests/bugs/migration/lagging_replica_looks_idle.py) |
+| [B669](669-stop-gives-up-on-lost-files.md) | a clean stop gave up on files that only the process still had, and exited with 0 | mended | [1](../../tests/bugs/storage/stop_gives_up_on_lost_files.py) |
+| [B670](670-runs-put-back-too-slowly.md) | deleted runs were put back so slowly that a kill seconds later cost the store | mended | [1](../../tests/bugs/storage/files_are_put_back.py) |
 | [B671](671-late-writer-always-refused.md) | a script that writes late is refused every time | mended | [1](../../tests/bugs/scripting/late_writer_is_always_refused.py) |
 | [B672](672-old-overload-refuses-at-once.md) | after one refusal for overload, a connection's next write is not held | mended | [1](../../tests/bugs/requests/old_overload_refuses_at_once.py) |
 | [B673](673-pipeline-behind-reset.md) | what is pipelined behind `RESET` escapes a stranger's limits | mended | [1](../../tests/bugs/memory/pipeline_behind_reset_escapes_limits.py) |
