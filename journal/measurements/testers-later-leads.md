@@ -10,7 +10,6 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 - By reading: the watermark that is sent again after a restore of etcd (`on_config_restored`) is not retried if it fails on an idle cluster.
 - By reading: `Litter` counts for each process, and only watermarks. Nodes that restart before their thousandth never compact.
 - By reading: `risk_among` counts a backup with no store as a zone that could go on, so `Zones:` may be silent during rebuilds.
-- By reading: a full backup judges `can_others_save_writes` by its own links, so it may leave the log to a backup that the primary cannot reach.
 - Seen once: with the primary cut off and one backup's reads taking 300 ms, writes had repeated gaps of 2 to 4 s.
 
 ## Clients, rights and TLS
@@ -25,7 +24,6 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 ## The operator's tools
 
 - A load that fails over new -> 0.3.0 -> new exits with 1, "the import was paused for too long", though the copy is exact (seen once).
-- This build's `accept-loss` dry run on a 0.3.0 node ends in that node's list of subcommands (`LOSS-SHOWN` is unknown).
 - A load that was paused for ten minutes says "the cluster has taken no writes for 300s".
 - Redis sends replicas nothing for a `BITFIELD … OVERFLOW FAIL` that only grows a string, so a follow differs as a Redis replica does. A few consumers were missing too; probably likewise, not confirmed.
 - A stream's `max-deleted-entry-id` above its last id is lowered by an import. A library with a NUL byte makes Valkey 9.1 refuse an export.
@@ -36,9 +34,6 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 
 ## The fixes to elections and recovery
 
-- 0.3.0's tool against new nodes: the dry run showed position 105, the best log's node died, and `--yes` gave up 100 writes (1 run). That tool sends no LOSS-SHOWN. The manual could say to use the new tool.
-- The new tool's dry run on a 0.3.0 node ends its advice with that node's usage text. So does `2db40dcb`'s.
-- runbooks.md, "etcd is down", still has the wait that B583 removed.
 - A node with committed writes that is about to dissent installs a forked leader's checkpoint at position 0 (KeepLog), so only its log and seen.json still show them. Try it within a second of the writes.
 - From the code only: a node that is ahead counts as just one unheard domain, so it stops nothing if the other participant's disk went back with etcd.
 - From the code only: `--keep` has no epoch id, so a longer log of another history with the same epoch number passes `is_as_good_as`.
