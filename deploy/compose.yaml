@@ -14,7 +14,7 @@ x-node: &node
   depends_on:
     etcd: { condition: service_healthy }
   restart: unless-stopped
-  stop_grace_period: 30s
+  stop_grace_period: 10m
   # As in abreast.service.
   ulimits: { nofile: 262144, nice: 20 }
 
