@@ -22,9 +22,10 @@ A later tester of the operator's tools left these.
 | An export does not wait for the digests | [B635](../bugs/635-wrong-node-exports.md) |
 | `ZRANGESTORE` from Valkey 9, and `GEOSEARCHSTORE` from Redis 6 | [B636](../bugs/636-followed-range-differs-by-release.md) |
 | Other shards are looked for only at the start | [B637](../bugs/637-shard-added-during-follow.md) |
-| Shards that are each imported from `localhost:6379` take each other over | True, by reading, and left. Each shard's import exits with 1 anyway. The manual now asks for different addresses |
-| `WAIT` on a source at offset 0 counts the importer before its load | True, by reading, and left: a replica cannot report less than 0 |
-| A lowered `max-deleted-entry-id`; a library with a NUL byte; missing consumers; two misleading messages after a pause or a failover to 0.3.0 | Not tried |
+| Shards that are each imported from `localhost:6379` take each other over | [B676](../bugs/676-same-address-stops-follow.md). The manual asks for different addresses |
+| `WAIT` on a source at offset 0 counts the importer before its load | True, by reading, and left: a replica cannot report less than 0. The manual says which writes `WAIT` speaks for |
+| A lowered `max-deleted-entry-id` | [B674](../bugs/674-max-deleted-id-is-lowered.md) |
+| A library with a NUL byte; missing consumers; two misleading messages after a pause or a failover to 0.3.0 | Not tried |
 
 ## The large `RENAME`
 

@@ -17,7 +17,7 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 - A script that writes and scans, pipelined behind a write, cost the process 2.1 s of CPU with a limit of 1 s (once). `count_cpu` starts again after `await_own_writes`.
 - ioredis 5 with the manual's settings had gaps of 8 and 13 s around a freeze and a cut of 3 s each (once; busy cores).
 - By reading: a reload checks only the leaf's dates, so `--tls=clients` takes an expired intermediate. A chain with a long-expired extra certificate may turn off the reload's check of host and authority.
-- By reading: after `UncertainWrite` from a session's own method, such as `incr`, the caller has no block to `execute` again.
+- By reading: after `UncertainWrite` from a session's own method, such as `incr`, the caller has no block to `execute` again. True, and no wrong answer: the client's manual now says to use a block for such a write.
 - Only read, not run: B546, B547, B549, B559, B571, B576, and the half-closed cases of B566 and B574. Of B550, only its entry.
 - Not tried: etcd's TLS, redis-rs with TLS or through the cluster port and HAProxy, 50,000 connections (the limit was 20,000 files).
 
@@ -26,9 +26,7 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 - A load that fails over new -> 0.3.0 -> new exits with 1, "the import was paused for too long", though the copy is exact (seen once).
 - A load that was paused for ten minutes says "the cluster has taken no writes for 300s".
 - Redis sends replicas nothing for a `BITFIELD … OVERFLOW FAIL` that only grows a string, so a follow differs as a Redis replica does. A few consumers were missing too; probably likewise, not confirmed.
-- A stream's `max-deleted-entry-id` above its last id is lowered by an import. A library with a NUL byte makes Valkey 9.1 refuse an export.
-- By reading: an import's name is its source's address, so shards that are each imported from `localhost:6379` take each other over, and are advised to `--flush`.
-- By reading: other shards are looked for only at the start of a follow. `WAIT` on a source at offset 0 counts the importer before its load.
+- A library with a NUL byte makes Valkey 9.1 refuse an export.
 - By reading: a follower notices neither a truncated open segment nor deleted `*.run` files (ways round B533).
 - Not tried: real systemd, the .deb, HAProxy, alerts, containers; `trust` with really wrong data; the runbooks for clocks, names and two histories; 0.3.0 on a checkpoint known to have `deleted_through`. B453, B552 to B554, B562 to B565, B568, B569 and B573 were mostly only read.
 
@@ -61,7 +59,6 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 
 - A killed load of a server into 0.3.0 nodes exits with 1 on its rerun if the source has deleted keys, and names them. `2db40dcb` does the same.
 - Following Valkey, XINFO GROUPS counted fewer consumers than the master. Probably Valkey does not replicate those of empty reads; not compared with a real replica. Later runs left that count out.
-- Hexadecimal range bounds that overflow or underflow (ZCOUNT z 0x1p2100 inf) are refused; Redis 7 takes them.
 - Not run: B598's delayed blocks, B599's refused libraries, B636, SCRIPT KILL during B563's rehearsal, TLS.
 
 ## Later fixes

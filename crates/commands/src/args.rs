@@ -80,16 +80,20 @@ pub(crate) fn float(arg: &[u8]) -> Outcome<f64> {
         return Ok(whole as f64);
     }
     let text = str::from_utf8(arg).or(Err(NOT_A_FLOAT))?;
-    let Ok(value) = text.parse::<f64>() else { return hexadecimal(text).ok_or(NOT_A_FLOAT) };
+    let Ok(value) = text.parse::<f64>() else {
+        return hexadecimal(text)
+            .and_then(|(value, is_in_range)| is_in_range.then_some(value))
+            .ok_or(NOT_A_FLOAT);
+    };
     let mut mantissa = arg.iter().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
     let out_of_range =
         (value.is_infinite() || value == 0.0) && mantissa.any(|byte| matches!(byte, b'1'..=b'9'));
     if value.is_nan() || out_of_range { Err(NOT_A_FLOAT) } else { Ok(value) }
 }
 
-/// A double such as `-0x1.8p3`, which Redis takes since C's `strtod` does.
+/// A double such as `-0x1.8p3`, which Redis takes since C's `strtod` does, and whether it is in range.
 #[cold]
-pub(crate) fn hexadecimal(text: &str) -> Option<f64> {
+pub(crate) fn hexadecimal(text: &str) -> Option<(f64, bool)> {
     let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
     let number = unsigned.strip_prefix('0')?.strip_prefix(['x', 'X'])?;
     let (digits, power) = number.split_once(['p', 'P']).unwrap_or((number, "0"));
@@ -108,7 +112,7 @@ pub(crate) fn hexadecimal(text: &str) -> Option<f64> {
     let power = power.clamp(-2000, 2000) as i32;
     let value = mantissa? as f64 * 2_f64.powi(power / 2) * 2_f64.powi(power - power / 2);
     let is_in_range = value.is_finite() && (value != 0.0 || mantissa == Some(0));
-    is_in_range.then_some(if text.starts_with('-') { -value } else { value })
+    Some((if text.starts_with('-') { -value } else { value }, is_in_range))
 }
 
 /// The places from `start` to `stop` inclusive that exist among `len`. Negative ones count from

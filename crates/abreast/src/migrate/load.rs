@@ -294,8 +294,16 @@ impl KeyWriter {
                     self.gather("XADD", &[b"MAXLEN", b"0", b"0-1", b"", b""]);
                     self.end_command(feed)?;
                 }
+                if max_deleted_id > last_id {
+                    // One command cannot set both, but the next may lower the last id.
+                    let highest = id(max_deleted_id);
+                    self.gather("XSETID", &[&highest, b"MAXDELETEDID", &highest]);
+                    self.end_command(feed)?;
+                }
                 self.gather("XSETID", &[&id(last_id), b"ENTRIESADDED", &number(entries_added)]);
-                self.gather("XSETID", &[b"MAXDELETEDID", &id(max_deleted_id.min(last_id))]);
+                if max_deleted_id <= last_id {
+                    self.gather("XSETID", &[b"MAXDELETEDID", &id(max_deleted_id)]);
+                }
             }
             StreamPart::Group { name, last_id, entries_read } => {
                 name.clone_into(&mut self.group);

@@ -31,7 +31,7 @@ fn score_edge(bound: &[u8], is_upper: bool) -> Outcome<Score> {
     let text = Some(before_nul(text)).filter(|text| !text.is_empty()).unwrap_or(b"0");
     let is_space = |c| matches!(c, ' ' | '\t'..='\r');
     let text = str::from_utf8(text).ok().map(|text| text.trim_start_matches(is_space));
-    let value = text.and_then(|text| text.parse().ok().or_else(|| hexadecimal(text)));
+    let value = text.and_then(|text| text.parse().ok().or_else(|| Some(hexadecimal(text)?.0)));
     let value = value.filter(|value| !value.is_nan());
     let score = Score::new(value.ok_or(error("ERR min or max is not a float"))?);
     Ok(if is_open == is_upper { score } else { score.successor() })

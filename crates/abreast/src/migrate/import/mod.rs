@@ -174,7 +174,7 @@ impl<'a> Import<'a> {
     }
 
     fn copy_and_follow(&self, server: &Arc<Server>) -> anyhow::Result<()> {
-        let earlier = if self.args.flush { None } else { self.take_over()? };
+        let earlier = if self.args.flush { None } else { self.take_over(server)? };
         let offset = self.renewing_hold(|| {
             let (backlog, Start { mut lane, state }) = match earlier {
                 Some(start) => self.rejoin(server, start)?,

@@ -6,18 +6,21 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 
 use super::Import;
 use crate::migrate::cluster::block::Block;
 use crate::migrate::cluster::lane::{Destination, Lane};
 use crate::migrate::cluster::records::HOLD;
 use crate::migrate::follow::Following;
+use crate::migrate::source::Server;
+use crate::migrate::source::backlog::HISTORY_LOST;
 
 /// How long the last blocks of a run that was killed may go on moving the mark.
 const TAKE_OVER_WITHIN: Duration = Duration::from_secs(5);
 /// The note which says that a run with `--flush` has begun. That run's `FLUSHALL` deletes it.
 const FLUSH_DUE: &str = "flush";
+const OTHER_SERVER: &str = "If it is another server than the one that was followed at this address, do not flush: give it another address";
 
 /// Where following starts.
 pub(super) struct Start<'a> {
@@ -27,15 +30,18 @@ pub(super) struct Start<'a> {
 
 impl<'a> Import<'a> {
     /// If an earlier run was following this source, shuts it out and returns how far it came.
-    pub(super) fn take_over(&self) -> anyhow::Result<Option<Start<'a>>> {
+    pub(super) fn take_over(&self, server: &Server) -> anyhow::Result<Option<Start<'a>>> {
         let read_mark = || {
             let mark = self.to.read_lanes()?.swap_remove(0).mark;
             anyhow::Ok(serde_json::from_str::<Following>(&mark).ok().zip(Some(mark)))
         };
-        if read_mark()?.is_none() {
-            return Ok(None);
-        }
+        let Some((earlier, _)) = read_mark()? else { return Ok(None) };
         self.to.records().standing()?.ensure_untouched().with_context(|| self.cannot_resume())?;
+        // That run may be alive, and following another server that has this address on its machine.
+        ensure!(
+            server.may_have_history(&earlier.offset.history),
+            anyhow!("{HISTORY_LOST}. {OTHER_SERVER}").context(self.cannot_resume())
+        );
         let began = Instant::now();
         while let Some((earlier, mark)) = read_mark()? {
             let (may_have_swept, epoch) = (self.may_have_swept(&earlier)?, self.to.cluster.epoch());

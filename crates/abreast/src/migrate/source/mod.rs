@@ -247,6 +247,13 @@ impl Server {
         Offset::of(&info).context("its INFO has no offset")
     }
 
+    /// False if it is known that its commands are not of this history, and do not continue it.
+    pub(super) fn may_have_history(&self, history: &str) -> bool {
+        let info = self.ask_other::<InfoDict>(&self.address, cmd("INFO").arg("replication"));
+        let ids = ["master_replid", "master_replid2"].map(|it| info.as_ref()?.get::<String>(it));
+        ids.iter().any(|id| id.as_ref().is_none_or(|id| id == history))
+    }
+
     /// Whether `HELLO`, which every user may send, gives this value for `field`.
     fn greets_with(&self, field: &str, value: &str) -> anyhow::Result<bool> {
         let hello = cmd("HELLO").arg(2).query::<HashMap<String, Value>>(&mut self.connect()?);
