@@ -676,4 +676,7 @@
 | [B671](671-late-writer-always-refused.md) | a script that writes late is refused every time | mended | [1](../../tests/bugs/scripting/late_writer_is_always_refused.py) |
 | [B672](672-old-overload-refuses-at-once.md) | after one refusal for overload, a connection's next write is not held | mended | [1](../../tests/bugs/requests/old_overload_refuses_at_once.py) |
 | [B673](673-pipeline-behind-reset.md) | what is pipelined behind `RESET` escapes a stranger's limits | mended | [1](../../tests/bugs/memory/pipeline_behind_reset_escapes_limits.py) |
+| [B674](674-max-deleted-id-is-lowered.md) | an import lowers a stream's `max-deleted-entry-id` | mended | [1](../../tests/bugs/migration/odd_values_differ.py) |
+| [B675](675-hex-bound-out-of-range-is-refused.md) | a hexadecimal bound that overflows or underflows is refused | mended | [1](../../tests/bugs/migration/odd_values_differ.py) |
+| [B676](676-same-address-stops-follow.md) | a follow of another server with the same address stops a running one | mended | [1](../../tests/bugs/migration/same_address_stops_follow.py) |
 | [B678](678-full-backup-goes-by-own-links.md) | a full backup judged by its own links whether others could save writes | **open** | [1](../../tests/bugs/disk_space/full_backup_goes_by_own_links.py) |
