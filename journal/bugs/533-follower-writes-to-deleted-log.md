@@ -20,7 +20,7 @@ Each sync of a segment checks that, and the follower fails if not.
 
 ## On the way
 
-Writing the segment again would hide the loss of the closed ones before it. The loss of a closed one alone still shows only in `check-backup`.
+Writing the segment again would hide the loss of the closed ones before it. The loss of a closed one alone was [B679](679-follower-misses-lost-files.md).
 
 ## Cost
 

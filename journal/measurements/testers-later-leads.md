@@ -27,7 +27,6 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 - A load that was paused for ten minutes says "the cluster has taken no writes for 300s".
 - Redis sends replicas nothing for a `BITFIELD … OVERFLOW FAIL` that only grows a string, so a follow differs as a Redis replica does. A few consumers were missing too; probably likewise, not confirmed.
 - A library with a NUL byte makes Valkey 9.1 refuse an export.
-- By reading: a follower notices neither a truncated open segment nor deleted `*.run` files (ways round B533).
 - Not tried: real systemd, the .deb, HAProxy, alerts, containers; `trust` with really wrong data; the runbooks for clocks, names and two histories; 0.3.0 on a checkpoint known to have `deleted_through`. B453, B552 to B554, B562 to B565, B568, B569 and B573 were mostly only read.
 
 ## The fixes to elections and recovery

@@ -146,23 +146,32 @@ impl Store {
             checkpoints,
             threads,
         };
-        for thread in 0..cache::evict::threads(options.memory) {
+        store.start_threads(engine, compactors, requests)?;
+        Ok(Arc::new(store))
+    }
+
+    fn start_threads(
+        &self,
+        engine: Arc<dyn abreast_engine::Engine>,
+        compactors: usize,
+        requests: crossbeam_channel::Receiver<checkpoint::Request>,
+    ) -> Result<(), Error> {
+        for thread in 0..cache::evict::threads(self.shared.options.memory) {
             let engine = engine.clone();
-            store.spawn("evict", move |shared| cache::evict::run(shared, &*engine, thread))?;
+            self.spawn("evict", move |shared| cache::evict::run(shared, &*engine, thread))?;
         }
         for thread in 0..compactors {
             let engine = engine.clone();
-            store.spawn("compact", move |shared| {
+            self.spawn("compact", move |shared| {
                 checkpoint::compaction::run(shared, &*engine, thread)
             })?;
         }
         let watched = engine.clone();
-        store.spawn("lost-files", move |shared| checkpoint::lost_files::run(shared, &*watched))?;
-        store.spawn("checkpoint", move |shared| {
+        self.spawn("lost-files", move |shared| checkpoint::lost_files::run(shared, &*watched))?;
+        self.spawn("checkpoint", move |shared| {
             checkpoint::run(shared, &*engine, &requests);
             Ok(())
-        })?;
-        Ok(Arc::new(store))
+        })
     }
 
     fn spawn(

@@ -113,6 +113,7 @@ pub(super) fn run(node: &Target, folder: &Path, rate: ByteSize) -> anyhow::Resul
     let copy = follower.writer.copy().cloned().context(NO_COPY)?;
     let outcome = follower.fetch_the_rest(stopped_at, &events);
     status.finish_and_clear();
+    follower.writer.check_all_files()?;
     anstream::println!("Stopped. The backup covers {}.", coverage(&copy)?);
     outcome.context("the backup may lack the latest writes")
 }

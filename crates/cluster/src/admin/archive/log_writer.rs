@@ -1,5 +1,6 @@
 //! Adds the pieces that a follower fetches to an archive's [log](super::log_files).
 
+use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,6 +20,8 @@ const LOCK: &str = "follow.lock";
 /// This exists while a follower's copy is being made. If that is cut short, the next begins anew.
 const UNFINISHED: &str = "unfinished";
 const SEGMENT_BYTES: u64 = 64 << 20;
+/// A commit looks for so many of the closed files, in turn. There may be thousands, on a network's disk.
+const FILES_A_COMMIT: usize = 16;
 
 /// The one writer of an archive's log. After an error of the disk it must be dropped.
 #[derive(Debug)]
@@ -34,6 +37,8 @@ pub struct LogWriter {
     earlier_addresses: Vec<String>,
     /// The segment that this writer has begun, its size and its path.
     segment: Option<(Box<dyn File>, u64, PathBuf)>,
+    /// The copy's files and the other segments, with their sizes. The first is the next to be looked for.
+    closed: VecDeque<(PathBuf, u64)>,
     pub(crate) segment_bytes: u64,
 }
 
@@ -63,6 +68,7 @@ impl LogWriter {
             state: None,
             earlier_addresses: Vec::new(),
             segment: None,
+            closed: VecDeque::new(),
             segment_bytes,
         };
         match Manifest::read(storage, &writer.dir) {
@@ -105,8 +111,11 @@ impl LogWriter {
             // The last follower may have died before this was durable.
             self.vfs.sync_dir(&self.dir.join(LOG_DIR))?;
             for first in segments(&self.vfs, &self.dir)? {
+                let path = self.dir.join(segment_path(first));
                 if first > state.end.position {
-                    self.vfs.remove_file(&self.dir.join(segment_path(first)))?;
+                    self.vfs.remove_file(&path)?;
+                } else {
+                    self.closed.push_back((path.clone(), self.vfs.size(&path)?));
                 }
             }
         }
@@ -120,6 +129,8 @@ impl LogWriter {
 
     /// Notes that `copy` has been [saved](Manifest::save) in the folder.
     pub fn finish_copy(&mut self, copy: Manifest) -> Result<(), BackupError> {
+        self.closed.extend(copy.files.iter().map(|(name, size)| (self.dir.join(name), *size)));
+        self.closed.push_back((self.dir.join(MANIFEST), self.vfs.size(&self.dir.join(MANIFEST))?));
         self.copy = Some(copy);
         if self.vfs.exists(&self.dir.join(UNFINISHED))? {
             self.vfs.remove_file(&self.dir.join(UNFINISHED))?;
@@ -198,10 +209,13 @@ impl LogWriter {
     }
 
     fn write_group(&mut self, batches: &[Batch]) -> Result<(), BackupError> {
-        if let Some((full, _, path)) =
+        // A write would make a truncated file as long as it was.
+        self.check_segment()?;
+        if let Some((full, size, path)) =
             self.segment.take_if(|(_, size, _)| *size >= self.segment_bytes)
         {
-            sync_segment(&*full, &path)?;
+            full.sync()?;
+            self.closed.push_back((path, size));
         }
         let (file, offset, _) = match &mut self.segment {
             Some(segment) => segment,
@@ -224,18 +238,39 @@ impl LogWriter {
 
     /// Makes all that has been appended durable, and part of the archive.
     pub fn commit(&mut self) -> Result<(), BackupError> {
-        self.segment.iter().try_for_each(|(file, _, path)| sync_segment(&**file, path))?;
-        Ok(self.state.iter().try_for_each(|state| state.write(&self.vfs, &self.dir))?)
+        self.segment.iter().try_for_each(|(file, ..)| file.sync())?;
+        self.check_segment()?;
+        self.state.iter().try_for_each(|state| state.write(&self.vfs, &self.dir))?;
+        self.check_closed(FILES_A_COMMIT)
+    }
+
+    /// Fails if any file of the archive has been deleted, renamed or cut short.
+    pub fn check_all_files(&mut self) -> Result<(), BackupError> {
+        self.check_segment()?;
+        self.check_closed(usize::MAX)
+    }
+
+    fn check_segment(&self) -> Result<(), BackupError> {
+        match &self.segment {
+            Some((file, size, path)) if file.has_lost_name(path) || file.size()? < *size => {
+                Err(lost(path))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_closed(&mut self, count: usize) -> Result<(), BackupError> {
+        let count = count.min(self.closed.len());
+        for (path, size) in self.closed.range(..count) {
+            if self.vfs.size_if_there(path)? < Some(*size) {
+                return Err(lost(path));
+            }
+        }
+        self.closed.rotate_left(count);
+        Ok(())
     }
 }
 
-fn sync_segment(file: &dyn File, path: &Path) -> Result<(), BackupError> {
-    file.sync()?;
-    if file.has_lost_name(path) {
-        return Err(BackupError::Damaged(format!(
-            "{} has been deleted or renamed",
-            path.display()
-        )));
-    }
-    Ok(())
+fn lost(path: &Path) -> BackupError {
+    BackupError::Damaged(format!("{} has been deleted, renamed or cut short", path.display()))
 }
