@@ -68,6 +68,7 @@ def scene(program: str, _: bool) -> tuple[bool, str]:
     need(cluster.wait_until_all_serve(30), "a node does not serve")
     cluster.fill(range(8000, keys))
 
+    labels = glob.glob(f"{cluster.root}/n?/node.json")
     if disk:
         disk.begin()
     if mode == "moved":
@@ -84,6 +85,8 @@ def scene(program: str, _: bool) -> tuple[bool, str]:
         need(wait_for(lambda: all(map(cluster.has_exited, range(3))), 30), "a node did not stop")
     elif mode != "moved":
         time.sleep(4)
+        if lost := [path for path in labels if not os.path.exists(path) or not os.path.getsize(path)]:
+            return True, f"these were not written again: {lost}"
         if not cluster.wait_until_all_serve(30) or not wait_for(lambda: cluster.primary() is not None, 15):
             return True, f"a node does not serve: {[cluster.log(i)[-3:] for i in range(3)]}"
         cluster.fill(range(keys, keys := keys + 100))

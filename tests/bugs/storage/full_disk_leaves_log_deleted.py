@@ -15,9 +15,10 @@ import ctypes
 import glob
 import os
 import subprocess
+import sys
 import time
 
-from storage_rig import Cluster, need, run
+from storage_rig import Cluster, need, run, wait_for
 
 CLONE_NEWNS = 0x20000
 
@@ -44,6 +45,8 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     for path in glob.glob(f"{cluster.root}/n?/data/log/*.log"):
         os.unlink(path)
     time.sleep(3)
+    if "idle" in sys.argv and not wait_for(lambda: all(glob.glob(f"{it}/log/*.log") for it in cluster.folders), 15):
+        return True, "a log has not been written again"
     deleted = cluster.ask(cluster.primary(), "DEL", "key:1")
     time.sleep(2)
     for process in cluster.processes.values():
