@@ -17,6 +17,7 @@ It draws on the reserve.
 ## Test
 
 `tests/bugs/storage/full_disk_leaves_log_deleted.py`. Its finder saw it fail on 0.3.0 and on the build before the fix.
+It often passes there too, once a checkpoint has passed the deleted log. With `idle` it failed in 3 runs of 3.
 
 ## Cost
 

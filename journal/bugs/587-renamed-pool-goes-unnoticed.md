@@ -25,7 +25,7 @@ A segment that `copytruncate` had emptied took writes behind its hole. An emptie
 
 ## Test
 
-`renamed_pool_goes_unnoticed.py`, and `files_are_put_back.py` with each harm. All seven of its cases failed on the build before, though `rotated` passed there in a second run.
+`renamed_pool_goes_unnoticed.py`, and `files_are_put_back.py` with each harm. All seven of its cases failed on the build before, though `rotated` passed there in a second run. The script now also looks for the labels, and `rotated` failed there on that (one run).
 `manifest` once lost a store under load, which was [B670](670-runs-put-back-too-slowly.md).
 
 ## Cost

@@ -16,7 +16,7 @@ After a difference, a node asks for none for 4 s, or while merges are due and fi
 
 ## Test
 
-`full_backup_never_sees_deletions.py beyond settles`. The build before asked again in its one run of that scene.
+`full_backup_never_sees_deletions.py beyond settles`. The build before asked again in 2 runs of 3. It is a race with the merges, so the case is only a guard.
 
 ## Cost
 

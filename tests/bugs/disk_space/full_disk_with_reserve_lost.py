@@ -7,6 +7,7 @@
 `stolen`: the other program also takes what the reserve releases for such a checkpoint. Should: FLUSHALL still frees the room.
 `merge`: half of the hash is deleted, and what is left of it does not fit in the free room. Should: the room of that half comes back.
 With `once`, ONCE has saved many replies. With `long` too, they are more than a FLUSHALL writes again.
+That is a guard: it showed B588 once, by chance, and flush_with_little_room.py aims at it.
 Needs root, for unshare -m.
 usage: full_disk_with_reserve_lost.py ABREAST flush|checkpoint|large|written|stolen|merge [once [long]]   (exit 1: the bug shows; 2: the scene could not be set)"""
 

@@ -6,6 +6,7 @@ stops the nodes, makes room, and starts them. There is no primary.
 
 Promise (integrity.md): "A deleted segment of the log that a start would need is written again at once."
 
+With `idle`, the logs must be back before any write, since a checkpoint that one brings on can hide the bug.
 `control` leaves 100 MiB free. It needs root, to mount small file systems in a namespace of its own.
 """
 
