@@ -74,6 +74,17 @@ impl Skewed {
         eventually(&format!("the skews are {expected:?}"), || Some(self.status()).filter(shows_all))
     }
 
+    /// Sets right three clocks that are a day ahead, and waits for `status` to advise a reset. A node's own
+    /// skew shows at once, but the primary learns of the others' only from their next messages.
+    #[track_caller]
+    fn leave_cluster_a_day_ahead(&self) {
+        self.await_skews(&[0; 3]);
+        (0..3).for_each(|node| self.set(node, 0));
+        wait_until("a reset is advised", || {
+            self.await_skews(&[-DAY; 3])["troubles"].to_string().contains("abreast reset-clock")
+        });
+    }
+
     fn switch_to(&self, node: usize) {
         self.0.wait_acquainted();
         self.0.admin("switchover", &["--to", &format!("n{node}")]).success();
@@ -379,9 +390,7 @@ fn reset_the_clock(is_sweeper_idle: bool) {
     assert_eq!(primary.ask(&format!("SET week v EX {}", 7 * DAY)), "OK");
     (0..3).for_each(|node| cluster.set(node, DAY));
     wait_until("the cluster follows", || primary.ask("TTL week").int() <= 6 * DAY);
-    (0..3).for_each(|node| cluster.set(node, 0));
-    let status = cluster.await_skews(&[-DAY; 3]);
-    assert!(status["troubles"].to_string().contains("abreast reset-clock"), "{status}");
+    cluster.leave_cluster_a_day_ahead();
     assert!(cluster.0.admin("status", &[]).success().contains("abreast reset-clock"));
     assert_eq!(primary.ask("SET lock v PX 200"), "OK");
     wait_until("expiry goes on", || primary.ask("EXISTS lock") == "0");
@@ -416,8 +425,7 @@ fn pending_entries_go_on_ageing_through_a_reset() {
         let id = crate::write(&mut primary, &["XADD", "other", "*", "a", "b"]).to_string();
         id.split('-').next().unwrap().parse::<i64>().is_ok_and(|ms| ms / 1000 > true_time() + HOUR)
     });
-    (0..3).for_each(|node| cluster.set(node, 0));
-    cluster.await_skews(&[-DAY; 3]);
+    cluster.leave_cluster_a_day_ahead();
     let mut ask = |request: &str| crate::write(&mut primary, &Vec::from_iter(request.split(' ')));
     ask("XGROUP CREATE jobs g 0 MKSTREAM");
     (1..=3).for_each(|id| _ = ask(&format!("XADD jobs {id} a b")));
