@@ -4,6 +4,7 @@ Promise (P119): "On a full disk FLUSHALL is taken and gives room back". These wo
 
 `backlog`: checkpoints of new data have found no room, and have piled up until writes were refused as overloaded.
 `once`: ONCE has saved 4 MB of replies. `long`: 12 MB, which a flush cannot write again.
+`steady`: no checkpoint of the backlog takes room until after the flush. Without this, `backlog long` is only a guard.
 `squeezed`: the program takes 4 MiB more after the flush.
 `scripts`: 8 MB of scripts are stored, and only 8 MiB are left.
 `repeated`: ten flushes come in one pipeline, and 16 MiB are left.
@@ -89,7 +90,7 @@ def main() -> None:
         time.sleep(3)
     leave_of_reserve(8 if "scripts" in words else 16 if "repeated" in words else 10)
     # The room then comes and goes with each attempt at a checkpoint.
-    if swings := "backlog" in words and len(numbers) > 1:
+    if swings := "backlog" in words and len(numbers) > 1 and "steady" not in words:
         flag.unlink()
     time.sleep(1)
     if swings and "long" in words:
