@@ -28,7 +28,15 @@ The first thoughts were these:
 A second attempt put etcd's Raft term in the stamp, since no leases can raise that. With an etcd that had been restarted twice, the hidden restore was then noticed, **and the writes were still lost**.
 The recovered value names only a and b, and goes on with one empty disk, as it does after the loss of a machine that held both the primary and etcd. So no sign of the restore is enough, and the change was dropped.
 What is left is to ask for an operator after every whole restart or recovery that finds one disk empty. The simulator's random runs forbid even [a much narrower rule](582-known-lost-disk-counts-as-heard.md).
-Still to try: ask only after a recovery, where an operator is at hand, and only if the empty disk is that of the newest copy's leader. That would cover restores that are noticed. Several tests now expect that case to go on.
+
+A third attempt covered only restores that are noticed. `Recovery` kept the old leader's name, and no election went on while that member reported lost data.
+
+| the name is kept | outcome |
+| --- | --- |
+| from the newest copy, in every recovery | Six of the simulator's stories fail. Most have every member back, and must go on with no operator. |
+| only until a disk shows a later value than the snapshot | `added control` passes, in two runs of two, and so do the random runs. A new story loses a write without the rule. Four old stories fail. |
+
+The second form was left unfinished for lack of time, and is worth finishing. Those four probably fail because the simulator's `Recover` keeps the name too, which `abreast recover` did not.
 
 [B583's fix](583-short-etcd-outage-blocks-failover.md) adds a third scene, in which two running nodes are cut off. It has no script.
 
