@@ -20,4 +20,4 @@ It prunes archives of 14 days or more before the copy too, all but the newest wh
 
 ## Cost
 
-If every night fails for two weeks, only the newest archive is left.
+If every night failed for two weeks, only the newest archive was left. That is [B680](680-nightly-prunes-without-new-archive.md), whose fix prunes early only on a full disk.
