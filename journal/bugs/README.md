@@ -397,7 +397,7 @@
 | [B392](392-wrong-certificate-taken-after-expiry.md) | after an expiry a certificate for the wrong host was taken, and there was no failover | mended | [1](../../tests/bugs/operations/wrong_certificate_taken_after_expiry.py) |
 | [B393](393-peer-secret-rotation-leaves-blank-line.md) | the manual's rotation left a line that kept the old secret valid | mended | [1](../../tests/bugs/operations/peer_secret_rotation_leaves_blank_line.py) |
 | [B394](394-unknown-log-level-silences-node.md) | `--log warning` turned the whole log off | mended | [1](../../tests/bugs/operations/unknown_log_level_silences_node.py) |
-| [B395](395-nightly-never-prunes-full-disk.md) | once the archives' disk was full, no night pruned or succeeded | mended | [1](../../tests/bugs/archives/nightly_never_prunes_full_disk.py) |
+| [B395](395-nightly-never-prunes-full-disk.md) | once the archives' disk was full, no night pruned or succeeded | mended | [1](../../tests/bugs/archives/nightly_never_prunes_full_disk.py) [2](../../tests/bugs/archives/nightly_prunes_without_new_archive.py) |
 | [B396](396-resumed-follower-does-not-wait.md) | a follower that started before its cluster exited after 20 s | mended | [1](../../tests/bugs/archives/resumed_follower_does_not_wait.py) |
 | [B397](397-paused-backup-fails.md) | Ctrl-Z and `bg` ended `abreast backup` | mended | [1](../../tests/bugs/archives/paused_backup_fails.py) |
 | [B398](398-killed-restore-refuses-its-draft.md) | a killed restore refused its own draft | mended | [1](../../tests/bugs/archives/killed_restore_refuses_its_draft.py) |
@@ -681,3 +681,4 @@
 | [B676](676-same-address-stops-follow.md) | a follow of another server with the same address stops a running one | mended | [1](../../tests/bugs/migration/same_address_stops_follow.py) |
 | [B678](678-full-backup-goes-by-own-links.md) | a full backup judged by its own links whether others could save writes | **open** | [1](../../tests/bugs/disk_space/full_backup_goes_by_own_links.py) |
 | [B679](679-follower-misses-lost-files.md) | a follower exited with 0 though files of its archive had been deleted or truncated | mended | [1](../../tests/bugs/archives/follower_writes_to_deleted_log.py) |
+| [B680](680-nightly-prunes-without-new-archive.md) | the nightly backup deleted old archives on nights that made no new one | mended | [1](../../tests/bugs/archives/nightly_prunes_without_new_archive.py) |
