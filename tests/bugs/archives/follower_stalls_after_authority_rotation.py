@@ -65,8 +65,14 @@ def scene(program: str, is_control: bool) -> tuple[object, str]:
     site.stop("d")
     site.start("d")
     site.wait_ready()
-    code, text = site.run("status", "127.0.0.4:7000")
-    need(code == 0 and "Trouble:" not in text, text)
+
+    def trouble() -> str | None:
+        code, text = site.run("status", "127.0.0.4:7000")
+        return text if code or "Trouble:" in text else None
+
+    # A node is ready once it hears the primary, which may be before the other backups have called it again.
+    if not wait_for(lambda: trouble() is None):
+        raise RuntimeError(trouble())
     write = f"redis-cli -p 7000 --tls --cacert {site.dir}/ca.pem AT 0 0 SET key value"
     position = int(subprocess.check_output(write.split(), env=os.environ | {"REDISCLI_AUTH": site.PASSWORD}).split()[0])
 

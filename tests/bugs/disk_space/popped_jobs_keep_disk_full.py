@@ -8,6 +8,7 @@ pops as deleting. So writes should be taken again. The control pops without ONCE
 
 usage: popped_jobs_keep_disk_full.py ABREAST [control]   (PATIENCE is how many seconds to wait: 60)"""
 
+import contextlib
 import itertools
 import os
 import sys
@@ -23,19 +24,30 @@ JOB_BYTES = 256 << 10
 def main() -> None:
     own_mounts()
     rig = Rig(sys.argv[1], disk_mib=2000).up()
-    producer, worker, numbers = rig.conn(0), rig.conn(0), itertools.count(1)
+    client, numbers = rig.conn(rig.primary()), itertools.count(1)
+
+    def ask(*words: Any) -> Any:
+        """Follows the primary, which hands over if a backup's disk has room again before its own."""
+        nonlocal client
+        for _ in range(100):
+            with contextlib.suppress(ConnectionError):
+                if not (isinstance(reply := client(*words), Err) and reply.startswith("READONLY")):
+                    return reply
+            time.sleep(0.1)
+            client = rig.conn(rig.primary())
+        raise RuntimeError("no node stays primary")
 
     def pop(timeout: float) -> Any:
         prefix = () if "control" in sys.argv else ("ONCE", "worker-1", next(numbers))
-        while isinstance(reply := worker(*prefix, "BLPOP", "jobs", timeout), Err):
+        while isinstance(reply := ask(*prefix, "BLPOP", "jobs", timeout), Err):
             time.sleep(0.1)
         return reply
 
     def takes_writes() -> bool:
-        return bool(producer.pipe([("SET", "probe", 1), ("DEL", "probe")])[0] == "OK")
+        return bool([ask("SET", "probe", 1), ask("DEL", "probe")][0] == "OK")
 
     for _ in range(800):
-        if isinstance(reply := producer("RPUSH", "jobs", os.urandom(JOB_BYTES)), Err):
+        if isinstance(reply := ask("RPUSH", "jobs", os.urandom(JOB_BYTES)), Err):
             verdict(2, f"could not queue the jobs: {reply}")
     # Now 200 MiB of jobs are too much for these disks, and an empty store is not.
     rig.cli("verify", 0)
@@ -51,11 +63,11 @@ def main() -> None:
     for _ in range(1100):
         pop(0.001)
     if "control" not in sys.argv:
-        print("a repeat of the last pop:", worker("ONCE", "worker-1", popped, "BLPOP", "jobs", 0.001)[:6])
+        print("a repeat of the last pop:", ask("ONCE", "worker-1", popped, "BLPOP", "jobs", 0.001)[:6])
 
     began, patience = time.time(), int(os.environ.get("PATIENCE", 60))
     has_recovered = wait_for(lambda: pop(1) or takes_writes(), patience)
-    keys, store_mib = producer("DBSIZE"), int(rig.metrics(0)["store_bytes"]) >> 20
+    keys, store_mib = ask("DBSIZE"), int(rig.metrics(0)["store_bytes"]) >> 20
     print(rig.cli("status", 0)[1])
     outcome = "taken again" if has_recovered else "still refused"
     verdict(
