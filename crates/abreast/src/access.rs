@@ -96,7 +96,9 @@ impl Access {
         words: &[&str],
     ) -> anyhow::Result<(String, Connection)> {
         let connect = || self.connect(address, Some(MAX_SILENCE));
-        ask_while_alive(connect()?, connect()?, words)
+        let (asker, pinger) = (connect()?, connect()?);
+        crate::keepalive::watch_requests_too();
+        ask_while_alive(asker, pinger, words)
     }
 
     pub(crate) fn report(&self, address: &str) -> anyhow::Result<Report> {

@@ -17,13 +17,30 @@ const INTERVAL: Duration = Duration::from_secs(MAX_SILENCE.as_secs() / (PROBES a
 
 /// Has every connection to one of `peers` fail once its machine has been silent on it for [`MAX_SILENCE`].
 /// One that has a keepalive already is left as it is.
-#[expect(unsafe_code, reason = "the socket is known only by its number")]
 pub(crate) fn watch_connections_to(peers: &[SocketAddr]) {
+    for_each_open_file(|socket| watch(socket, peers));
+}
+
+/// Has every watched connection also fail once what it has sent has gone unacknowledged for [`MAX_SILENCE`].
+/// Linux sends no probe meanwhile, and would wait for a quarter of an hour.
+///
+/// It is only for a program that sends little, since a peer that merely stops reading would count as silent.
+pub(crate) fn watch_requests_too() {
+    for_each_open_file(|socket| {
+        if sockopt::socket_keepalive(socket)? {
+            sockopt::set_tcp_user_timeout(socket, MAX_SILENCE.as_millis() as u32)?;
+        }
+        Ok(())
+    });
+}
+
+#[expect(unsafe_code, reason = "the socket is known only by its number")]
+fn for_each_open_file(set_options: impl Fn(BorrowedFd<'_>) -> io::Result<()>) {
     let files = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
     for number in files.filter_map(|file| file.file_name().to_str()?.parse().ok()) {
         // SAFETY: another thread may close the number or reuse it meanwhile. The calls then fail, or
-        // give another socket a keepalive. They neither read, write nor close it.
-        _ = watch(unsafe { BorrowedFd::borrow_raw(number) }, peers);
+        // set another socket's options. They neither read, write nor close it.
+        _ = set_options(unsafe { BorrowedFd::borrow_raw(number) });
     }
 }
 

@@ -6,10 +6,12 @@ works, and so it waits without end. A follower hangs in the same way, says nothi
 
 Promise (archives.md): "It waits for as long as there is progress. It fails if its node sends nothing for 30 s."
 
+`request` drops them from the request on. That is then never acknowledged, and Linux sends no keepalive probe (B684).
 `control` drops nothing. It needs nft.
 """
 
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -35,7 +37,8 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     cluster = Cluster(program, 7000).create()
     cluster.connect(cluster.primary())("SET", "key", 1)
     if not is_control:
-        subprocess.run(["nft", "-f", "-"], input=RULES, text=True, check=True)
+        rules = RULES.replace("add @asking", "add @forgotten") if "request" in sys.argv else RULES
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     plain = spawn([program, "backup", cluster.address(1), f"{ROOT}/plain"], f"{ROOT}/plain.log")
     follower = Follower(program, cluster.address(1), f"{ROOT}/followed")
 
