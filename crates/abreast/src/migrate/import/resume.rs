@@ -39,7 +39,7 @@ impl<'a> Import<'a> {
         self.to.records().standing()?.ensure_untouched().with_context(|| self.cannot_resume())?;
         // That run may be alive, and following another server that has this address on its machine.
         ensure!(
-            server.may_have_history(&earlier.offset.history),
+            server.may_have_history(&earlier.offset.history)?,
             anyhow!("{HISTORY_LOST}. {OTHER_SERVER}").context(self.cannot_resume())
         );
         let began = Instant::now();

@@ -248,10 +248,16 @@ impl Server {
     }
 
     /// False if it is known that its commands are not of this history, and do not continue it.
-    pub(super) fn may_have_history(&self, history: &str) -> bool {
-        let info = self.ask_other::<InfoDict>(&self.address, cmd("INFO").arg("replication"));
-        let ids = ["master_replid", "master_replid2"].map(|it| info.as_ref()?.get::<String>(it));
-        ids.iter().any(|id| id.as_ref().is_none_or(|id| id == history))
+    pub(super) fn may_have_history(&self, history: &str) -> anyhow::Result<bool> {
+        let info = self.ask_other::<InfoDict>(&self.address, &cmd("INFO"));
+        let field = |name| info.as_ref()?.get::<String>(name);
+        // It takes its history from its file, once it has read all of that.
+        ensure!(
+            field("loading").is_none_or(|it| it == "0"),
+            "the source is still loading its data: run this again once it has"
+        );
+        let ids = ["master_replid", "master_replid2"].map(field);
+        Ok(ids.iter().any(|id| id.as_ref().is_none_or(|id| id == history)))
     }
 
     /// Whether `HELLO`, which every user may send, gives this value for `field`.
