@@ -15,7 +15,7 @@ use abreast_cluster::{ArchivedLog, BackupError, Inspection, LogWriter, Manifest,
 use anyhow::{Context, bail};
 use bytesize::ByteSize;
 
-use super::sources::{CANNOT_WRITE, Sources};
+use super::sources::{Sources, cannot_write};
 use super::{back_up, describe};
 use crate::machine;
 use crate::migrate::report;
@@ -125,7 +125,7 @@ impl Follower<'_> {
         while !has_caught_up && began.elapsed() < INTERVAL {
             has_caught_up = self.sources.fetch(&mut self.writer)?;
         }
-        self.writer.commit().context(CANNOT_WRITE)?;
+        self.writer.commit().map_err(cannot_write)?;
         Ok(has_caught_up)
     }
 

@@ -10,8 +10,8 @@ use std::io;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use abreast_cluster::{CannotFollow, LogPiece, LogWriter, TimeOfDay};
-use anyhow::{Context, bail};
+use abreast_cluster::{BackupError, CannotFollow, LogPiece, LogWriter, TimeOfDay};
+use anyhow::{anyhow, bail};
 use redis::{Connection, ErrorKind, RedisError, RedisResult};
 
 use super::pace::Pace;
@@ -19,7 +19,6 @@ use crate::access::{Access, despite_pauses, explain, io_kind};
 use crate::migrate::report;
 use crate::target::WatchedAccess;
 
-pub(super) const CANNOT_WRITE: &str = "cannot add to the backup, which keeps all that it had";
 /// A node that is silent for so long may have been replaced, so the others are asked.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -98,7 +97,7 @@ impl<'a> Sources<'a> {
             Err(failure) => return self.move_on(failure).map(|()| false),
         };
         self.former.extend(writer.addresses().iter().cloned());
-        writer.append(&piece).context(CANNOT_WRITE)?;
+        writer.append(&piece).map_err(cannot_write)?;
         self.former.retain(|it| !writer.addresses().contains(it));
         let behind = || Failure { why: "it is behind".to_owned(), is_refusal: false };
         let (now, Some(end)) = (Instant::now(), writer.end()) else {
@@ -244,6 +243,14 @@ impl<'a> Sources<'a> {
         }
         std::thread::sleep(RETRY_INTERVAL);
         Ok(())
+    }
+}
+
+/// Explains an error of the [`LogWriter`].
+pub(super) fn cannot_write(error: BackupError) -> anyhow::Error {
+    match error {
+        BackupError::Damaged(_) => error.into(),
+        _ => anyhow!(error).context("cannot add to the backup, which keeps all that it had"),
     }
 }
 

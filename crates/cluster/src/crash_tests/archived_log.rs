@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use abreast_log::{Batch, Draft, Mark, Point, Position, Record, Sequencer};
+use abreast_log::{Batch, Draft, Epoch, Mark, Point, Position, Record, Sequencer};
 use abreast_vfs::sim::{Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
 use abreast_vfs::{Open, Vfs};
 
@@ -61,14 +61,16 @@ impl Source {
         writer.segment_bytes = SEGMENT_BYTES;
         if writer.copy().is_none() {
             append(&mut writer, 1)?;
-            self.manifest.save(&storage(vfs), ARCHIVE.as_ref(), |name, _| {
-                Ok::<_, BackupError>(
-                    self.files.iter().find(|file| file.0 == name).unwrap().1.clone(),
-                )
-            })?;
-            writer.finish_copy(self.manifest.clone())?;
+            self.copy(vfs, &mut writer)?;
         }
         Ok(writer)
+    }
+
+    fn copy(&self, vfs: &Arc<dyn Vfs>, writer: &mut LogWriter) -> Result<(), BackupError> {
+        self.manifest.save(&storage(vfs), ARCHIVE.as_ref(), |name, _| {
+            Ok::<_, BackupError>(self.files.iter().find(|file| file.0 == name).unwrap().1.clone())
+        })?;
+        writer.finish_copy(self.manifest.clone())
     }
 
     /// An archive that ends at 8, in the segments 2, 4, 6 and 8.
@@ -297,4 +299,51 @@ fn damage_in_the_log_from_before_the_copy_costs_no_later_record() {
     let error = log.check(&mut Vec::new(), &|_| {}).unwrap_err().to_string();
     assert!(error.contains("It can be restored up to position 8"), "{error}");
     assert_eq!(source.restore(&vfs, 8).unwrap(), manifest_of(&checkpoint_files(8)).digest);
+}
+
+#[test]
+fn a_follower_does_not_resume_behind_a_segment_that_is_missing_or_cut_short() {
+    let (source, vfs) = (Source::new(), SimDisk::new(1).vfs());
+    source.archive(&vfs);
+    let is_refused = || matches!(source.start_follower(&vfs), Err(BackupError::Damaged(_)));
+    for first in [2, 4, 6, 8] {
+        let path = Path::new(ARCHIVE).join(format!("log/{first:020}.log"));
+        let (bytes, file) = (vfs.read(&path).unwrap(), vfs.open(&path, Open::Write).unwrap());
+        for size in [0, bytes.len() / 2, bytes.len() - 1] {
+            file.set_len(size as u64).unwrap();
+            assert!(is_refused(), "{first} has {size} bytes");
+            file.write_all_at(&bytes, 0).unwrap();
+        }
+        vfs.rename(&path, "/aside".as_ref()).unwrap();
+        assert!(is_refused(), "{first} is missing");
+        vfs.rename("/aside".as_ref(), &path).unwrap();
+        source.start_follower(&vfs).unwrap();
+    }
+}
+
+#[test]
+fn a_log_and_a_copy_of_different_histories_are_not_joined() {
+    let source = Source::new();
+    let rival = |position| {
+        let end = Mark { epoch: Epoch(9), ..mark(position) };
+        Batch::new([Record::default()], end, Point::Plain)
+    };
+    // The copy is whole before the log gets there, as it gets there, and after it has passed.
+    for end in COPY - 1..=COPY + 1 {
+        let vfs = SimDisk::new(1).vfs();
+        vfs.ensure_dir(ARCHIVE.as_ref()).unwrap();
+        let mut writer = LogWriter::open(&storage(&vfs), ARCHIVE.as_ref()).unwrap();
+        writer.append(&piece(COPY - 1, (COPY..=end).map(rival).collect())).unwrap();
+        writer.commit().unwrap();
+        let copied = source.copy(&vfs, &mut writer);
+        if end < COPY {
+            copied.unwrap();
+            let next = piece(end, vec![rival(COPY)]);
+            assert_eq!(writer.check(&next), Err(CannotFollow::Diverged(Position(COPY))));
+        } else {
+            assert!(copied.unwrap_err().to_string().contains("another history"), "{end}");
+            drop(writer);
+            assert!(matches!(source.start_follower(&vfs), Err(BackupError::Damaged(_))));
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fmt::Display;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,6 +15,10 @@ use super::coverage::{Coverage, TimeOfDay, Until};
 use super::log_files::{GROUP_HEADER_SIZE, LogState, group_size, segment_path, segments};
 use super::{BackupError, Manifest};
 use crate::Storage;
+
+pub(super) const OTHER_HISTORY: &str = "its log is of another history than its copy";
+/// How much of a segment is read at a time, in a search from its end.
+const SEARCH_BYTES: usize = 64 * BLOCK;
 
 /// The log of an archive, from its copy on. It is empty if the archive has never been followed.
 #[derive(Clone, Debug)]
@@ -124,16 +129,34 @@ impl ArchivedLog {
         batches.blemished.map_or(Ok(()), |name| Err(BackupError::Blemished(name)))
     }
 
-    /// Reads the last segment, which is quick however long the log is.
-    pub(super) fn check_end(&self) -> Result<(), BackupError> {
+    /// Fails unless the log's first record after the copy is there, and is of the copy's history.
+    pub(super) fn check_start(&self) -> Result<(), BackupError> {
+        self.batches()?.next().transpose().map(drop)
+    }
+
+    /// Fails if a segment is missing or cut short, or if the last is damaged. Of the others it reads only the ends.
+    pub(super) fn check_segments(&self) -> Result<(), BackupError> {
         let [first, last] = self.coverage.positions;
-        let segment =
-            segments(&self.vfs, &self.dir)?.into_iter().rfind(|it| first < *it && *it <= last);
+        let mut all = segments(&self.vfs, &self.dir)?;
+        all.retain(|it| *it <= last);
         let before = |first: Position| Mark { position: Position(first.0 - 1), ..Mark::default() };
-        let end = Self { start: segment.map_or(self.start, before), ..self.clone() };
+        let are_joined = |pair: &[Position]| {
+            let reaches = |mut it: Segment| it.reaches(before(pair[1]).position).unwrap_or(false);
+            pair[1] <= first.next() || self.open_segment(pair[0]).is_ok_and(reaches)
+        };
+        let start = all.last().copied().filter(|it| first < *it).map_or(self.start, before);
         let read = |log: &Self| log.batches()?.try_for_each(|batch| batch.map(drop));
+        if all.windows(2).all(are_joined) && read(&Self { start, ..self.clone() }).is_ok() {
+            return self.check_start();
+        }
         // Only the whole log shows where the first damage is.
-        read(&end).or_else(|_| read(self))
+        read(self)
+    }
+
+    fn open_segment(&self, first: Position) -> io::Result<Segment> {
+        let file = self.vfs.open(&self.dir.join(segment_path(first)), Open::Uncached)?;
+        let name = segment_path(first).display().to_string();
+        Ok(Segment { name, size: file.size()?, file, offset: 0 })
     }
 
     /// Each batch after the copy, in order. The caller must stop at the first error.
@@ -192,6 +215,9 @@ impl Batches<'_> {
     fn next_batch(&mut self) -> Result<Batch, BackupError> {
         loop {
             match self.group.next() {
+                Some(batch) if passes_by(&batch, self.log.start) => {
+                    return Err(self.damage(OTHER_HISTORY));
+                }
                 Some(batch) if batch.end().position <= self.log.start.position => {}
                 Some(batch) if batch.follows(self.end) => {
                     if TimeOfDay::is_told_by(&batch, self.end) {
@@ -215,10 +241,7 @@ impl Batches<'_> {
         let next = self.end.position.next();
         if let Some(&first) = self.unread.front().filter(|first| **first <= next) {
             self.unread.pop_front();
-            let file =
-                self.log.vfs.open(&self.log.dir.join(segment_path(first)), Open::Uncached)?;
-            let name = segment_path(first).display().to_string();
-            self.segment = Some(Segment { name, size: file.size()?, file, offset: 0 });
+            self.segment = Some(self.log.open_segment(first)?);
         }
         let Some(segment) = self.segment.as_mut().filter(|it| it.offset < it.size) else {
             let last = self.log.coverage.positions[1];
@@ -255,19 +278,52 @@ impl Batches<'_> {
     }
 }
 
+/// The first position of the group that `block` begins, if it begins one.
+fn first_of_group(block: &[u8]) -> Option<Position> {
+    let header = block.get(GROUP_HEADER_SIZE..GROUP_HEADER_SIZE + BatchHeader::SIZE)?;
+    Some(BatchHeader::decode(header).ok()?.first())
+}
+
+/// Whether `batch` has a record at the position of `copy`, but is not the batch that ends there.
+pub(super) fn passes_by(batch: &Batch, copy: Mark) -> bool {
+    (batch.header().first()..batch.end().position).contains(&copy.position)
+        || is_rival(batch.end(), copy)
+}
+
+/// Whether two marks are of different records at one position.
+pub(super) fn is_rival(one: Mark, other: Mark) -> bool {
+    one.position == other.position && (one.epoch, one.epoch_id) != (other.epoch, other.epoch_id)
+}
+
 impl Segment {
     /// Moves on to the next block that begins with a batch, unless that comes after `position`.
     fn skip_damage_before(&mut self, position: Position) -> bool {
         let first_at = |offset| {
             let mut bytes = [0; GROUP_HEADER_SIZE + BatchHeader::SIZE];
             self.file.read_exact_at(&mut bytes, offset).ok()?;
-            Some((offset, BatchHeader::decode(&bytes[GROUP_HEADER_SIZE..]).ok()?.first()))
+            Some((offset, first_of_group(&bytes)?))
         };
         let found = (self.offset..self.size).step_by(BLOCK).skip(1).find_map(first_at);
         found
             .filter(|(_, first)| *first <= position)
             .map(|(offset, _)| self.offset = offset)
             .is_some()
+    }
+
+    /// Whether it has the record at `position`. Only what a follower never committed comes after the last one.
+    fn reaches(&mut self, position: Position) -> io::Result<bool> {
+        let mut bytes = Vec::new();
+        for start in (0..self.size as usize).step_by(SEARCH_BYTES).rev() {
+            bytes.resize(SEARCH_BYTES.min(self.size as usize - start), 0);
+            self.file.read_exact_at(&mut bytes, start as u64)?;
+            let begins_group = |block| first_of_group(block).is_some_and(|it| it <= position);
+            if let Some(index) = bytes.chunks(BLOCK).rposition(begins_group) {
+                self.offset = (start + index * BLOCK) as u64;
+                let (batches, _) = self.read_group().unwrap_or_default();
+                return Ok(batches.last().is_some_and(|it| it.end().position >= position));
+            }
+        }
+        Ok(false)
     }
 
     /// The batches of the next group, and whether its padding is damaged.

@@ -3,14 +3,13 @@
 use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use abreast_log::{Batch, Mark};
-use abreast_vfs::{File, Open, Vfs};
+use abreast_vfs::{File, Open};
 
 use super::coverage::TimeOfDay;
 use super::log_files::{LOG_DIR, LogState, group_size, segment_path, segments};
-use super::log_reader::ArchivedLog;
+use super::log_reader::{ArchivedLog, OTHER_HISTORY, is_rival, passes_by};
 use super::log_source::{CannotFollow, LogPiece, encoded_size};
 use super::{BackupError, MANIFEST, Manifest};
 use crate::Storage;
@@ -26,7 +25,7 @@ const FILES_A_COMMIT: usize = 16;
 /// The one writer of an archive's log. After an error of the disk it must be dropped.
 #[derive(Debug)]
 pub struct LogWriter {
-    vfs: Arc<dyn Vfs>,
+    storage: Storage,
     dir: PathBuf,
     _lock: Box<dyn File>,
     /// None until the copy is whole.
@@ -45,7 +44,7 @@ pub struct LogWriter {
 impl LogWriter {
     /// Locks `dir`, which must be empty or a backup. It drops what an earlier follower left half done.
     pub fn open(storage: &Storage, dir: &Path) -> Result<Self, BackupError> {
-        let vfs = Arc::clone(&storage.vfs);
+        let vfs = &storage.vfs;
         let names = vfs.list(dir)?;
         if !names.iter().any(|name| name == MANIFEST || name == UNFINISHED) {
             if let Some(name) = names.iter().find(|name| *name != "lost+found" && *name != LOCK) {
@@ -61,7 +60,7 @@ impl LogWriter {
         vfs.sync_dir(dir)?;
         let (dir, segment_bytes) = (dir.to_owned(), SEGMENT_BYTES);
         let mut writer = Self {
-            vfs,
+            storage: storage.clone(),
             dir,
             _lock,
             copy: None,
@@ -76,7 +75,7 @@ impl LogWriter {
             Err(error) => return Err(error),
             Ok(copy) => {
                 // Nothing that is added behind damage could ever be restored.
-                ArchivedLog::open(storage, &writer.dir, &copy)?.check_end()?;
+                ArchivedLog::open(storage, &writer.dir, &copy)?.check_segments()?;
                 writer.resume(copy)?;
             }
         }
@@ -85,11 +84,11 @@ impl LogWriter {
 
     fn remove_unfinished(&mut self) -> io::Result<()> {
         // The log is dropped, so damage in it does not matter.
-        if let Ok(Some(state)) = LogState::read(&self.vfs, &self.dir) {
+        if let Ok(Some(state)) = LogState::read(&self.storage.vfs, &self.dir) {
             self.earlier_addresses = state.addresses;
         }
-        if self.vfs.exists(&self.dir.join(LOG_DIR))? {
-            self.vfs.remove_dir_all(&self.dir.join(LOG_DIR))?;
+        if self.storage.vfs.exists(&self.dir.join(LOG_DIR))? {
+            self.storage.vfs.remove_dir_all(&self.dir.join(LOG_DIR))?;
         }
         self.remove_partial_copy()
     }
@@ -97,29 +96,30 @@ impl LogWriter {
     /// Deletes the files of a copy that has failed. The log stays, and suits any later copy.
     pub fn remove_partial_copy(&self) -> io::Result<()> {
         assert!(self.copy.is_none(), "a whole copy is never deleted");
-        for name in self.vfs.list(&self.dir)? {
+        for name in self.storage.vfs.list(&self.dir)? {
             if ["manifest", "backup.new"].contains(&&*name) || name.ends_with(".run") {
-                self.vfs.remove_file(&self.dir.join(name))?;
+                self.storage.vfs.remove_file(&self.dir.join(name))?;
             }
         }
-        self.vfs.sync_dir(&self.dir)
+        self.storage.vfs.sync_dir(&self.dir)
     }
 
     fn resume(&mut self, copy: Manifest) -> Result<(), BackupError> {
-        self.state = LogState::read(&self.vfs, &self.dir)?;
+        self.state = LogState::read(&self.storage.vfs, &self.dir)?;
         if let Some(state) = &self.state {
             // The last follower may have died before this was durable.
-            self.vfs.sync_dir(&self.dir.join(LOG_DIR))?;
-            for first in segments(&self.vfs, &self.dir)? {
+            self.storage.vfs.sync_dir(&self.dir.join(LOG_DIR))?;
+            for first in segments(&self.storage.vfs, &self.dir)? {
                 let path = self.dir.join(segment_path(first));
                 if first > state.end.position {
-                    self.vfs.remove_file(&path)?;
+                    self.storage.vfs.remove_file(&path)?;
                 } else {
-                    self.closed.push_back((path.clone(), self.vfs.size(&path)?));
+                    self.closed.push_back((path.clone(), self.storage.vfs.size(&path)?));
                 }
             }
         }
-        self.finish_copy(copy)
+        self.adopt(copy)?;
+        self.check_all_files()
     }
 
     /// The archive's copy, once that is whole.
@@ -129,12 +129,22 @@ impl LogWriter {
 
     /// Notes that `copy` has been [saved](Manifest::save) in the folder.
     pub fn finish_copy(&mut self, copy: Manifest) -> Result<(), BackupError> {
+        // The cluster may have given up records while the copy was being made.
+        ArchivedLog::open(&self.storage, &self.dir, &copy)?.check_start()?;
+        self.adopt(copy)
+    }
+
+    fn adopt(&mut self, copy: Manifest) -> Result<(), BackupError> {
+        if self.end().is_some_and(|end| is_rival(end, copy.mark)) {
+            return Err(BackupError::Damaged(OTHER_HISTORY.to_owned()));
+        }
         self.closed.extend(copy.files.iter().map(|(name, size)| (self.dir.join(name), *size)));
-        self.closed.push_back((self.dir.join(MANIFEST), self.vfs.size(&self.dir.join(MANIFEST))?));
+        self.closed
+            .push_back((self.dir.join(MANIFEST), self.storage.vfs.size(&self.dir.join(MANIFEST))?));
         self.copy = Some(copy);
-        if self.vfs.exists(&self.dir.join(UNFINISHED))? {
-            self.vfs.remove_file(&self.dir.join(UNFINISHED))?;
-            self.vfs.sync_dir(&self.dir)?;
+        if self.storage.vfs.exists(&self.dir.join(UNFINISHED))? {
+            self.storage.vfs.remove_file(&self.dir.join(UNFINISHED))?;
+            self.storage.vfs.sync_dir(&self.dir)?;
         }
         Ok(())
     }
@@ -160,6 +170,12 @@ impl LogWriter {
             return Err(CannotFollow::OtherCluster);
         }
         let start = piece.after.map(|after| self.end().unwrap_or(after))?;
+        // The log may be behind the copy, and the node has then vouched only for the log.
+        if let Some(Manifest { mark, .. }) = self.copy
+            && piece.batches.iter().any(|batch| passes_by(batch, mark))
+        {
+            return Err(CannotFollow::Diverged(mark.position));
+        }
         let follow = |end, batch: &Batch| batch.follows(end).then(|| batch.end());
         let end = piece.batches.iter().try_fold(start, follow);
         end.and(Some(start)).ok_or(CannotFollow::Diverged(start.position))
@@ -204,8 +220,8 @@ impl LogWriter {
         let LogPiece { format, cluster, .. } = *piece;
         let (complete_at, addresses) = (TimeOfDay::of(end), piece.addresses.clone());
         let state = LogState { format, cluster, end, complete_at, addresses };
-        self.vfs.ensure_dir(&self.dir.join(LOG_DIR))?;
-        state.write(&self.vfs, &self.dir).map(|()| state)
+        self.storage.vfs.ensure_dir(&self.dir.join(LOG_DIR))?;
+        state.write(&self.storage.vfs, &self.dir).map(|()| state)
     }
 
     fn write_group(&mut self, batches: &[Batch]) -> Result<(), BackupError> {
@@ -221,8 +237,8 @@ impl LogWriter {
             Some(segment) => segment,
             none => {
                 let path = self.dir.join(segment_path(batches[0].header().first()));
-                let file = self.vfs.open(&path, Open::CreateNew)?;
-                self.vfs.sync_dir(&self.dir.join(LOG_DIR))?;
+                let file = self.storage.vfs.open(&path, Open::CreateNew)?;
+                self.storage.vfs.sync_dir(&self.dir.join(LOG_DIR))?;
                 none.insert((file, 0, path))
             }
         };
@@ -240,7 +256,7 @@ impl LogWriter {
     pub fn commit(&mut self) -> Result<(), BackupError> {
         self.segment.iter().try_for_each(|(file, ..)| file.sync())?;
         self.check_segment()?;
-        self.state.iter().try_for_each(|state| state.write(&self.vfs, &self.dir))?;
+        self.state.iter().try_for_each(|state| state.write(&self.storage.vfs, &self.dir))?;
         self.check_closed(FILES_A_COMMIT)
     }
 
@@ -262,7 +278,7 @@ impl LogWriter {
     fn check_closed(&mut self, count: usize) -> Result<(), BackupError> {
         let count = count.min(self.closed.len());
         for (path, size) in self.closed.range(..count) {
-            if self.vfs.size_if_there(path)? < Some(*size) {
+            if self.storage.vfs.size_if_there(path)? < Some(*size) {
                 return Err(lost(path));
             }
         }
