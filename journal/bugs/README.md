@@ -682,3 +682,7 @@
 | [B678](678-full-backup-goes-by-own-links.md) | a full backup judged by its own links whether others could save writes | **open** | [1](../../tests/bugs/disk_space/full_backup_goes_by_own_links.py) |
 | [B679](679-follower-misses-lost-files.md) | a follower exited with 0 though files of its archive had been deleted or truncated | mended | [1](../../tests/bugs/archives/follower_writes_to_deleted_log.py) |
 | [B680](680-nightly-prunes-without-new-archive.md) | the nightly backup deleted old archives on nights that made no new one | mended | [1](../../tests/bugs/archives/nightly_prunes_without_new_archive.py) |
+| [B683](683-restarted-follower-forgets-gap.md) | a restarted follower went on over a gap in its log, and exited with 0 | mended | [1](../../tests/bugs/archives/restarted_follower_forgets_gap.py) |
+| [B684](684-unacknowledged-request-waits.md) | `abreast backup` waited a quarter of an hour if its connection was lost before the request was acknowledged | mended | [1](../../tests/bugs/archives/archive_waits_on_dead_connection.py) |
+| [B687](687-log-and-copy-of-different-histories.md) | a follower could join a log to a copy of another history | mended |  |
+| [B688](688-loading-source-is-said-to-be-lost.md) | an import advised `--flush` while its restarted source was only loading | mended | [1](../../tests/bugs/migration/loading_source_is_said_to_be_lost.py) |
