@@ -74,15 +74,13 @@ impl Skewed {
         eventually(&format!("the skews are {expected:?}"), || Some(self.status()).filter(shows_all))
     }
 
-    /// Sets right three clocks that are a day ahead, and waits for `status` to advise a reset. A node's own
-    /// skew shows at once, but the primary learns of the others' only from their next messages.
+    /// Sets right three clocks that are a day ahead, upon which `status` advises a reset.
     #[track_caller]
     fn leave_cluster_a_day_ahead(&self) {
         self.await_skews(&[0; 3]);
         (0..3).for_each(|node| self.set(node, 0));
-        wait_until("a reset is advised", || {
-            self.await_skews(&[-DAY; 3])["troubles"].to_string().contains("abreast reset-clock")
-        });
+        let status = self.await_skews(&[-DAY; 3]);
+        assert!(status["troubles"].to_string().contains("abreast reset-clock"), "{status}");
     }
 
     fn switch_to(&self, node: usize) {

@@ -17,7 +17,7 @@ use crate::node::maintenance;
 use crate::primary::group_commit::Turn;
 use crate::runtime::shared::Shared;
 use crate::wal::probe::probe_disk;
-use crate::{RequestError, Service, clock};
+use crate::{Moment, RequestError, Service, clock};
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -196,6 +196,11 @@ fn prepare_clock_reset(service: &Service) -> Result<(), CommandError> {
 }
 
 async fn reset_clock(shared: &Arc<Shared>) -> Reply {
+    // The operator may have set the clocks only just now.
+    let arrival = Moment::now();
+    while shared.clock.has_readings_before(arrival) {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
     let service = shared.events.services.current.load_full().ok_or(CommandError::NotPrimary)?;
     let prepared = tokio::task::spawn_blocking(move || prepare_clock_reset(&service)).await;
     prepared.map_err(|_| CommandError::Unfinished)??;

@@ -221,6 +221,11 @@ impl Agreement {
         self.peers.get(&peer).is_some_and(|peer| peer.asked_at >= Some(moment))
     }
 
+    /// Whether every peer that has a vote has done so.
+    pub(super) fn have_all_answered(&self, moment: Micros) -> bool {
+        self.voters().all(|peer| peer.asked_at >= Some(moment))
+    }
+
     /// How far the wall clock of `peer`, or else of this node, surely is ahead of the cluster clock.
     pub(super) fn skew(&self, peer: Option<Name>) -> Option<Micros> {
         let (now, offset) = (self.local.monotonic, self.estimate.offset);

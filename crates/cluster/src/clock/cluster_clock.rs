@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use super::agreement::{Agreement, LocalClocks, LogState};
 use super::estimate::{ClockTrust, Estimate};
 use super::pauses::{Clocks, PauseWatch};
+use super::peer::MAX_ROUND_TRIP;
 use super::{MAX_LEAD, MAX_SKEW, MILLISECOND, Micros, Stamp, to_ms};
 
 /// The time that keys expire by. No single node's clocks can move it ahead.
@@ -157,6 +158,12 @@ impl ClusterClock {
             }
             next.await;
         }
+    }
+
+    /// Whether [`Self::excess_ms`] may still go by what a peer's clock read before `arrival`.
+    pub(crate) fn has_readings_before(&self, arrival: Moment) -> bool {
+        monotonic().abs_diff(arrival.0) < MAX_ROUND_TRIP as u64
+            && !self.agreement.lock().have_all_answered(arrival.0)
     }
 
     /// Notes that a request which had come by `arrival` waits for a check, and says whether it is the latest.
