@@ -684,5 +684,6 @@
 | [B680](680-nightly-prunes-without-new-archive.md) | the nightly backup deleted old archives on nights that made no new one | mended | [1](../../tests/bugs/archives/nightly_prunes_without_new_archive.py) |
 | [B683](683-restarted-follower-forgets-gap.md) | a restarted follower went on over a gap in its log, and exited with 0 | mended | [1](../../tests/bugs/archives/restarted_follower_forgets_gap.py) |
 | [B684](684-unacknowledged-request-waits.md) | `abreast backup` waited a quarter of an hour if its connection was lost before the request was acknowledged | mended | [1](../../tests/bugs/archives/archive_waits_on_dead_connection.py) |
+| [B685](685-prompt-reset-clock-does-nothing.md) | just after the clocks are corrected, `reset-clock` does nothing | mended | [1](../../tests/bugs/clock/prompt_reset_clock_does_nothing.py) |
 | [B687](687-log-and-copy-of-different-histories.md) | a follower could join a log to a copy of another history | mended |  |
 | [B688](688-loading-source-is-said-to-be-lost.md) | an import advised `--flush` while its restarted source was only loading | mended | [1](../../tests/bugs/migration/loading_source_is_said_to_be_lost.py) |
