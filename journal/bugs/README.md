@@ -687,3 +687,4 @@
 | [B685](685-prompt-reset-clock-does-nothing.md) | just after the clocks are corrected, `reset-clock` does nothing | mended | [1](../../tests/bugs/clock/prompt_reset_clock_does_nothing.py) |
 | [B687](687-log-and-copy-of-different-histories.md) | a follower could join a log to a copy of another history | mended |  |
 | [B688](688-loading-source-is-said-to-be-lost.md) | an import advised `--flush` while its restarted source was only loading | mended | [1](../../tests/bugs/migration/loading_source_is_said_to_be_lost.py) |
+| [B689](689-ioredis5-cluster-reads-backups.md) | after a change of primary, ioredis 5's cluster client reads from backups | **open** | [1](../../tests/bugs/clients/ioredis5_cluster_reads_backups.py) |
