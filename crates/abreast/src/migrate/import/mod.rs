@@ -108,7 +108,14 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
                 anyhow::Ok(())
             };
             if args.follow {
+                let was_writable = server.is_writable_replica();
+                if was_writable {
+                    omissions.add(OWN_WRITES, WRITABLE);
+                }
                 import.copy_and_follow(&server)?;
+                if !was_writable && server.is_writable_replica() {
+                    omissions.add(OWN_WRITES, WRITABLE);
+                }
                 name_new_shards()?;
             } else {
                 let file = server.snapshot(args.database.map(|only| only.from), omissions)?;
@@ -122,6 +129,9 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 const OTHER_SHARDS: &str = "the keys of the other shards";
+const OWN_WRITES: &str = "what clients write to the source itself";
+const WRITABLE: &str =
+    "it is a replica with `replica-read-only no`, which passes on only its master's writes";
 const UNUSABLE: &str = "cannot use the source";
 const WAITING: &str = "waiting for the source, {elapsed}";
 const UNREADABLE: &str = "nothing was imported from the source's snapshot";
@@ -213,10 +223,23 @@ impl<'a> Import<'a> {
         let history = replication.offset.history.clone();
         let backlog = Backlog::start(Arc::clone(server), replication)?;
         if state.doubtful_until == Following::END_OF_DOUBT_UNKNOWN {
-            let latest = server.latest_offset()?;
-            ensure!(latest.history == history, "the source has just failed over: run this again");
-            state.doubtful_until = latest.bytes;
-            start.lane.save(Block { mark: state.encode(), ..Block::default() })?;
+            match server.end_of_writes() {
+                Ok(end) => {
+                    ensure!(
+                        end.history == history,
+                        "the source has just failed over: run this again"
+                    );
+                    state.doubtful_until = end.bytes;
+                    start.lane.save(Block { mark: state.encode(), ..Block::default() })?;
+                }
+                Err(why) => {
+                    // Only what lies behind the source may be unknown.
+                    server.latest_offset()?;
+                    report::note(format!(
+                        "Any later write that needs a key which may have expired here will be named: {why:#}."
+                    ));
+                }
+            }
         }
         if !state.is_whole {
             self.to.omissions.add("some keys or writes", "an earlier run named them");

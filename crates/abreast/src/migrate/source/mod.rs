@@ -174,11 +174,15 @@ impl Server {
         only: Option<u64>,
         omissions: &Omissions,
     ) -> anyhow::Result<File> {
-        let (mut link, file) = (self.link()?, spool_file(&self.spool_dir)?);
-        // Before Redis 6.2 this is refused, and commands follow the snapshot unasked.
-        drop(link.ask(&["REPLCONF", "rdb-only", "1"])?);
+        let (may_be_saving, file) = (self.may_be_saving()?, spool_file(&self.spool_dir)?);
         let waiting = report::progress("waiting for the source's snapshot, {elapsed}", 0);
-        let answer = link.ask(&["SYNC"])?;
+        let (mut link, mut answer) = self.ask_for_snapshot()?;
+        // Redis shares a file that it is already saving for another replica, however long ago it began that.
+        // It answers once the file is whole, so the next one begins later than this call did.
+        if may_be_saving && answer.as_ref().is_ok_and(|header| !header.starts_with("$EOF:")) {
+            drop(link);
+            (link, answer) = self.ask_for_snapshot()?;
+        }
         drop(waiting);
         match answer {
             Ok(header) => link.receive_snapshot(&header, &file)?,
@@ -192,6 +196,20 @@ impl Server {
             Err(refusal) => bail!("the source cannot send a snapshot now: {refusal}"),
         }
         Ok(file)
+    }
+
+    fn may_be_saving(&self) -> anyhow::Result<bool> {
+        let info =
+            ask_if_allowed::<InfoDict>(&mut self.connect()?, cmd("INFO").arg("persistence"))?;
+        Ok(info.is_none_or(|it| it.get("rdb_bgsave_in_progress") != Some(0)))
+    }
+
+    /// Returns the line that comes before the snapshot, and the link on which that follows.
+    fn ask_for_snapshot(&self) -> anyhow::Result<(Link, Result<String, Refusal>)> {
+        let mut link = self.link()?;
+        // Before Redis 6.2 this is refused, and commands follow the snapshot unasked.
+        drop(link.ask(&["REPLCONF", "rdb-only", "1"])?);
+        link.ask(&["SYNC"]).map(|answer| (link, answer))
     }
 
     fn read_key_by_key(&self, only: Option<u64>, omissions: &Omissions) -> anyhow::Result<File> {

@@ -33,7 +33,19 @@ impl Server {
             let Some(found) = answer.zip(offset) else { break };
             ((info, goal), address) = (found, master);
         }
-        self.offset_in_lull()
+        // A lull can come too early, and a master that has answered may be known to have more.
+        let in_lull = self.offset_in_lull()?;
+        Ok(if in_lull.history == goal.history && in_lull.bytes < goal.bytes {
+            goal
+        } else {
+            in_lull
+        })
+    }
+
+    /// Whether it is known to be a replica that lets clients write. It passes on none of those writes.
+    pub(in crate::migrate) fn is_writable_replica(&self) -> bool {
+        let info = self.ask_other::<InfoDict>(&self.address, cmd("INFO").arg("replication"));
+        info.is_some_and(|it| it.get("slave_read_only") == Some(0))
     }
 
     /// Waits for a [`Lull`] on the source's link to its master.
