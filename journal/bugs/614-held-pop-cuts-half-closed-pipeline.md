@@ -20,6 +20,9 @@ None is possible that keeps both promises. Only a byte that is sent tells the tw
 | an urgent byte, or the reply's first | A proxy acknowledges it for a client that has gone, and the manual recommends one. The first byte also depends on whether the pop commits. |
 | pop, and put the job back at a reset | Others have seen the list without it, and a client that did read the job can cause a reset too. |
 
+The cheapest probe was built: if an earlier reply is still unsent, send it, wait 0.2 s for a reset, and then pop. This bug's script passed, and so did those of B537 and B603.
+Ten workers then sent a write, `WAIT` and `BLPOP`, and closed. Connected directly they took nothing. Through HAProxy in TCP mode, and through a plain relay, **all ten jobs were lost**, where now none is. So the attempt was dropped.
+
 ## Test
 
 `tests/bugs/queues/held_pop_cuts_half_closed_pipeline.py`, which is expected to fail.

@@ -19,7 +19,10 @@ Each other answer breaks another promise, and does more harm. These were worked 
 | answer nil | A full list is said to be empty, which is B509. |
 | have the pop wait for the script | One client's script holds a queue that it never touches, for up to 30 s past every timeout. B509's test forbids that. |
 | refuse the earlier waiter | Workers end at errors that they do not expect (B428). |
-| let the earlier waiter spoil the script's run | The reservation is what makes a slow script end. Workers that come back would spoil each run. |
+
+A fourth was built: a waiter's turn passes a reservation, and the script runs again. Both this bug's script and B509's then passed.
+But one worker that took five jobs a second spoiled every run. A script of 1 s got `-TRYAGAIN` after 8 s, where it now ends after 2 s. So it could never run beside a busy queue, and the attempt was dropped.
+Letting waiters spoil only one run would only put the overtaking off to the next.
 
 ## Test
 

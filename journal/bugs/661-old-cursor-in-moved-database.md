@@ -12,7 +12,16 @@ A database had been swapped before its 2,000 keys were written. A scan that went
 
 ## Fix
 
-None yet. To go on from such a cursor would skip keys whenever it really is from before the move.
+None is safe. An attempt was built: in a database that has moved once, go on from any cursor that lacks the mark of its first space, since only 0.3 can have given that out.
+It passed this bug's script. It was then tried across a rolling upgrade from the real 0.3.0, with 2,000 keys and a scan that was half done, once each:
+
+| 0.3.0 swapped the database | without the attempt | with it |
+| --- | --- | --- |
+| before the scan began | 3,008 listed, none missed | 2,000 listed, none missed |
+| after its first page | 3,025 listed, none missed | 1,956 listed, **392 missed** |
+
+The two histories can leave the same data and the same cursor, and 0.3 records nothing of when it gave one out. So no rule can tell them apart.
+Starting again repeats keys, which `SCAN` may do in Redis too, and going on misses some. The attempt was dropped.
 
 ## Test
 
