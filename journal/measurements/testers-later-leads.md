@@ -14,7 +14,6 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 
 ## Clients, rights and TLS
 
-- A script that writes and scans, pipelined behind a write, cost the process 2.1 s of CPU with a limit of 1 s (once). `count_cpu` starts again after `await_own_writes`.
 - ioredis 5 with the manual's settings had gaps of 8 and 13 s around a freeze and a cut of 3 s each (once; busy cores).
 - By reading: a reload checks only the leaf's dates, so `--tls=clients` takes an expired intermediate. A chain with a long-expired extra certificate may turn off the reload's check of host and authority.
 - By reading: after `UncertainWrite` from a session's own method, such as `incr`, the caller has no block to `execute` again. True, and no wrong answer: the client's manual now says to use a block for such a write.
@@ -41,7 +40,7 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 - B593, B596 and B611 were only read. A real 0.3 cursor across an upgrade was not tried.
 - 100 clients' scripts on one key: 421 ended in 10 s, for 579 before (one run each; B578's stated cost). Blocks that write and call KEYS: 15 for 28.
 - A closing connection whose client does not read could keep a seat. It now leaves it. That has no test: it needs a full socket, a seat and 5 s without a commit together, and was never seen.
-- Runs that end for want of a seat are not counted, so one request may use more than `--max-cpu-ms`.
+- Runs that end for want of a seat are not counted, so one request may use more than `--max-cpu-ms`. No bug: limits.md names that exception.
 - Deaf waiters now take jobs. One that is then evicted loses its job, where it used to step aside. No bug: limits.md says that an eviction can lose unread replies, as an output limit does in Redis, and stepping aside was B609.
 - The kernel has no netem, so nothing was tried with a real round trip.
 

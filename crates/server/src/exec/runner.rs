@@ -33,6 +33,9 @@ const PIPELINE_GAP: Duration = Duration::from_millis(500);
 /// The CPU time that a request may use on a thread that has other clients.
 pub(crate) const QUICK_CPU: Duration = Duration::from_millis(5);
 
+/// A run that may be [repeated](await_own_writes) with the whole CPU limit gets one part in this many of it.
+const EARLY_RUN_SHARE: u32 = 8;
+
 /// Why the session stopped working through its input.
 pub(crate) enum Pause {
     /// It needs more.
@@ -473,8 +476,9 @@ impl Runner<'_> {
             && first_wait_for.is_none()
             && how.has_thread_for(writes)
         {
+            let parts = if own_writes.is_some() { EARLY_RUN_SHARE } else { 1 };
             outcome = self.held_back.attempt_slowly(
-                (self.max_cpu, writes),
+                (self.max_cpu.map(|limit| limit / parts), writes),
                 self.waiting_seats,
                 attempt,
             )?;
