@@ -12,11 +12,12 @@ Its first run is on a snapshot, which lacks the write before it. That write may 
 
 ## Fix
 
-Such a first run is given up at an eighth of the limit. It still does not count, or the script would be refused for work on data that it was never meant to see. The manual had left that exception out, and now names it.
+Such a first run counts, as the manual says of every run. It is given up at a thirty-second of the limit, or the script would be refused for work on data that it was never meant to see.
 
 ## On the way
 
 Always waiting for the earlier writes was rejected: a pipeline of large writes would commit one at a time.
+A first fix cut the run short and still left it uncounted. That needed a new exception in the manual, which is a weaker promise, so it was replaced.
 
 ## Test
 
@@ -24,4 +25,4 @@ Always waiting for the earlier writes was rejected: a pipeline of large writes w
 
 ## Cost
 
-A pipelined write that needs over an eighth of the limit, 3.75 s by default, does that much twice.
+A pipelined write that needs over a thirty-second of the limit, 0.9 s by default, does that much twice. One that needs all but that much is refused.

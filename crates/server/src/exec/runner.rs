@@ -33,8 +33,9 @@ const PIPELINE_GAP: Duration = Duration::from_millis(500);
 /// The CPU time that a request may use on a thread that has other clients.
 pub(crate) const QUICK_CPU: Duration = Duration::from_millis(5);
 
-/// A run that may be [repeated](await_own_writes) with the whole CPU limit gets one part in this many of it.
-const EARLY_RUN_SHARE: u32 = 8;
+/// A run that may be [repeated](await_own_writes) gets one part in this many of the CPU limit, since it
+/// counts against the repeat.
+const EARLY_RUN_SHARE: u32 = 32;
 
 /// Why the session stopped working through its input.
 pub(crate) enum Pause {
@@ -282,10 +283,8 @@ impl HeldBack {
         let (before, left) = (thread_cpu_time(), max_cpu.map(|it| it.saturating_sub(self.cpu)));
         let outcome = attempt(IoMode::Blocking, left);
         self.cpu = match outcome {
-            // It is run again only on other data: after a blocking wait, or after its connection's writes.
-            Outcome::Read(..)
-            | Outcome::Tentative(..)
-            | Outcome::OverBudget(OverBudget::Request | OverBudget::Cpu) => Duration::ZERO,
+            // It is run again only on other data, after a blocking wait.
+            Outcome::Read(..) | Outcome::Tentative(..) => Duration::ZERO,
             // The node would not have needed this run if it had asked a peer beforehand, or had had a seat.
             Outcome::ClockUnchecked | Outcome::Locked => self.cpu,
             _ => self.cpu + (thread_cpu_time() - before),
