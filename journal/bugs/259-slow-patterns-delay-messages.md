@@ -28,4 +28,5 @@ That is [B261](261-steady-subscriber-sets-pace.md)'s rule too. A message that is
 
 `tests/bugs/clients/slow_patterns_delay_messages.py`, and the contract's `slow_patterns_do_not_hold_up_other_subscriptions` for the mended part.
 That test raced with the fix: its 2,000 subscriptions had to end before the slow subscriber was disconnected, and once in CI only 1,878 did.
-The slow subscriber now makes them itself. With nobody else it is not disconnected, so the feed stays busy for a minute.
+Its second client now has the same patterns, so neither is disconnected, and the feed stays busy for a minute.
+`one_who_subscribes_beside_slow_patterns_gets_the_last_message` has the first scene. There the last message may come early, if the slow subscriber has been disconnected.

@@ -262,15 +262,37 @@ fn keep_patterns_busy(cluster: &Cluster, listener: &mut Connection) {
 }
 
 /// Whoever had to wait for one message at every twentieth subscription would hear the last before finishing.
-/// There is only one subscriber, since beside another the slow one is disconnected after a second.
+/// Both have the patterns, so that neither is disconnected for delaying the other, however long this takes.
 #[test]
 fn slow_patterns_do_not_hold_up_other_subscriptions() {
     let cluster = Cluster::start(2);
-    let mut slow = slow_subscriber(&cluster);
-    keep_patterns_busy(&cluster, &mut slow);
+    let (_slow, mut other) = (slow_subscriber(&cluster), slow_subscriber(&cluster));
+    keep_patterns_busy(&cluster, &mut other);
     for count in (SLOW_PATTERNS + 2..).take(20 * SLOW_MESSAGES) {
-        assert_eq!(slow.ask(&format!("SUBSCRIBE {count}")), format!("[subscribe {count} {count}]"));
+        assert_eq!(
+            other.ask(&format!("SUBSCRIBE {count}")),
+            format!("[subscribe {count} {count}]")
+        );
     }
+}
+
+/// The slow subscriber is disconnected after a second, so the last message may come among the confirmations.
+#[test]
+fn one_who_subscribes_beside_slow_patterns_gets_the_last_message() {
+    let cluster = Cluster::start(2);
+    let (slow, mut other) = (slow_subscriber(&cluster), cluster.connect(1));
+    keep_patterns_busy(&cluster, &mut other);
+    let (mut node, mut last) = (cluster.connect(1), None);
+    for count in 2..2 + 20 * SLOW_MESSAGES {
+        let mut reply = other.ask(&format!("SUBSCRIBE {count}"));
+        if last.is_none() && reply.list()[0] == "message" {
+            wait_until("the slow subscriber is gone", || node.ask("PUBSUB NUMPAT").int() == 0);
+            last = Some(std::mem::replace(&mut reply, other.receive()));
+        }
+        assert_eq!(reply, format!("[subscribe {count} {count}]"));
+    }
+    drop(slow);
+    assert_eq!(last.unwrap_or_else(|| other.receive()), "[message news last]");
 }
 
 /// It waits for the earlier messages, but would cost the connection if it waited for all those matches.
