@@ -93,7 +93,8 @@ impl Job for BlockingJob<'_> {
 pub(crate) struct TimedOut;
 
 impl Job for TimedOut {
-    type Effect = ();
+    /// Whether it has run, and so the reply is its own.
+    type Effect = bool;
 
     fn writes(&self) -> bool {
         false
@@ -109,9 +110,9 @@ impl Job for TimedOut {
 
     fn keys(&self, _: &mut dyn FnMut(&[u8])) {}
 
-    fn run(&self, _: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+    fn run(&self, _: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<bool, Interrupted> {
         reply.null_array();
-        Ok(())
+        Ok(true)
     }
 }
 

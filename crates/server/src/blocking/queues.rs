@@ -38,6 +38,8 @@ struct Queue {
     written_at: Position,
     /// Where a waiter last found nothing.
     tried_at: Position,
+    /// The position that this attempt read, which may be later than the writes that it answers for.
+    empty_at: Position,
 }
 
 impl Queue {
@@ -280,6 +282,12 @@ impl Queues {
         self.waiters.get(&id).is_some_and(|waiter| self.queues_of(waiter).any(Queue::is_due))
     }
 
+    /// Where the last of a client's keys was found to have nothing, if none has been written since.
+    pub(crate) fn all_empty_at(&self, id: u64) -> Option<Position> {
+        let waiter = self.waiters.get(&id).filter(|_| !self.may_soon_serve(id))?;
+        self.queues_of(waiter).map(|queue| queue.empty_at).max()
+    }
+
     /// A waiter's next turn. If it is only held up, it is listed for when that may have ended.
     fn turn_of(&mut self, id: u64) -> Option<Turn> {
         let waiter @ &Waiter { ticket, moves, .. } = self.waiters.get(&id)?;
@@ -345,6 +353,7 @@ impl Queues {
                 if queue.is_first(waiter.ticket) {
                     // A later write may be a swap, after which the waiter has looked at other keys than these.
                     queue.tried_at = queue.tried_at.max(found.position.min(turn.written_at));
+                    queue.empty_at = queue.empty_at.max(found.position);
                     self.due.extend(std::mem::take(&mut queue.held_up));
                 }
             }

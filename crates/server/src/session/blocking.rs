@@ -17,6 +17,7 @@ use crate::client::request::Request;
 use crate::exec::jobs::Single;
 use crate::exec::runner::{Done, Load, Pause, RequestFlags, wait_or_refuse};
 use crate::key_changes::feed::{Feed, Interest};
+use crate::tracking::reads::note_unknown_deadlines;
 use crate::{Server, errors, key_changes, once};
 
 /// Each attempt locks them all, and joining their queues holds a lock that others wait for.
@@ -39,7 +40,7 @@ pub(super) struct Parked {
     server: Arc<Server>,
     request: Arc<BlockedRequest>,
     deadline: Option<Instant>,
-    /// Where it first found nothing.
+    /// Where it found nothing.
     position: Position,
     /// A turn that the connection is taking itself. It lasts through any pauses of the attempt.
     turn: Option<Turn>,
@@ -253,6 +254,10 @@ impl Session {
                 request.ticket.is_some_and(|it| once::is_used(&it, &request.service.store));
             let mut queues = parked.server.blocked.lock();
             parked.may_have_item = overdue.is_some() && queues.may_soon_serve(id);
+            // If its first attempt left an item to earlier waiters, nil was not true there.
+            if let Some(position) = request.wait.behind.and_then(|_| queues.all_empty_at(id)) {
+                parked.position = parked.position.max(position);
+            }
             let has_no_turn = |time| time >= LAST_TURNS_WAIT || !parked.may_have_item;
             let is_over =
                 is_used || overdue.is_some_and(has_no_turn) && !has_lapsed(&request.service);
@@ -298,9 +303,8 @@ impl Session {
             // A copy of the request may have been served, and none may be served later.
             Next::End(Ending::TimedOut) if request.ticket.is_some() => {
                 parked.has_timed_out = true;
-                let offset = self.output.end();
-                let ran = self.runner().run_unless_repeat(&TimedOut, load, flags)?;
-                self.end_attempt(offset, ran.map(|(done, ())| done))?;
+                let position = parked.position;
+                self.save_nil(position, load, flags)?;
             }
             Next::End(Ending::TimedOut) if is_stale(&request.service) => {
                 self.answer_parked(Ending::CutOff)?;
@@ -309,6 +313,25 @@ impl Session {
         }
         // It may have another turn already, but other connections come first.
         if self.parked.is_some() { Err(Pause::Blocked(Some(Instant::now()))) } else { Ok(()) }
+    }
+
+    /// Saves nil under the command's ticket. It reports the `position` at which it found nothing, as any write
+    /// that changes nothing does: by the record that saves the nil, its keys may have items.
+    fn save_nil(&mut self, position: Position, load: Load, flags: RequestFlags) -> Handled {
+        let offset = self.output.end();
+        let ran = self.runner().run_unless_repeat(&TimedOut, load, flags)?;
+        let Some((saved, true)) = ran else {
+            return self.end_attempt(offset, ran.map(|(done, _)| done));
+        };
+        if self.prefixes.minimum.is_some() {
+            self.output.retract(offset);
+            self.reply().null_array();
+            self.output.wrap(offset, position);
+            self.output.hold(offset, saved.position, saved.error_if_lost());
+        }
+        self.end_attempt(offset, Some(saved))?;
+        self.client.position = Some(position);
+        Ok(())
     }
 
     /// Makes an attempt that overtakes all other waiters. They are stuck, and nil would be a wrong answer.
@@ -378,6 +401,7 @@ impl Session {
         if context.tracked.is_some() && command.access == Access::Read {
             let space = parked.request.newest_space();
             parked.request.awaited_keys(space, |_, key| context.note_use(key, false));
+            note_unknown_deadlines();
         }
         self.note_answer(Some(done));
         Ok(())

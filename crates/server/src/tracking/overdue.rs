@@ -3,6 +3,8 @@
 //!
 //! The node does not know what those clients have read, so it follows the expiry index, a little behind the
 //! sweep. It goes by the log's time, so a client that reads such a key again finds it gone.
+//!
+//! The same thread looks up the deadlines that the [`table`] of the other clients' keys is unsure of.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +12,7 @@ use std::time::Duration;
 use abreast_commands::stored_expiry;
 use abreast_store::{IoMode, Overdue, Store};
 
-use super::{SWEEP_MS, broadcast};
+use super::{SWEEP_MS, broadcast, table};
 use crate::Server;
 
 /// The pause between two laps over the index.
@@ -22,6 +24,7 @@ pub(crate) fn run(server: &Arc<Server>) {
         let (mut shards, mut idle_until_ms) = (None, None);
         loop {
             let store = Arc::clone(&server.service().await.store);
+            table::learn_deadlines(server, &store);
             let end = store.readable();
             let until_ms = end.time_ms.saturating_sub(SWEEP_MS);
             if end.totals.expiring > 0 && broadcast::has_clients(server) {

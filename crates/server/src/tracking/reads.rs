@@ -12,7 +12,7 @@ const MOST_BYTES: usize = 8 << 20;
 pub(super) struct ReadKey {
     pub(super) name: Bytes,
     /// None if that is its name.
-    stored: Option<Box<[u8]>>,
+    pub(super) stored: Option<Box<[u8]>>,
     hash: u64,
 }
 
@@ -31,6 +31,8 @@ pub(crate) struct Reads {
     pub(super) then_wrote: bool,
     /// The earliest that any of its keys may have.
     pub(super) deadline_ms: Option<u64>,
+    /// That may be wrong, so the deadlines have to be looked up.
+    pub(super) has_unknown_deadlines: bool,
 }
 
 thread_local! {
@@ -45,6 +47,7 @@ pub(crate) fn note(client: Author, name: &[u8], hashed: HashedKey<'_>, writes: b
         }
         if writes {
             reads.then_wrote = !reads.keys.is_empty();
+            reads.has_unknown_deadlines |= reads.then_wrote;
         } else if !reads.are_too_many() {
             let name = Bytes::copy_from_slice(name);
             reads.bytes += 2 * size_of::<ReadKey>() + name.len() + hashed.bytes().len();
@@ -60,6 +63,11 @@ pub(crate) fn note_deadline(deadline_ms: Option<u64>) {
     if deadline_ms.is_some() {
         READS.with_borrow_mut(|reads| reads.deadline_ms = deadline_ms);
     }
+}
+
+/// Notes that the keys were read by a run that has left no deadline on this thread.
+pub(crate) fn note_unknown_deadlines() {
+    READS.with_borrow_mut(|reads| reads.has_unknown_deadlines = true);
 }
 
 /// Notes that `client` has been given an old reply, and nobody knows of which keys.

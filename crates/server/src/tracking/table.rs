@@ -4,16 +4,18 @@
 //! of their hashes. A client that has gone stays in its keys' entries until then, or until they are written.
 //!
 //! The deletion of an expired key is such a write. But a slow script or an import can put that off, so a key
-//! is also invalidated once it is well past the deadline that it had when it was read.
+//! is also invalidated once it is well past its deadline. That is known from the read. But with `NOLOOP`
+//! an entry outlasts its client's own write, which may set another, and so it is then [looked up](learn_deadlines).
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::{Arc, Weak};
 
 use abreast_cluster::Service;
 use abreast_commands::stored_expiry;
 use abreast_log::Position;
 use abreast_store::{IoMode, KeyId, Store, Written};
-use abreast_view::Author;
+use abreast_view::{Author, HashedKey};
 use bytes::Bytes;
 
 use super::reads::{ReadKey, Reads};
@@ -29,7 +31,9 @@ const ENTRY_BYTES: usize = 128;
 const DEADLINE_BYTES: usize = 64;
 
 struct Cached {
-    name: Bytes,
+    name: Box<[u8]>,
+    /// None if that is its name.
+    stored: Option<Box<[u8]>>,
     /// Where the client first read it. Only later writes concern the client.
     read_at: Position,
     deadline_ms: Option<u64>,
@@ -37,7 +41,8 @@ struct Cached {
 
 impl Cached {
     fn bytes(&self) -> usize {
-        ENTRY_BYTES + self.name.len() + self.deadline_ms.map_or(0, |_| DEADLINE_BYTES)
+        let names = self.name.len() + self.stored.as_ref().map_or(0, |stored| stored.len());
+        ENTRY_BYTES + names + self.deadline_ms.map_or(0, |_| DEADLINE_BYTES)
     }
 }
 
@@ -47,6 +52,8 @@ pub(crate) struct Table {
     clients: HashMap<Author, Recipient>,
     entries: BTreeMap<(KeyId, Author), Cached>,
     deadlines: BTreeSet<(u64, (KeyId, Author))>,
+    /// The entries whose deadlines have yet to be looked up, each with a position that the look must see.
+    unsure: BTreeMap<(KeyId, Author), Position>,
     bytes: usize,
     /// The entry that was last dropped to make room.
     hand: Option<(KeyId, Author)>,
@@ -85,13 +92,29 @@ impl Table {
         true
     }
 
+    fn set_deadline(&mut self, entry: (KeyId, Author), deadline_ms: Option<u64>) {
+        let Some(cached) = self.entries.get_mut(&entry) else { return };
+        self.bytes -= cached.bytes();
+        cached.deadline_ms.inspect(|&ms| _ = self.deadlines.remove(&(ms, entry)));
+        cached.deadline_ms = deadline_ms;
+        self.deadlines.extend(deadline_ms.map(|ms| (ms, entry)));
+        self.bytes += cached.bytes();
+    }
+
+    /// Notes that an entry's key may have another deadline as of `position`.
+    fn doubt_deadline(&mut self, entry: (KeyId, Author), position: Position) {
+        let since = self.unsure.entry(entry).or_default();
+        *since = position.max(*since);
+    }
+
     /// Shows `tell` an entry's name and client, while the key is still awaited. So a client's own write
     /// either is reported, or finds that invalidation in the mailbox.
     fn remove(&mut self, entry: (KeyId, Author), tell: impl FnOnce(Bytes, &Recipient)) {
+        self.set_deadline(entry, None);
+        self.unsure.remove(&entry);
         let Some(cached) = self.entries.remove(&entry) else { return };
         self.bytes -= cached.bytes();
-        cached.deadline_ms.inspect(|&ms| _ = self.deadlines.remove(&(ms, entry)));
-        self.clients.get(&entry.1).inspect(|recipient| tell(cached.name, recipient));
+        self.clients.get(&entry.1).inspect(|recipient| tell(cached.name.into(), recipient));
         self.store.upgrade().inspect(|store| store.awaited().remove(entry.0));
     }
 
@@ -112,28 +135,42 @@ impl Table {
         let mut outdated = Vec::new();
         for &(key, position) in &written.keys {
             let readers = self.entries.range((key, Author::MIN)..=(key, Author::MAX));
-            let is_told = |client| !written.authors.contains(&(position, client));
-            let readers =
-                readers.filter(|(entry, cached)| cached.read_at < position && is_told(entry.1));
+            let readers = readers.filter(|(_, cached)| cached.read_at < position);
             outdated.extend(readers.map(|(entry, _)| *entry));
-            outdated.drain(..).for_each(|entry| self.invalidate(server, entry, position));
+            for entry in outdated.drain(..) {
+                match written.authors.contains(&(position, entry.1)) {
+                    true => self.doubt_deadline(entry, position),
+                    false => self.invalidate(server, entry, position),
+                }
+            }
         }
     }
 
-    fn add(&mut self, server: &Server, service: &Service, entry: (KeyId, Author), cached: Cached) {
+    fn add(
+        &mut self,
+        (server, service): (&Server, &Service),
+        entry: (KeyId, Author),
+        cached: Cached,
+        is_deadline_sure: bool,
+    ) {
         if self.store.as_ptr() != Arc::as_ptr(&service.store) {
             if !self.entries.is_empty() {
                 self.invalidate_all(server, Position::ZERO);
             }
-            (self.entries, self.deadlines, self.bytes) = Default::default();
+            (self.entries, self.deadlines, self.unsure, self.bytes) = Default::default();
             self.store = Arc::downgrade(&service.store);
         }
-        self.entries.entry(entry).or_insert_with(|| {
+        let Cached { read_at, deadline_ms, .. } = cached;
+        let kept = self.entries.entry(entry).or_insert_with(|| {
             service.store.awaited().add(entry.0);
             self.bytes += cached.bytes();
             self.deadlines.extend(cached.deadline_ms.map(|ms| (ms, entry)));
             cached
         });
+        // An entry also outlasts the writes that its client was told of by dropping everything.
+        if !is_deadline_sure || kept.deadline_ms != deadline_ms {
+            self.doubt_deadline(entry, read_at);
+        }
         while self.bytes as u64 > server.memory / MEMORY_SHARE {
             let ahead = self.hand.and_then(|hand| self.entries.range(hand..).next());
             let (&victim, _) = ahead.or(self.entries.first_key_value()).expect("it takes memory");
@@ -158,14 +195,48 @@ pub(super) fn remember(
     }
     // With `then_wrote`, the record at `position` may be its own.
     let unchanged_since = Position(position.0.saturating_sub(reads.then_wrote.into()));
+    // The headers of several keys are read from the readable prefix.
+    let has_old_headers = reads.deadline_ms.is_some()
+        && reads.keys.len() > 1
+        && service.store.readable().position < position;
+    let is_deadline_sure = !reads.has_unknown_deadlines && !has_old_headers;
     for key in &reads.keys {
         let entry = (key.hashed().into(), client);
         let deadline_ms = deadline_of(key, &reads, &service.store);
-        let cached = Cached { name: key.name.clone(), read_at: position, deadline_ms };
-        table.lock().add(server, service, entry, cached);
+        let (name, stored) = (key.name[..].into(), key.stored.clone());
+        let cached = Cached { name, stored, read_at: position, deadline_ms };
+        table.lock().add((server, service), entry, cached, is_deadline_sure);
         if service.store.may_have_changed(key.hashed(), unchanged_since) {
             let newest = newest_position(service);
             table.lock().invalidate(server, entry, newest);
+        }
+    }
+}
+
+/// Looks up the deadlines that are in doubt. It may wait for the disk, and does so without the table's lock.
+pub(super) fn learn_deadlines(server: &Server, store: &Store) {
+    let (table, mut after) = (&server.tracking.table, Unbounded);
+    loop {
+        let (entry, since, stored) = {
+            let table = table.lock();
+            let next = table.unsure.range((after, Unbounded)).next();
+            let Some((&entry, &since)) = next.filter(|_| std::ptr::eq(table.store.as_ptr(), store))
+            else {
+                return;
+            };
+            let Cached { name, stored, .. } = &table.entries[&entry];
+            (entry, since, stored.as_ref().unwrap_or(name).clone())
+        };
+        after = Excluded(entry);
+        let (key, mut snapshot) =
+            (HashedKey::new(store.hash_secret(), &stored), store.snapshot(IoMode::Blocking));
+        if snapshot.end().position >= since
+            && let Ok(expiry) = stored_expiry(&mut snapshot, key)
+            && let mut table = table.lock()
+            && table.unsure.get(&entry) == Some(&since)
+        {
+            table.unsure.remove(&entry);
+            table.set_deadline(entry, expiry.map(|it| it.deadline_ms));
         }
     }
 }
