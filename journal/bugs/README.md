@@ -679,9 +679,12 @@
 | [B674](674-max-deleted-id-is-lowered.md) | an import lowers a stream's `max-deleted-entry-id` | mended | [1](../../tests/bugs/migration/odd_values_differ.py) |
 | [B675](675-hex-bound-out-of-range-is-refused.md) | a hexadecimal bound that overflows or underflows is refused | mended | [1](../../tests/bugs/migration/odd_values_differ.py) |
 | [B676](676-same-address-stops-follow.md) | a follow of another server with the same address stops a running one | mended | [1](../../tests/bugs/migration/same_address_stops_follow.py) |
+| [B677](677-pipelined-script-doubles-cpu-limit.md) | a slow write that is pipelined behind another gets twice its CPU time | mended | [1](../../tests/bugs/scripting/pipelined_script_doubles_cpu_limit.py) |
 | [B678](678-full-backup-goes-by-own-links.md) | a full backup judged by its own links whether others could save writes | **open** | [1](../../tests/bugs/disk_space/full_backup_goes_by_own_links.py) |
 | [B679](679-follower-misses-lost-files.md) | a follower exited with 0 though files of its archive had been deleted or truncated | mended | [1](../../tests/bugs/archives/follower_writes_to_deleted_log.py) |
 | [B680](680-nightly-prunes-without-new-archive.md) | the nightly backup deleted old archives on nights that made no new one | mended | [1](../../tests/bugs/archives/nightly_prunes_without_new_archive.py) |
+| [B681](681-noloop-keeps-unswept-key.md) | a cache keeps an expired key whose deadline its own client has set | mended | [1](../../tests/bugs/messages/noloop_keeps_unswept_key.py) |
+| [B682](682-timed-out-pop-reports-wrong-position.md) | a pop that times out reports a position at which its list has an element | mended | [1](../../tests/bugs/queues/timed_out_once_reports_late_position.py) [2](../../tests/bugs/queues/timed_out_pop_reports_others_element.py) |
 | [B683](683-restarted-follower-forgets-gap.md) | a restarted follower went on over a gap in its log, and exited with 0 | mended | [1](../../tests/bugs/archives/restarted_follower_forgets_gap.py) |
 | [B684](684-unacknowledged-request-waits.md) | `abreast backup` waited a quarter of an hour if its connection was lost before the request was acknowledged | mended | [1](../../tests/bugs/archives/archive_waits_on_dead_connection.py) |
 | [B685](685-prompt-reset-clock-does-nothing.md) | just after the clocks are corrected, `reset-clock` does nothing | mended | [1](../../tests/bugs/clock/prompt_reset_clock_does_nothing.py) |
