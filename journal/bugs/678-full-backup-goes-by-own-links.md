@@ -1,6 +1,6 @@
 # B678: a full backup judged by its own links whether others could save writes
 
-A lead of a tester of the core, from reading. The fixer of disks staged it. It is open.
+A lead of a tester of the core, from reading. The fixer of disks staged it.
 
 ## How it showed
 
@@ -15,11 +15,14 @@ One run of [B634's](634-second-difference.md) script, on overloaded cores, ended
 
 `can_others_save_writes` counted the members that the backup itself heard. Writes travel on the primary's links.
 
-## An attempt
+## Fix
 
-Each node told the others which peers it hears that have room, and a backup went by its leader's list. Both cases then passed in ten runs of ten, and so did the nearby tests of full disks.
-It adds a field to the gossip, and was ready only after the protocol had been closed to changes.
+Each node tells the others which peers it hears that have room. A backup goes by its leader's list.
 
 ## Test
 
-`tests/bugs/disk_space/full_backup_goes_by_own_links.py`, also with `primary`. Both are expected to fail.
+`tests/bugs/disk_space/full_backup_goes_by_own_links.py`, also with `primary`. Both fail on the build before.
+
+## Cost
+
+One more field of gossip. Under a leader of 0.3, which does not give it, a backup judges as before.

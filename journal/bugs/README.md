@@ -680,7 +680,6 @@
 | [B675](675-hex-bound-out-of-range-is-refused.md) | a hexadecimal bound that overflows or underflows is refused | mended | [1](../../tests/bugs/migration/odd_values_differ.py) |
 | [B676](676-same-address-stops-follow.md) | a follow of another server with the same address stops a running one | mended | [1](../../tests/bugs/migration/same_address_stops_follow.py) |
 | [B677](677-pipelined-script-doubles-cpu-limit.md) | a slow write that is pipelined behind another gets twice its CPU time | mended | [1](../../tests/bugs/scripting/pipelined_script_doubles_cpu_limit.py) |
-| [B678](678-full-backup-goes-by-own-links.md) | a full backup judged by its own links whether others could save writes | **open** | [1](../../tests/bugs/disk_space/full_backup_goes_by_own_links.py) |
 | [B679](679-follower-misses-lost-files.md) | a follower exited with 0 though files of its archive had been deleted or truncated | mended | [1](../../tests/bugs/archives/follower_writes_to_deleted_log.py) |
 | [B680](680-nightly-prunes-without-new-archive.md) | the nightly backup deleted old archives on nights that made no new one | mended | [1](../../tests/bugs/archives/nightly_prunes_without_new_archive.py) |
 | [B681](681-noloop-keeps-unswept-key.md) | a cache keeps an expired key whose deadline its own client has set | mended | [1](../../tests/bugs/messages/noloop_keeps_unswept_key.py) |
@@ -695,3 +694,4 @@
 | [B691](691-resume-from-lagging-replica.md) | a follow that was resumed from a lagging replica lost a renewed key | mended | [1](../../tests/bugs/migration/resume_from_lagging_replica.py) |
 | [B692](692-writable-replica-loses-own-writes.md) | a cut-over from a writable replica exited with 0 without that server's own writes | mended | [1](../../tests/bugs/migration/writable_replica_loses_own_writes.py) |
 | [B693](693-chain-forgets-masters-offset.md) | a cut-over from a replica's replica stopped short of an offset that it had been told | mended | [1](../../tests/bugs/migration/chain_forgets_masters_offset.py) |
+| [B678](678-full-backup-goes-by-own-links.md) | a full backup judged by its own links whether others could save writes | mended | [1](../../tests/bugs/disk_space/full_backup_goes_by_own_links.py) |

@@ -182,6 +182,7 @@ impl Gossip {
             reserved_log_bytes: Some(shared.log_reserve.bytes()),
             log_starts: crate::backup::anew::starts(shared),
             leaves_log: log_receiver::should_leave_log_to_others(shared),
+            peers_with_room: Some(shared.inspect(|driver| driver.peers_with_room())),
             backlogs: log_receiver::backlogs(shared),
             has_log_consumers: shared.retention.has_consumers(),
             useless_endpoints: shared.useless_endpoints.lock().clone(),

@@ -69,8 +69,7 @@ pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
                 .map(|it| driver.peers.gossip(it))
                 .unwrap_or_default();
             leader.backlogs.get(&shared.name).is_some_and(|bytes| !room.could_catch_up(*bytes))
-                || driver
-                    .can_others_save_writes(|member| member.report.is_some_and(|it| !it.stalled))
+                || driver.can_others_save_writes(|_| true)
         })
 }
 
@@ -105,7 +104,7 @@ fn should_let_copy_catch_up(shared: &Shared) -> bool {
             it.store != StoreHealth::Wrong && !(it.copying || it.rebuilding || it.stalled)
         };
         (is_outrun || members.iter().any(has_too_much))
-            && driver.can_others_save_writes(|member| member.report.is_some_and(is_well))
+            && driver.can_others_save_writes(|it| it.reachable && it.report.is_some_and(is_well))
     })
 }
 

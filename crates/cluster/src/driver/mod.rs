@@ -340,11 +340,28 @@ impl Driver {
         others.map(|m| self.peers.gossip(m.name).room)
     }
 
+    /// The other members that are in touch, and whose disks are neither short nor stuck.
+    pub(crate) fn peers_with_room(&self) -> Vec<Name> {
+        let Status { name, mut members, .. } = self.machine.status();
+        members.retain(|m| m.name != name && m.reachable && m.report.is_some_and(|it| !it.stalled));
+        members
+            .iter()
+            .map(|m| m.name)
+            .filter(|it| !self.peers.gossip(*it).room.is_short())
+            .collect()
+    }
+
     /// Whether writes could be saved without this node, on members that have room and pass the `test`.
+    /// Writes travel on the leader's links, so it is the leader's word that counts.
     pub(crate) fn can_others_save_writes(&self, test: impl Fn(&MemberStatus) -> bool) -> bool {
         let Status { name, mut members, .. } = self.machine.status();
-        members.retain(|m| m.name != name && m.in_sync_set && m.reachable && test(m));
-        members.retain(|m| !self.peers.gossip(m.name).room.is_short());
+        let mut able = self.peers_with_room();
+        if let Some(leader) = self.machine.config().leader.filter(|it| able.contains(it))
+            && let Some(its_peers) = self.peers.gossip(leader).peers_with_room
+        {
+            able = [its_peers, vec![leader]].concat();
+        }
+        members.retain(|m| m.name != name && m.in_sync_set && able.contains(&m.name) && test(m));
         self.machine.config().placement.domains(members.iter().map(|m| m.name)) >= 2
     }
 

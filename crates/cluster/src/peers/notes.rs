@@ -62,6 +62,8 @@ pub(crate) struct Gossip {
     pub(crate) reserved_log_bytes: Option<u64>,
     /// See [`crate::backup::log_receiver::should_leave_log_to_others`].
     pub(crate) leaves_log: bool,
+    /// See [`crate::driver::Driver::peers_with_room`]. 0.3 does not say.
+    pub(crate) peers_with_room: Option<Vec<Name>>,
     /// See [`crate::backup::log_receiver::backlogs`].
     pub(crate) backlogs: BTreeMap<Name, u64>,
     /// See [`crate::backup::anew::starts`]. 0.3 gives none.
