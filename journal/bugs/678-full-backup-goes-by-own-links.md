@@ -9,7 +9,7 @@ Of three nodes, one backup's disk was nearly full.
 - With the link between the backups cut, it went on taking every write, which in the end takes its reserve too.
 - With the link between the primary and the other backup cut, it left the log to that backup, and no deletion was saved.
 
-One run of [B634's](634-second-difference.md) script, on overloaded cores, ended with the backup's disk full to 2 MiB, so that no difference fitted. The first case would explain that, but the cause is not known: 18 more loads on busy cores did not repeat it.
+One run of [B634's](634-second-difference.md) script, on overloaded cores, ended with the backup's disk full to 2 MiB, so that no difference fitted. That was put down to the first case, but [B686](686-full-backup-overshoots.md) explains it with no cut link.
 
 ## Cause
 

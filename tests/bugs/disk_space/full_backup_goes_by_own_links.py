@@ -7,29 +7,19 @@ With `primary` it is the primary that cannot reach b. Then c must take the log, 
 With `control` no link is cut.
 """
 
-import atexit
-import os
-import shutil
 import sys
 import time
 
 from operator_rig import own_mounts
-from zones_rig import Cluster, NoScene, main, sh, wait_for
-
-
-class SmallDiskCluster(Cluster):
-    def start(self, name: str) -> None:
-        if name == "c":
-            sh(f"mkdir {self.dir}/c && mount -t tmpfs -o size=2G disk {self.dir}/c")
-            atexit.register(os.system, f"umount -l {self.dir}/c")
-        super().start(name)
+from small_disk_rig import SmallDiskCluster
+from zones_rig import NoScene, main, wait_for
 
 
 def scene(binary: str, control: bool) -> tuple[bool, str]:
     cluster = SmallDiskCluster(binary, {"a": "a", "b": "b", "c": "c"})
     if cluster.settle() != "a":
         raise NoScene("a is not the primary")
-    sh(f"mount -o remount,size={(shutil.disk_usage(f'{cluster.dir}/c').used >> 20) + 50}M {cluster.dir}/c")
+    cluster.leave_free(50)
     wait_for(lambda: "c takes no log" in cluster.status("a"), 30, "full backup")
 
     def is_taken(*words: object) -> bool:

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use abreast_log::Batch;
@@ -59,7 +60,7 @@ async fn save_batches(
 /// cannot, only deletions come, and it needs those. But first comes all that it has missed, and if that
 /// does not fit, taking it would use up the reserve for nothing.
 pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
-    let room = *shared.room.lock();
+    let room = shared.room.lock().having_received(shared.received_bytes.load(Relaxed));
     room.is_out()
         && shared.inspect(|driver| {
             let leader = driver
@@ -73,11 +74,11 @@ pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
         })
 }
 
-/// On a leader: how many bytes of its log each member lacks that is out of room.
+/// On a leader: how many bytes of its log each member lacks that is short of room, and so may be out by now.
 pub(crate) fn backlogs(shared: &Shared) -> BTreeMap<Name, u64> {
     let ends: Vec<_> = shared.inspect(|driver| {
         let members = driver.leadership.iter().flat_map(|_| driver.machine.status().members);
-        let full = members.filter(|member| driver.peers.gossip(member.name).room.is_out());
+        let full = members.filter(|member| driver.peers.gossip(member.name).room.is_short());
         full.filter_map(|member| Some((member.name, member.report?.durable.position))).collect()
     });
     ends.into_iter().map(|(name, end)| (name, shared.tail.log.backlog_after(end))).collect()
@@ -131,6 +132,7 @@ fn accept(shared: &Arc<Shared>, stream: StreamId, batch: Batch) -> bool {
         let wanted =
             shared.is_running() && driver.machine.accept_batch(clock::now(), stream, first, end);
         if wanted {
+            shared.received_bytes.fetch_add(batch.bytes().len() as u64, Relaxed);
             driver.append(shared, batch);
         }
         wanted

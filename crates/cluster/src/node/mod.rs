@@ -159,6 +159,7 @@ impl Node {
             ballast,
             room: Mutex::default(),
             log_reserve: Default::default(),
+            received_bytes: 0.into(),
             claimed_bytes: 0.into(),
             copy_bytes: 0.into(),
             rebuild_blocker: Mutex::default(),

@@ -51,6 +51,8 @@ pub(crate) struct Shared {
     pub(crate) ballast: Arc<Ballast>,
     /// The last measurement of the disk's space.
     pub(crate) room: Mutex<DiskSpace>,
+    /// The bytes of log that have come from other nodes since the start.
+    pub(crate) received_bytes: AtomicU64,
     pub(crate) log_reserve: LogReserve,
     /// The bytes of an incoming checkpoint that have yet to arrive. They count as used, so that the
     /// log leaves room for them.

@@ -53,6 +53,9 @@ pub(crate) struct DiskSpace {
     /// checkpoint has as many deletions behind it as memory should hold.
     #[serde(default)]
     spares_merges: bool,
+    /// The node's [count of log](crate::runtime::shared::Shared::received_bytes) when it began to measure.
+    #[serde(skip)]
+    received: u64,
 }
 
 impl DiskSpace {
@@ -190,6 +193,20 @@ impl DiskSpace {
         self.lacks_in_all(0) > 0
     }
 
+    /// Whether it is short, or would be but for the log that is kept.
+    fn is_tight(self) -> bool {
+        self.is_short() || self.available < self.owed + 2 * self.margin()
+    }
+
+    /// How it stands once the node has `received` so much log in all, which the store will take again.
+    /// A backup that is catching up can take more than its margin between two measurements.
+    pub(crate) fn having_received(self, received: u64) -> Self {
+        let bytes =
+            self.measured_free_bytes().map_or(0, |_| received.saturating_sub(self.received));
+        let available = self.available.saturating_sub(bytes);
+        Self { available, owed: self.owed + bytes, received, ..self }
+    }
+
     /// Disks that are alike become short together, and nothing is gained by moving between them.
     pub(crate) fn is_ample(self) -> bool {
         self.lacks_in_all(self.margin()) == 0
@@ -302,6 +319,13 @@ mod tests {
         let allowances = [68_192, 68_191, 60_512, 1000, 100, 31].map(|left| room(left).allowance());
         assert_eq!(allowances, [UNLIMITED, 1983, 64, 2, 1, 0]);
         assert!(!room(64_096).is_out() && room(64_095).is_out());
+    }
+
+    #[test]
+    fn log_that_came_after_the_measurement_counts_twice() {
+        let room = DiskSpace { received: 5000, ..room(66_096) };
+        let is_out = [5000, 6000, 6001].map(|bytes| room.having_received(bytes).is_out());
+        assert_eq!(is_out, [false, false, true]);
     }
 
     #[test]

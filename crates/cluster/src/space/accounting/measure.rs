@@ -16,17 +16,23 @@ impl DiskSpace {
     /// Also has the reserve, the log and the store act on what it finds.
     pub(crate) fn measure(shared: &Shared) -> io::Result<Self> {
         let (options, log) = (&shared.options, &shared.tail.log);
-        let store = shared.store();
+        let (store, received) = (shared.store(), shared.received_bytes.load(Ordering::Relaxed));
         let pretended = options.free_bytes.as_ref().map(|free| free.load(Ordering::Relaxed));
         if pretended.is_none() {
             look_for_quota(shared, &store)?;
         }
         let unsaved = log.bytes_after(store.checkpointed().position);
         let (compaction, segment) = (store.largest_merge_bytes(), options.tuning.segment_bytes);
+        // Spare files are taken for whole segments, but a log that is tight has small ones.
+        let last = *shared.room.lock();
+        if last.is_tight() {
+            log.set_short_of_space(true)?;
+        }
         let spare_files = log.spare_files() * segment;
         let available = pretended.map_or_else(|| shared.ballast.available(), Ok)?;
         let room = Self {
             available: available.saturating_sub(shared.claimed_bytes.load(Ordering::Relaxed)),
+            received,
             owed: unsaved.max(store.unsaved_bytes()).min(options.memory) + compaction,
             // The last segment is never trimmed.
             kept: log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment) + spare_files,
@@ -67,7 +73,7 @@ impl DiskSpace {
         room.held = pretended.unwrap_or_else(|| shared.ballast.held());
         room.for_copy = keep_for_copy(shared, room);
         // Nothing else has the log give up its spare files.
-        log.set_short_of_space(room.is_short() || room.available < room.owed + 2 * room.margin())?;
+        log.set_short_of_space(room.is_tight())?;
         store.note_shortage(room.is_short());
         *shared.room.lock() = room;
         Ok(room)
