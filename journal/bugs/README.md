@@ -680,6 +680,7 @@
 | [B675](675-hex-bound-out-of-range-is-refused.md) | a hexadecimal bound that overflows or underflows is refused | mended | [1](../../tests/bugs/migration/odd_values_differ.py) |
 | [B676](676-same-address-stops-follow.md) | a follow of another server with the same address stops a running one | mended | [1](../../tests/bugs/migration/same_address_stops_follow.py) |
 | [B677](677-pipelined-script-doubles-cpu-limit.md) | a slow write that is pipelined behind another gets twice its CPU time | mended | [1](../../tests/bugs/scripting/pipelined_script_doubles_cpu_limit.py) |
+| [B678](678-full-backup-goes-by-own-links.md) | a full backup judged by its own links whether others could save writes | mended | [1](../../tests/bugs/disk_space/full_backup_goes_by_own_links.py) |
 | [B679](679-follower-misses-lost-files.md) | a follower exited with 0 though files of its archive had been deleted or truncated | mended | [1](../../tests/bugs/archives/follower_writes_to_deleted_log.py) |
 | [B680](680-nightly-prunes-without-new-archive.md) | the nightly backup deleted old archives on nights that made no new one | mended | [1](../../tests/bugs/archives/nightly_prunes_without_new_archive.py) |
 | [B681](681-noloop-keeps-unswept-key.md) | a cache keeps an expired key whose deadline its own client has set | mended | [1](../../tests/bugs/messages/noloop_keeps_unswept_key.py) |
@@ -687,6 +688,7 @@
 | [B683](683-restarted-follower-forgets-gap.md) | a restarted follower went on over a gap in its log, and exited with 0 | mended | [1](../../tests/bugs/archives/restarted_follower_forgets_gap.py) |
 | [B684](684-unacknowledged-request-waits.md) | `abreast backup` waited a quarter of an hour if its connection was lost before the request was acknowledged | mended | [1](../../tests/bugs/archives/archive_waits_on_dead_connection.py) |
 | [B685](685-prompt-reset-clock-does-nothing.md) | just after the clocks are corrected, `reset-clock` does nothing | mended | [1](../../tests/bugs/clock/prompt_reset_clock_does_nothing.py) |
+| [B686](686-full-backup-overshoots.md) | a backup that was nearly out of room took the log until its disk was full | mended | [1](../../tests/bugs/disk_space/full_backup_overshoots.py) |
 | [B687](687-log-and-copy-of-different-histories.md) | a follower could join a log to a copy of another history | mended |  |
 | [B688](688-loading-source-is-said-to-be-lost.md) | an import advised `--flush` while its restarted source was only loading | mended | [1](../../tests/bugs/migration/loading_source_is_said_to_be_lost.py) |
 | [B689](689-ioredis5-cluster-reads-backups.md) | after a change of primary, ioredis 5's cluster client reads from backups | **open** | [1](../../tests/bugs/clients/ioredis5_cluster_reads_backups.py) |
@@ -694,4 +696,3 @@
 | [B691](691-resume-from-lagging-replica.md) | a follow that was resumed from a lagging replica lost a renewed key | mended | [1](../../tests/bugs/migration/resume_from_lagging_replica.py) |
 | [B692](692-writable-replica-loses-own-writes.md) | a cut-over from a writable replica exited with 0 without that server's own writes | mended | [1](../../tests/bugs/migration/writable_replica_loses_own_writes.py) |
 | [B693](693-chain-forgets-masters-offset.md) | a cut-over from a replica's replica stopped short of an offset that it had been told | mended | [1](../../tests/bugs/migration/chain_forgets_masters_offset.py) |
-| [B678](678-full-backup-goes-by-own-links.md) | a full backup judged by its own links whether others could save writes | mended | [1](../../tests/bugs/disk_space/full_backup_goes_by_own_links.py) |
