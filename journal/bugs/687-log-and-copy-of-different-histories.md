@@ -1,6 +1,6 @@
 # B687: a follower could join a log to a copy of another history
 
-A lead of a tester of archives, by reading. It was not staged on real processes.
+A lead of a tester of archives, by reading.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The follower refuses a batch that passes the copy's position without ending in t
 
 ## Test
 
-The crash test `a_log_and_a_copy_of_different_histories_are_not_joined`, which failed without the fix.
+The crash test `a_log_and_a_copy_of_different_histories_are_not_joined`, which failed without the fix. On real processes, `follower_under_longer_copy.py` with `long`.
 
 ## Cost
 

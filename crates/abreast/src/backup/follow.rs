@@ -85,7 +85,10 @@ pub(super) fn run(node: &Target, folder: &Path, rate: ByteSize) -> anyhow::Resul
         }
         if let Some(copy) = follower.writer.copy() {
             status.set_message(format!("The backup covers {}.", coverage(copy)?));
-            if has_caught_up && !std::mem::replace(&mut is_announced, true) {
+            if has_caught_up
+                && follower.has_passed(copy)
+                && !std::mem::replace(&mut is_announced, true)
+            {
                 let text = format!("Following the log. {}", status.message());
                 status.suspend(|| anstream::println!("{text}"));
             }
@@ -111,7 +114,7 @@ pub(super) fn run(node: &Target, folder: &Path, rate: ByteSize) -> anyhow::Resul
         }
     };
     let copy = follower.writer.copy().cloned().context(NO_COPY)?;
-    let outcome = follower.fetch_the_rest(stopped_at, &events);
+    let outcome = follower.fetch_the_rest(&copy, stopped_at, &events);
     status.finish_and_clear();
     follower.writer.check_all_files()?;
     anstream::println!("Stopped. The backup covers {}.", coverage(&copy)?);
@@ -129,9 +132,15 @@ impl Follower<'_> {
         Ok(has_caught_up)
     }
 
+    /// Whether the log reaches the end of `copy`. Only then are the two known to be of one history.
+    fn has_passed(&self, copy: &Manifest) -> bool {
+        self.writer.end().is_some_and(|end| end.position >= copy.mark.position)
+    }
+
     /// Goes on until the archive has every write that had been acknowledged when it was `stopped_at`.
     fn fetch_the_rest(
         &mut self,
+        copy: &Manifest,
         stopped_at: Instant,
         events: &Receiver<Event>,
     ) -> anyhow::Result<()> {
@@ -140,7 +149,14 @@ impl Follower<'_> {
         loop {
             let has_caught_up = self.catch_up()?;
             if self.sources.has_reached(stopped_at) {
-                return Ok(());
+                if self.has_passed(copy) {
+                    return Ok(());
+                }
+                anyhow::ensure!(
+                    stopped_at.elapsed() < LAST_CALL,
+                    "the cluster's log ends before the copy does, as it may after `accept-loss`: \
+                    follow into a new folder"
+                );
             }
             if let Some(failures) = self.sources.outage(LAST_CALL) {
                 bail!("no node gave the rest of the log:{failures}");

@@ -108,14 +108,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
                 anyhow::Ok(())
             };
             if args.follow {
-                let was_writable = server.is_writable_replica();
-                if was_writable {
-                    omissions.add(OWN_WRITES, WRITABLE);
-                }
                 import.copy_and_follow(&server)?;
-                if !was_writable && server.is_writable_replica() {
-                    omissions.add(OWN_WRITES, WRITABLE);
-                }
                 name_new_shards()?;
             } else {
                 let file = server.snapshot(args.database.map(|only| only.from), omissions)?;
@@ -184,12 +177,16 @@ impl<'a> Import<'a> {
     }
 
     fn copy_and_follow(&self, server: &Arc<Server>) -> anyhow::Result<()> {
+        let was_writable = self.name_own_writes(server);
         let earlier = if self.args.flush { None } else { self.take_over(server)? };
         let offset = self.renewing_hold(|| {
-            let (backlog, Start { mut lane, state }) = match earlier {
+            let (backlog, Start { mut lane, mut state }) = match earlier {
                 Some(start) => self.rejoin(server, start)?,
                 None => self.copy_as_replica(server)?,
             };
+            if was_writable && std::mem::take(&mut state.is_whole) {
+                lane.save(Block { mark: state.encode(), ..Block::default() })?;
+            }
             let to = (self.to, self.args.replace);
             let state = follow::follow((server, &backlog), (&mut lane, state), to, &STOP)?;
             // With no claim, the last block is refused.
@@ -202,13 +199,24 @@ impl<'a> Import<'a> {
                 }
             }
             let keys_at_stop = Some(self.to.cluster.primary().count_keys()?);
-            let state = Following { keys_at_stop, ..state };
+            let is_writable = was_writable || self.name_own_writes(server);
+            let state =
+                Following { keys_at_stop, is_whole: state.is_whole && !is_writable, ..state };
             lane.save(Block { mark: state.encode(), ..Block::default() })?;
             self.to.report_unseen_failures(lane.finish()?).and(Ok(state.offset.bytes))
         })?;
         self.to.records().renew_hold(Duration::ZERO)?;
         println!("Stopped at offset {offset}: the cluster has caught up with the source.");
         Ok(())
+    }
+
+    /// Says whether the source takes writes that it does not pass on, and if so names them.
+    fn name_own_writes(&self, server: &Server) -> bool {
+        let is_writable = server.is_writable_replica();
+        if is_writable {
+            self.to.omissions.add(OWN_WRITES, WRITABLE);
+        }
+        is_writable
     }
 
     /// Has the source send its commands from where an earlier run stopped.
