@@ -689,10 +689,13 @@
 | [B684](684-unacknowledged-request-waits.md) | `abreast backup` waited a quarter of an hour if its connection was lost before the request was acknowledged | mended | [1](../../tests/bugs/archives/archive_waits_on_dead_connection.py) |
 | [B685](685-prompt-reset-clock-does-nothing.md) | just after the clocks are corrected, `reset-clock` does nothing | mended | [1](../../tests/bugs/clock/prompt_reset_clock_does_nothing.py) |
 | [B686](686-full-backup-overshoots.md) | a backup that was nearly out of room took the log until its disk was full | mended | [1](../../tests/bugs/disk_space/full_backup_overshoots.py) |
-| [B687](687-log-and-copy-of-different-histories.md) | a follower could join a log to a copy of another history | mended |  |
+| [B687](687-log-and-copy-of-different-histories.md) | a follower could join a log to a copy of another history | mended | [1](../../tests/bugs/archives/follower_under_longer_copy.py) |
 | [B688](688-loading-source-is-said-to-be-lost.md) | an import advised `--flush` while its restarted source was only loading | mended | [1](../../tests/bugs/migration/loading_source_is_said_to_be_lost.py) |
 | [B689](689-ioredis5-cluster-reads-backups.md) | after a change of primary, ioredis 5's cluster client reads from backups | **open** | [1](../../tests/bugs/clients/ioredis5_cluster_reads_backups.py) |
 | [B690](690-import-joins-older-snapshot.md) | a plain import was given an older snapshot, and exited with 0 without the last writes | mended | [1](../../tests/bugs/migration/import_joins_older_snapshot.py) |
 | [B691](691-resume-from-lagging-replica.md) | a follow that was resumed from a lagging replica lost a renewed key | mended | [1](../../tests/bugs/migration/resume_from_lagging_replica.py) |
 | [B692](692-writable-replica-loses-own-writes.md) | a cut-over from a writable replica exited with 0 without that server's own writes | mended | [1](../../tests/bugs/migration/writable_replica_loses_own_writes.py) |
 | [B693](693-chain-forgets-masters-offset.md) | a cut-over from a replica's replica stopped short of an offset that it had been told | mended | [1](../../tests/bugs/migration/chain_forgets_masters_offset.py) |
+| [B700](700-rerun-forgets-writable-replica.md) | the run after one that named a writable replica's own writes exited with 0 without them | mended | [1](../../tests/bugs/migration/rerun_forgets_writable_replica.py) |
+| [B701](701-follower-under-longer-copy.md) | a follower exited with 0 while the cluster's log was shorter than its copy | mended | [1](../../tests/bugs/archives/follower_under_longer_copy.py) |
+| [B702](702-redis-py-cache-with-threads.md) | threads that share a caching redis-py client get old values | **open** | [1](../../tests/bugs/clients/redis_py_cache_with_threads.py) |
