@@ -20,6 +20,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a file or folder was deleted just as it was needed.
+    pub fn is_missing_file(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::NotFound)
+    }
+
     pub(crate) fn corrupt(what: impl ToString) -> Self {
         Self::Corrupt(what.to_string())
     }

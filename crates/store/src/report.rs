@@ -43,7 +43,7 @@ impl Error {
 
     /// Whether a file or folder was deleted just as it was needed.
     pub fn is_missing_file(&self) -> bool {
-        matches!(self, Self::Engine(abreast_engine::Error::Io(error)) if error.kind() == std::io::ErrorKind::NotFound)
+        matches!(self, Self::Engine(error) if error.is_missing_file())
     }
 
     /// Whether the files are sound, and only have to be opened again.

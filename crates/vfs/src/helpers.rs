@@ -65,7 +65,7 @@ impl dyn Vfs {
         path: &Path,
         contents: impl FnOnce(Option<FileId>) -> B,
     ) -> io::Result<()> {
-        let draft = path.with_extension("new");
+        let draft = draft_of(path);
         let file = self.open(&draft, Open::Write)?;
         file.set_len(0)?;
         file.write_all_at(contents(self.file_id(&draft)).as_ref(), 0)?;
@@ -82,7 +82,13 @@ impl dyn Vfs {
         self.sync_dir(parent(path))
     }
 
-    /// The same for many `files` in `dir`. They all get their names before the first sync, so however slow
+    /// The same for a file that only memory has. After a failure it takes no room.
+    pub fn put_back_bytes(&self, bytes: &[u8], path: &Path) -> io::Result<()> {
+        self.put_back_dir(parent(path))?;
+        self.write_atomically(path, bytes).inspect_err(|_| _ = self.remove_file(&draft_of(path)))
+    }
+
+    /// As `put_back`, for many `files` in `dir`. They all get their names before the first sync, so however slow
     /// the disk is, they soon survive the process. A power cut may tear them, so they must have checksums.
     pub fn put_back_all(&self, dir: &Path, files: &[(&dyn File, &Path)]) -> io::Result<()> {
         self.put_back_dir(dir)?;
@@ -106,7 +112,7 @@ impl dyn Vfs {
         const STEP_BYTES: usize = 128 << 10;
         /// No sync of a long copy is to take so long that it passes for a hung disk.
         const SYNC_BYTES: u64 = 256 << 20;
-        let draft = path.with_extension("new");
+        let draft = draft_of(path);
         let mut room = vec![0; STEP_BYTES + BLOCK];
         // It may have direct I/O.
         let skip = room.as_ptr().align_offset(BLOCK);
@@ -161,6 +167,10 @@ impl dyn Vfs {
 fn is_out_of_bounds(error: &io::Error) -> bool {
     use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
     matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | InvalidInput)
+}
+
+fn draft_of(path: &Path) -> PathBuf {
+    path.with_extension("new")
 }
 
 fn parent(path: &Path) -> &Path {

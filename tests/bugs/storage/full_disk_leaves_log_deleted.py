@@ -10,48 +10,27 @@ With `idle`, the logs must be back before any write, since a checkpoint that one
 `control` leaves 100 MiB free. It needs root, to mount small file systems in a namespace of its own.
 """
 
-import atexit
 import contextlib
-import ctypes
 import glob
 import os
-import shutil
-import subprocess
 import sys
 import time
 
+from small_disks import SmallDisks
 from storage_rig import Cluster, need, run, wait_for
-
-CLONE_NEWNS = 0x20000
-
-
-def fill_up(disk: str) -> bool:
-    """Takes what is free now, and nothing that a node releases meanwhile."""
-    with contextlib.suppress(OSError), open(f"{disk}/filler", "ab") as filler:
-        if free := shutil.disk_usage(disk).free:
-            os.posix_fallocate(filler.fileno(), filler.tell(), free)
-        return True
-    return False
 
 
 def scene(program: str, is_control: bool) -> tuple[bool, str]:
-    need(ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0, "cannot make a mount namespace")
-    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
     cluster = Cluster(program, count=2)
-    disks, cluster.folders = cluster.folders, [f"{disk}/data" for disk in cluster.folders]
-    for disk in disks:
-        os.mkdir(disk)
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1200m", "none", disk], check=True)
-        atexit.register(subprocess.run, ["umount", "-l", disk])
+    disks = SmallDisks(cluster)
     cluster.start_all()
     cluster.fill(range(10000))
     # It waits for a checkpoint on every node. One still under way would draw on the reserve as the disk fills.
     need(cluster.command("verify", 0)[0] == 0, "verify failed")
-    for disk in disks:
-        subprocess.run(["mount", "-o", "remount,size=200m", disk], check=True)
-    for disk in [] if is_control else disks:
-        need(wait_for(lambda disk=disk: fill_up(disk), 30), "a disk could not be filled")
-        need(os.path.getsize(f"{disk}/data/reserve") >= 16 << 20, "the reserve is gone")
+    disks.resize(200)
+    if not is_control:
+        disks.leave_free(0)
+    need(all(os.path.getsize(f"{it}/reserve") >= 16 << 20 for it in cluster.folders), "a reserve is gone")
     for path in glob.glob(f"{cluster.root}/n?/data/log/*.log"):
         with contextlib.suppress(FileNotFoundError):
             os.unlink(path)
@@ -63,9 +42,9 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     time.sleep(2)
     for process in cluster.processes.values():
         process.terminate()
-    for process, disk in zip(cluster.processes.values(), disks, strict=True):
+    for process in cluster.processes.values():
         process.wait()
-        subprocess.run(["mount", "-o", "remount,size=1200m", disk], check=True)
+    disks.resize(1200)
     for i in range(2):
         cluster.start(i)
     is_back = wait_for(lambda: all(cluster.ask(i, "EXISTS", "key:1", "key:9999") == 1 for i in range(2)), 15)

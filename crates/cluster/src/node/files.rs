@@ -139,16 +139,21 @@ impl Rescue {
     }
 }
 
-/// Puts everything back, before the open files end with the process. False if something is known to be missing.
+/// Puts everything back, before the open files end with the process. False if that has failed.
 pub(crate) fn put_back_at_last(shared: &Shared) -> bool {
     let mut is_store_whole = true;
     let is_done = keep_trying(|| {
         let Some(_swapping) = shared.swapping.try_lock_for(INTERVAL) else { return false };
-        let Ok(is_done) = put_back(shared) else { return true };
+        if shared.folder.check_in_place().is_err() {
+            return true;
+        }
+        let is_done = put_back(shared).unwrap_or(false);
         is_store_whole = match shared.store().put_back_files() {
             Err(error) if error.is_missing_file() => return false,
             // After any other failure, trying again is of no use.
-            outcome => outcome.unwrap_or_else(|error| !error.is_no_space()),
+            outcome => {
+                outcome.unwrap_or_else(|error| matches!(error, abreast_store::Error::Closed))
+            }
         };
         is_done
     });

@@ -138,7 +138,7 @@ impl<'a> Job<'a> {
         if !is_its_turn || self.plan.mends || runs.len() + 1 >= CROWDED_RUNS {
             return Ok(None);
         }
-        let room = tree.vfs.free_bytes(&tree.dir)?;
+        let room = tree.pool.free_bytes()?;
         Ok(Paring::plan(tree, (runs, self.inputs.len()), room, failures / 2 - 1))
     }
 

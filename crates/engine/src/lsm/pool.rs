@@ -288,7 +288,7 @@ impl Pool {
         obsolete.into_iter().try_for_each(|(path, _file)| self.vfs.discard(&path))?;
 
         // The log and other programs cannot use spare extents, so those dwindle as the disk fills.
-        let affordable = self.vfs.free_bytes(&self.dir)? / 2 / self.extent_bytes;
+        let affordable = self.free_bytes()? / 2 / self.extent_bytes;
         let step = SHRINK_STEP_BYTES.div_ceil(self.extent_bytes) as usize;
         let (most_spare, step) =
             if is_short { (0, usize::MAX) } else { (affordable as usize, step) };

@@ -28,7 +28,7 @@ const SMALL_SEGMENT: u64 = 2 << 20;
 #[derive(Debug)]
 pub struct Writer {
     log: Arc<Log>,
-    segment_bytes: u64,
+    pub(super) segment_bytes: u64,
     /// The size of the last segment's file, which in a reused one is more than its groups take.
     file_size: u64,
     buffer: Vec<u8>,
@@ -219,7 +219,7 @@ impl Writer {
         work(self.log.segments.lock().back_mut().expect("a log has a segment"))
     }
 
-    /// Begins a segment if the last is full or truncated, and says how large the next group may grow.
+    /// Begins a segment if the last can take no more, and says how large the next group may grow.
     pub(super) fn make_room(&mut self) -> io::Result<usize> {
         let segment_bytes = match self.log.is_short_of_space.load(Ordering::Relaxed) {
             true => self.segment_bytes.min(SMALL_SEGMENT),
@@ -229,7 +229,8 @@ impl Writer {
         if file.is_shorter_than(size) {
             self.with_last(|last| last.is_truncated = true);
         }
-        if self.with_last(|last| last.is_truncated || last.size() >= segment_bytes) {
+        if self.with_last(|last| last.is_truncated) || file.is_in_memory() || size >= segment_bytes
+        {
             self.begin_segment(self.end(), &[])?;
         }
         let left = segment_bytes.saturating_sub(self.with_last(|last| last.size()));

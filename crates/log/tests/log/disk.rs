@@ -356,3 +356,44 @@ fn deleted_segments_are_written_again_from_the_checkpoint_on() {
     let batches = read_all(Writer::open(dir.path(), SMALL_SEGMENTS).unwrap().log());
     assert!(batches.iter().map(|batch| batch.end().position.0).eq((8..=24).step_by(2)));
 }
+
+/// Fails to put the segments back, for want of room.
+fn put_back_on_full_disk(writer: &mut Writer, dir: &Path) {
+    let full = abreast_vfs::sim::SimDisk::new(1);
+    full.vfs().ensure_dir(dir).unwrap();
+    full.set_capacity(0);
+    let error = writer.put_back_segments(&full.vfs(), Position::ZERO).unwrap_err();
+    assert!(abreast_vfs::is_no_room(&error), "{error}");
+}
+
+#[test]
+fn a_deleted_segment_gives_up_its_room_for_its_copy_and_loses_nothing_if_that_is_taken() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = Writer::open(dir.path(), SMALL_SEGMENTS).unwrap();
+    append(&mut writer, 1);
+    fs::remove_file(&files(dir.path())[0]).unwrap();
+    put_back_on_full_disk(&mut writer, dir.path());
+    let mut open = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    assert!(!open.any(|fd| fs::read_link(fd.path()).is_ok_and(|it| it.starts_with(dir.path()))));
+
+    append(&mut writer, 1);
+    let ends = |writer: &Writer| {
+        Vec::from_iter(read_all(writer.log()).iter().map(|it| it.end().position.0))
+    };
+    assert_eq!(ends(&writer), [2, 4]);
+    writer.put_back_segments(&abreast_vfs::real(), Position::ZERO).unwrap();
+    drop(writer);
+    assert_eq!(ends(&Writer::open(dir.path(), SMALL_SEGMENTS).unwrap()), [2, 4]);
+}
+
+#[test]
+fn a_renamed_segment_that_has_no_room_for_a_copy_can_be_given_its_name_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = Writer::open(dir.path(), SMALL_SEGMENTS).unwrap();
+    append(&mut writer, 1);
+    let (path, rotated) = (files(dir.path()).remove(0), dir.path().join("rotated"));
+    fs::rename(&path, &rotated).unwrap();
+    put_back_on_full_disk(&mut writer, dir.path());
+    fs::rename(&rotated, &path).unwrap();
+    assert!(!writer.log().has_deleted_segment(Position::ZERO));
+}

@@ -139,6 +139,10 @@ impl File for Retrying<Box<dyn File>> {
         self.inner.has_lost_name(path)
     }
 
+    fn is_deleted(&self) -> bool {
+        self.inner.is_deleted()
+    }
+
     fn try_lock(&self) -> io::Result<bool> {
         self.inner.try_lock()
     }

@@ -37,8 +37,18 @@ impl Pool {
     }
 
     fn has_room_for(&self, bytes: u64) -> bool {
-        let room = self.dir.ancestors().take(2).find_map(|dir| self.vfs.free_bytes(dir).ok());
-        room.is_none_or(|room| room >= bytes + MARGIN_BYTES)
+        self.free_bytes().map_or(true, |room| room >= bytes + MARGIN_BYTES)
+    }
+
+    /// What its disk will take, even if its folder has just been deleted.
+    pub(in crate::lsm) fn free_bytes(&self) -> io::Result<u64> {
+        let outcome = self.vfs.free_bytes(&self.dir);
+        match (&outcome, self.dir.parent()) {
+            (Err(error), Some(above)) if error.kind() == io::ErrorKind::NotFound => {
+                self.vfs.free_bytes(above)
+            }
+            _ => outcome,
+        }
     }
 
     /// Copies the file back under its name if it has lost that, and goes on in the copy. Any own files of
