@@ -84,14 +84,24 @@ async fn send_batches(
 /// Ends the stream, and the node too if it needs that part of the log itself.
 fn give_up_reading(shared: &Arc<Shared>, after: Position, error: DiskError) -> io::Error {
     let ended = io::Error::other(error.to_string());
+    // Asked first, since the checkpoint may come at any moment, and the segment then go.
+    let is_passing = awaits_checkpoint(shared, after);
     match error {
         DiskError::NotHeld(_) => {}
         DiskError::Damaged { .. } if shed_log(shared, after) => {
             tracing::error!("{error}; members that need that part will get a checkpoint instead");
         }
+        DiskError::Damaged { .. } if is_passing => {}
         _ => shared.fail(error.into()),
     }
     ended
+}
+
+/// Whether what follows `after` was [cut short](crate::node::files) and has been replayed. Only memory
+/// has it then until the next checkpoint, so a restart would lose it.
+fn awaits_checkpoint(shared: &Shared, after: Position) -> bool {
+    after < shared.store().readable().position
+        && matches!(shared.tail.log.truncated_through(after), Ok(Some(through)) if through > after)
 }
 
 /// Gives up damaged log that only others need, and says whether what follows `after` went with it.
