@@ -1,6 +1,7 @@
 """A node restarts when a lagging backup asks for a truncated segment, and so drops writes that only its memory has.
 
-n2 has been away. A job truncates the logs of the others, whose checkpoints past the holes take 6 s. n2 comes back meanwhile.
+A backup has been away. A job truncates the logs of the others, whose checkpoints past the holes take 6 s.
+The backup comes back meanwhile.
 
 Promise (formats.md): a node whose segment is truncated goes on in a new one, and has the primary mark a checkpoint.
 
