@@ -696,6 +696,10 @@
 | [B691](691-resume-from-lagging-replica.md) | a follow that was resumed from a lagging replica lost a renewed key | mended | [1](../../tests/bugs/migration/resume_from_lagging_replica.py) |
 | [B692](692-writable-replica-loses-own-writes.md) | a cut-over from a writable replica exited with 0 without that server's own writes | mended | [1](../../tests/bugs/migration/writable_replica_loses_own_writes.py) |
 | [B693](693-chain-forgets-masters-offset.md) | a cut-over from a replica's replica stopped short of an offset that it had been told | mended | [1](../../tests/bugs/migration/chain_forgets_masters_offset.py) |
+| [B694](694-deleted-log-is-lost-without-reserve.md) | on a full disk with no reserve, a deleted log is not written again | mended | [1](../../tests/bugs/storage/deleted_log_is_lost_without_reserve.py) |
+| [B695](695-deleted-store-folder-restarts.md) | deleting `store/` makes a node restart, which destroys a pool that has no room to be copied | mended | [1](../../tests/bugs/storage/deleted_store_folder_restarts.py) |
+| [B696](696-stop-hides-failed-copy.md) | a stop that fails to put deleted files back exits with 0 | mended | [1](../../tests/bugs/storage/stop_hides_failed_copy.py) |
+| [B699](699-lagging-backup-meets-truncated-log.md) | a node restarts when a lagging backup asks for a truncated segment, and loses what only its memory had | mended | [1](../../tests/bugs/storage/lagging_backup_meets_truncated_log.py) |
 | [B700](700-rerun-forgets-writable-replica.md) | the run after one that named a writable replica's own writes exited with 0 without them | mended | [1](../../tests/bugs/migration/rerun_forgets_writable_replica.py) |
 | [B701](701-follower-under-longer-copy.md) | a follower exited with 0 while the cluster's log was shorter than its copy | mended | [1](../../tests/bugs/archives/follower_under_longer_copy.py) |
 | [B702](702-redis-py-cache-with-threads.md) | threads that share a caching redis-py client get old values | **open** | [1](../../tests/bugs/clients/redis_py_cache_with_threads.py) |
