@@ -12,7 +12,21 @@ Replies lie in every partition, so no room comes back until those of one have be
 
 ## Fix
 
-None yet. It needs a partition for the replies alone, as B284's entry says.
+None is safe. Three attempts were built. Each waits 30 s for the store to shrink, where the flush now gives up after 5 s of refusals.
+
+| attempt | scene | outcome |
+| --- | --- | --- |
+| only wait | this bug's: 100,000 keys, and 6 MiB left | No key was deleted, and the replies were lost after 34 s (one run). |
+| refused deletions borrow the wipe's room, down to 3 MiB | the same | They used it up before the backup had merged anything. The replies were lost after 39 s (one run). |
+| the same, with 20 ms after each record | the same | All 199 replies were kept in 27 runs of 27, and the room was back in 7 to 12 s. `verify` failed after one of them, and its output was not kept. |
+| | 5 MiB left | All were kept in 3 runs of 3. |
+| | 3 MiB left | All were lost in 2 runs of 3, after 33 s. |
+| | a million short keys, and 6 MiB left | All were lost in 2 runs, after 34 s. In the third **the disk was still full after 40 s**. Without the attempt the room is back in 8 s (4 runs). |
+
+So the third passes this bug's script, but only moves the line, and was dropped. Its pause suits one machine, and where it fails it prolongs the outage, and has spent room that the clients' heads need.
+A partition's deletions must fit in the log and in a checkpoint before its merge frees anything, and they grow with the number of keys.
+
+A whole fix needs a wipe that leaves the replies where they are: a partition for them alone, and a new kind of log entry. That changes two formats, and was not built.
 
 ## Test
 
