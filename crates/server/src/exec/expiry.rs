@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use abreast_cluster::{Service, Unavailable};
 use abreast_commands::{ImportHolds, notify_expired, stored_expiry};
-use abreast_store::{IndexShard, IoMode, SweepHooks, Transaction};
+use abreast_store::{IndexShard, IoMode, Overdue, SweepHooks, Transaction};
 use abreast_view::{IMPORT_HOLDS, Interrupted};
 
 use crate::stats::counters::Event;
@@ -23,6 +23,8 @@ const PAUSE: Duration = Duration::from_millis(25);
 /// Each shard of a lap adds this to the pause, up to 0.4 s for them all. So when many keys expire,
 /// several go in each record.
 const PAUSE_A_SHARD: Duration = Duration::from_micros(100);
+/// The pause after a look at every shard that has found only renewed keys.
+const PAUSE_IF_PUT_OFF: Duration = Duration::from_millis(400);
 /// How many threads sweep the shards whose entries, or renewed keys, have to be read from the disk.
 const BLOCKING_THREADS: usize = 16;
 
@@ -57,11 +59,25 @@ fn import_holds(service: &Service) -> ImportHolds {
     ImportHolds::at(view, service.clock.now_ms()).unwrap_or(ImportHolds::InForce)
 }
 
+/// Whether no key has expired, so that a lap would only move the entries of renewed keys, and
+/// [that has to wait](Service::may_tidy_up).
+fn has_only_tidying_to_put_off(service: &Service) -> bool {
+    let has_none = |shard: &mut Overdue| {
+        let view = &mut service.store.snapshot(IoMode::Blocking);
+        shard.advance(view, service.clock.now_ms(), stored_expiry).unwrap_or_default().is_empty()
+    };
+    !service.may_tidy_up()
+        && Overdue::of_each_shard(0).iter_mut().all(|it| !service.may_tidy_up() && has_none(it))
+}
+
 /// Sweeps each shard that is due, and returns how long to pause. It is `None` if there was nothing to sweep.
 fn lap(service: &Service) -> Option<Duration> {
     let due = service.store.shards_due(service.clock.now_ms());
     if due.is_empty() || import_holds(service) == ImportHolds::InForce {
         return None;
+    }
+    if has_only_tidying_to_put_off(service) {
+        return Some(PAUSE_IF_PUT_OFF);
     }
     let (mut blocked, mut has_more) = (Vec::new(), false);
     for &shard in &due {
