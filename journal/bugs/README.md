@@ -699,6 +699,7 @@
 | [B694](694-deleted-log-is-lost-without-reserve.md) | on a full disk with no reserve, a deleted log is not written again | mended | [1](../../tests/bugs/storage/deleted_log_is_lost_without_reserve.py) |
 | [B695](695-deleted-store-folder-restarts.md) | deleting `store/` makes a node restart, which destroys a pool that has no room to be copied | mended | [1](../../tests/bugs/storage/deleted_store_folder_restarts.py) |
 | [B696](696-stop-hides-failed-copy.md) | a stop that fails to put deleted files back exits with 0 | mended | [1](../../tests/bugs/storage/stop_hides_failed_copy.py) |
+| [B697](697-renewed-key-changes-restored-digest.md) | a renewed key changes a restored cluster's digest, though it has not expired | mended | [1](../../tests/bugs/archives/renewed_key_changes_restored_digest.py) |
 | [B699](699-lagging-backup-meets-truncated-log.md) | a node restarts when a lagging backup asks for a truncated segment, and loses what only its memory had | mended | [1](../../tests/bugs/storage/lagging_backup_meets_truncated_log.py) |
 | [B700](700-rerun-forgets-writable-replica.md) | the run after one that named a writable replica's own writes exited with 0 without them | mended | [1](../../tests/bugs/migration/rerun_forgets_writable_replica.py) |
 | [B701](701-follower-under-longer-copy.md) | a follower exited with 0 while the cluster's log was shorter than its copy | mended | [1](../../tests/bugs/archives/follower_under_longer_copy.py) |
