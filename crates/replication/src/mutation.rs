@@ -195,6 +195,8 @@ pub enum Mutation {
     BelieveOldNews,
     /// Fail over after an outage, though the members that answer show signs of a rollback.
     OverruleSigns,
+    /// Fail over after an outage, before the other members have had time to connect.
+    GuessAtOnce,
     /// Give way to a node of the same zone as soon as to any other.
     GiveWayInOwnZone,
     /// Pass over a longer log outside the sync set, though the value may be old.
@@ -305,6 +307,7 @@ impl Mutation {
         Self::AdoptFork,
         Self::BelieveOldNews,
         Self::OverruleSigns,
+        Self::GuessAtOnce,
         Self::GiveWayInOwnZone,
         Self::IgnoreOutsidersLog,
         Self::CommitUnwitnessed,

@@ -300,8 +300,9 @@ impl Node {
         let best = self.quorum_by_config(voices, &unheard)?;
         match self.proven_placement().domains(unheard.iter().copied()) {
             0 | 1 => Ok(best),
-            _ if self.is_plain_failover(voices) => Ok(best),
-            _ => Err(Trouble::CoordinatorUnproven { unheard }),
+            _ if !self.is_plain_failover(voices) => Err(Trouble::CoordinatorUnproven { unheard }),
+            _ if self.may_yet_hear_signs() => Err(Trouble::Electing),
+            _ => Ok(best),
         }
     }
 

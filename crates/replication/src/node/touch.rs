@@ -83,6 +83,13 @@ impl Node {
             && self.config.placement.domains(signs.iter().map(|(name, _)| *name)) < 2
     }
 
+    /// Whether a member that could show such a sign may have yet to connect, since this node's last break.
+    pub(super) fn may_yet_hear_signs(&self) -> bool {
+        self.is_within(self.timing.reconnection(), self.touch.since)
+            && self.peers.iter().any(|peer| self.live_report(peer).is_none())
+            && !self.is_weakened(Mutation::GuessAtOnce)
+    }
+
     /// The members that may have seen a later config, and could not tell `voices`. There are none if
     /// one of those would have seen it too.
     pub(super) fn unheard(&self, voices: &[Voice]) -> Vec<Name> {

@@ -179,3 +179,17 @@ fn nor_a_node_that_reports_a_later_epoch() {
         nobody_leads(world)
     });
 }
+
+#[test]
+fn nor_two_lost_disks_that_they_hear_a_second_after_the_coordinator() {
+    needs((Mutation::GuessAtOnce, Promise::Saved), 4, |world| {
+        go_on_and_back(world, &CUT_OFF)?;
+        inject(world, [BreakConnections(1), BreakConnections(3), LoseDisk(2, Loss::Empty)]);
+        inject(world, [Start(0), Start(2)]);
+        world.run_for(ms(3000))?;
+        inject(world, [Heal, Isolate(0b1010)]);
+        world.run_for(ms(1100))?;
+        world.inject(Heal);
+        nobody_leads(world)
+    });
+}
