@@ -280,15 +280,15 @@ impl Etcd {
                 self.take_client().await
             };
             client = tokio::select! {
-                                                    Some(outcome) = attempts.join_next() => {
-                                                        let (client, done) = outcome??;
-                                    let revision = self.revision_at_home(&done).ok_or(NOT_HOME)?;
-            self.litter.add(&client, key, revision);
-                                    *self.working.lock().await = Some(client);
-                                                        return Ok(());
-                                                    }
-                                                    another = find_another => another?,
-                                                };
+                Some(outcome) = attempts.join_next() => {
+                    let (client, done) = outcome??;
+                    let revision = self.revision_at_home(&done).ok_or(NOT_HOME)?;
+                    self.litter.add(&client, key, revision);
+                    *self.working.lock().await = Some(client);
+                    return Ok(());
+                }
+                another = find_another => another?,
+            };
         }
     }
 
