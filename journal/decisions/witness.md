@@ -57,7 +57,7 @@ These were weighed by reasoning.
 | A small note of epoch and position on a backup that is behind | A new message and file, so a new format level. It is no quicker on a slow disk, which is the usual reason to be behind. |
 | A bound in the coordinator that runs ahead of the log, and is seldom written | After every power cut the logs would end before it. |
 | A record in each machine's memory, such as a file in `/dev/shm` | It would show a rollback of the data volume on a machine that stays up. It is gone after a reboot, a VM snapshot or a new container, and it puts state outside the data folder. |
-| Raising the watermark before the record is paired, to save a round trip | After a power cut that costs the primary's disk, every log would end before it. |
+| Raising the watermark before the record is paired, to save a round trip | After a power cut that costs the primary's disk, every log would end before it. It was [later built](../bugs/658-write-waits-for-two-zone-trips.md), and did. |
 | Refusing writes without a witness, from four members on | It closes the first row above for such clusters, and breaks that promise. It is one more condition in `lacks_witness`, and a refusal for clients, if that trade is ever wanted. |
 
 ## Cost
