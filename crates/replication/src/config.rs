@@ -128,6 +128,10 @@ pub struct Config {
     /// seen. While there are any, nobody leads.
     #[serde(default)]
     pub outdated_by: BTreeMap<Name, Edition>,
+    /// For that time, the edition that the first of them found. Refusals and starts raise the version,
+    /// but the members stay those of this edition.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outdated_at: Option<Edition>,
     /// The formats that nodes write and send. Every member that has started supports it, and it
     /// never goes down.
     #[serde(default)]
@@ -180,6 +184,7 @@ impl Config {
             recorded_since: None,
             inherited: Vec::new(),
             outdated_by: BTreeMap::new(),
+            outdated_at: None,
             recovery: None,
             vouched_epochs: BTreeMap::new(),
             bystanders: BTreeSet::new(),

@@ -80,6 +80,7 @@ impl Config {
             recorded_since: None,
             inherited: Vec::new(),
             outdated_by: Default::default(),
+            outdated_at: None,
             recovery: Some(Recovery { basis, floor }),
             vouched_epochs: self.vouched_beside(other),
             bystanders: newest.uninvolved(),
@@ -167,6 +168,7 @@ impl Config {
     /// What a recovery from this value alone would be based on.
     fn origin(&self) -> Recovery {
         let floor = self.floor.max(self.saved.unwrap_or_default());
-        self.recovery.unwrap_or(Recovery { basis: self.edition(), floor })
+        let basis = self.outdated_at.unwrap_or(self.edition());
+        self.recovery.unwrap_or(Recovery { basis, floor })
     }
 }

@@ -95,6 +95,7 @@ impl Node {
 
     fn request_swap(&mut self, mut config: Config) {
         config.version += 1;
+        config.outdated_at.take_if(|_| config.outdated_by.is_empty());
         self.coordinator.request = Some(Request::Swap(config.version - 1, config.clone().into()));
         self.outbox.push_back(Output::SwapConfig(config));
     }
@@ -275,6 +276,7 @@ impl Node {
         // The coordinator has gone back. It would give out used epochs, and name an old sync set.
         // The nodes of that set may know no better, so this one leaves word for them.
         if let Some(later) = self.later_edition_than(&config) {
+            config.outdated_at = config.outdated_at.or(Some(config.edition()));
             return match config.outdated_by.insert(self.name, later) {
                 Some(said) if said == later => self.halt(Halt::WrongCluster),
                 _ => self.request_first_swap(replaces, config),
