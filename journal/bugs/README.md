@@ -648,7 +648,7 @@
 | [B643](643-seatless-script-starves.md) | while one key's waiters have every seat, slow scripts on another key starve | mended | [1](../../tests/bugs/requests/seatless_script_starves.py) |
 | [B644](644-node-ahead-is-overruled.md) | two stale nodes overrule a member that reports a later epoch | mended | [1](../../tests/bugs/data_loss/node_ahead_is_overruled.py) |
 | [B645](645-running-outsiders-log-passed-over.md) | an election passes over a running node's longer log | mended | [1](../../tests/bugs/data_loss/running_outsiders_log_passed_over.py) |
-| [B646](646-stale-pair-overrules-lost-disks.md) | two stale nodes overrule two members that have lost data | **open** | [1](../../tests/bugs/data_loss/stale_pair_overrules_lost_disks.py) |
+| [B646](646-stale-pair-overrules-lost-disks.md) | two stale nodes overrule two members that have lost data | mended | [1](../../tests/bugs/data_loss/stale_pair_overrules_lost_disks.py) |
 | [B647](647-recover-meets-restart-in-place.md) | `recover` just after a rollback leaves sound nodes unproven | mended | [1](../../tests/bugs/data_loss/recover_meets_restart_in_place.py) |
 | [B648](648-half-close-cuts-plain-group-read.md) | a half-closed pipeline is cut off at an `XREADGROUP` with no `BLOCK` | mended | [1](../../tests/bugs/queues/half_close_cuts_plain_group_read.py) |
 | [B649](649-deleted-runs-block-archive.md) | deleted runs that did not all fit were copied until the disk was full | mended | [1](../../tests/bugs/storage/deleted_runs_block_archive.py) |
@@ -700,6 +700,7 @@
 | [B695](695-deleted-store-folder-restarts.md) | deleting `store/` makes a node restart, which destroys a pool that has no room to be copied | mended | [1](../../tests/bugs/storage/deleted_store_folder_restarts.py) |
 | [B696](696-stop-hides-failed-copy.md) | a stop that fails to put deleted files back exits with 0 | mended | [1](../../tests/bugs/storage/stop_hides_failed_copy.py) |
 | [B697](697-renewed-key-changes-restored-digest.md) | a renewed key changes a restored cluster's digest, though it has not expired | mended | [1](../../tests/bugs/archives/renewed_key_changes_restored_digest.py) |
+| [B698](698-recovery-forgets-new-member.md) | a recovery forgets a member that was added just before the rollback | mended | [1](../../tests/bugs/failover/recovery_forgets_new_member.py) |
 | [B699](699-lagging-backup-meets-truncated-log.md) | a node restarts when a lagging backup asks for a truncated segment, and loses what only its memory had | mended | [1](../../tests/bugs/storage/lagging_backup_meets_truncated_log.py) |
 | [B700](700-rerun-forgets-writable-replica.md) | the run after one that named a writable replica's own writes exited with 0 without them | mended | [1](../../tests/bugs/migration/rerun_forgets_writable_replica.py) |
 | [B701](701-follower-under-longer-copy.md) | a follower exited with 0 while the cluster's log was shorter than its copy | mended | [1](../../tests/bugs/archives/follower_under_longer_copy.py) |
