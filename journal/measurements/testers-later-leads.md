@@ -50,6 +50,7 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 - From reading: a manifest or note that is replaced by an older one of the same size goes unnoticed.
 - From reading: a follower whose only refusals come from addresses in `former` never gives up.
 - From reading: in an emptied folder, the pool's copy may take the freed reserve before the log's copy does. No restart follows any more, and the old pool's room then comes free.
+- From reading: a node that fails for another reason, such as `EIO`, ends without the checkpoint past a truncated segment, and with a pool that has no room to be copied. So does one whose log is cut while `log/` is missing.
 - No bug: a stop just after only `.run` files were deleted. It calls `look_after` itself, as `files_are_put_back.py manifest stop` shows.
 - Not tried: B622, B623, B625, and damage to `backup.json`.
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use abreast_vfs::Vfs;
+use abreast_vfs::{Anchor, Vfs};
 
 use super::file::{BLOCK, BlockFile, aligned};
 use super::format::{
@@ -23,6 +23,8 @@ const WRITE_SIZE: usize = GROUP_SIZE + (1 << 20);
 const GROWTH: usize = 256 << 10;
 /// The most that a segment takes while the disk is short of space.
 const SMALL_SEGMENT: u64 = 2 << 20;
+/// How often a new segment is tried while its file vanishes.
+const CREATION_TRIES: usize = 10;
 
 /// The one handle that appends to a log. Each call has synced its work when it returns.
 #[derive(Debug)]
@@ -106,6 +108,7 @@ impl Writer {
         let log = Arc::new(Log {
             vfs: Arc::clone(vfs),
             dir: dir.to_owned(),
+            home: Anchor::new(&**vfs, dir.parent().unwrap_or(dir)),
             segments: segments.into(),
             given_up: given_up.unwrap_or_default().into(),
             spares: Spares::new(recover::list(&**vfs, dir, "spare")?, Instant::now()).into(),
@@ -288,8 +291,24 @@ impl Writer {
         Ok(())
     }
 
-    /// A file gets a segment's name only once its header is synced, and `first_group` unless that is empty.
+    /// Outlasts another program's deletion of the folder or the new file. A failure would end the
+    /// process, and with it whatever has yet to be put back.
     fn create_segment(&mut self, start: Mark, first_group: &[Batch]) -> io::Result<Segment> {
+        for _ in 1..CREATION_TRIES {
+            match self.try_to_create_segment(start, first_group) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => self.log.home.check()?,
+                outcome => return outcome,
+            }
+            match self.log.vfs.put_back_dir(&self.log.dir) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                outcome => outcome?,
+            }
+        }
+        self.try_to_create_segment(start, first_group)
+    }
+
+    /// A file gets a segment's name only once its header is synced, and `first_group` unless that is empty.
+    fn try_to_create_segment(&mut self, start: Mark, first_group: &[Batch]) -> io::Result<Segment> {
         let log = Arc::clone(&self.log);
         let (vfs, dir) = (&*log.vfs, &log.dir);
         let salt = vfs.nonce();

@@ -223,7 +223,9 @@ fn a_writer_that_has_failed_stays_failed() {
     append(&mut writer, 3);
     let next = [batch_after(writer.end(), Epoch(1), 10)];
     fs::remove_dir_all(&log_dir).unwrap();
+    fs::write(&log_dir, "no folder").unwrap();
     assert!(writer.append(&next).is_err());
+    fs::remove_file(&log_dir).unwrap();
     fs::create_dir(&log_dir).unwrap();
     assert!(writer.append(&next).is_err());
     // Another thread may not have heard yet, and bring what comes after the batch that failed.
@@ -396,4 +398,19 @@ fn a_renamed_segment_that_has_no_room_for_a_copy_can_be_given_its_name_back() {
     put_back_on_full_disk(&mut writer, dir.path());
     fs::rename(&rotated, &path).unwrap();
     assert!(!writer.log().has_deleted_segment(Position::ZERO));
+}
+
+#[test]
+fn a_new_segment_makes_a_deleted_folder_again_unless_the_one_above_has_been_moved() {
+    let root = tempfile::tempdir().unwrap();
+    let (home, dir) = (root.path().join("home"), root.path().join("home/log"));
+    let mut writer = Writer::open(&dir, SMALL_SEGMENTS).unwrap();
+    fs::remove_dir_all(&dir).unwrap();
+    append(&mut writer, 10);
+    writer.put_back_segments(&abreast_vfs::real(), Position::ZERO).unwrap();
+    assert_eq!(Writer::open(&dir, SMALL_SEGMENTS).unwrap().log().history(), writer.log().history());
+
+    fs::rename(&home, root.path().join("moved")).unwrap();
+    fs::create_dir(&home).unwrap();
+    assert!(writer.cut(Position(18)).is_err() && !dir.exists());
 }
