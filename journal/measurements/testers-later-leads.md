@@ -71,3 +71,26 @@ Each was seen once or twice, or only read in the code. The testers were models, 
 
 - Read only, not run: B642 and B649 (full disks), and real rollbacks of etcd (B644, B645, B647).
 - From reading: a primary that pauses again and again resets its witnesses' trail each time, so two nodes without etcd may keep waiting.
+
+## The last testers of the core, the clients and import
+
+None of these has been repeated with a control.
+
+- Restarts for a missing file name count as damage, so the fourth in an hour ends the node. Seen once.
+- By reading, restarts in place for `Recovered`, `WentBack`, `StoreIsBack` or `LogIsBack` neither put files back nor pass a hole in the log.
+- By reading, runs beyond an eighth of the limit on open files are not held open, and cannot be put back.
+- By reading, a `member remove` of a zone's last member that fails between its two swaps leaves zones out of force.
+- A check that meets a pool whose name is missing marks its runs as damaged, so they are rewritten needlessly.
+- With default settings, the cluster clients of ioredis and node-redis hang while the primary is frozen. redis-py's, with a cache, once failed for the 15 s that a killed primary was down.
+- ioredis 5 through Sentinel once had a gap of 13 s over a 6 s block of the primary's client port.
+- By reading, a slow subscriber that unsubscribes and subscribes again may get old messages, and then a gap.
+- By reading, a client that sends something every half second never has its overload timer reset, so a later overload may refuse its write at once.
+- By reading, the Python package sends `XINFO`, `OBJECT` and `MEMORY` to the primary under `ONCE`, and its `Changes` needs a `socket_timeout` above 0.5 s.
+- A plain import from a lagging replica is true to that server, and lacks its master's last writes. Only a cut-over asks the master.
+- Redis 8.8 clamps a followed `ENTRIESREAD` that is above `entries-added`, and the copy does not. A follow does not name `BITFIELD … SAT SET` near -2^63, which is a documented difference.
+- On Redis 6, a user without `INFO` gets its cut-over offset from `PSYNC`, which may join an older save, as in B690. No Redis 6 was tried.
+- By reading, B683's check counts a segment's uncommitted tail, which could hide the deletion of a shorter next segment.
+- After `SCRIPT FLUSH` in a cluster mixed with 0.3.0, nodes may still have the script. A library that only this release compiles (B299, B300) fails on 0.3.0.
+- Valkey 9.1.0 cannot load an export whose library has a NUL byte, or calls `redis.log` as it loads.
+- Just after a restart, `backup` and `export` once said `n1 did not answer: : invalid socket address`.
+- By reading, 0.3.0 ignores a checkpoint's `deleted_through`, so a roll-back on a completely full disk is untested.
