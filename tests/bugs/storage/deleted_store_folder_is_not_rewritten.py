@@ -7,6 +7,7 @@ A clean-up job on every machine deletes each node's folder `store`. Every node s
 nothing is lost yet. The operator at once makes an archive. With `control` nothing is deleted.
 """
 
+import contextlib
 import glob
 import os
 import shutil
@@ -15,6 +16,14 @@ import time
 from storage_rig import Cluster, need, run, value, wait_for
 
 KEYS = 2000
+
+
+def remove(folder: str) -> bool:
+    """It fails if the node renames a file meanwhile, or puts one back."""
+    with contextlib.suppress(OSError):
+        shutil.rmtree(folder)
+        return True
+    return False
 
 
 def scene(binary: str, is_control: bool) -> tuple[object, str]:
@@ -29,7 +38,7 @@ def scene(binary: str, is_control: bool) -> tuple[object, str]:
     time.sleep(3)
     if not is_control:
         for folder in cluster.folders:
-            shutil.rmtree(f"{folder}/store")
+            need(wait_for(lambda folder=folder: remove(f"{folder}/store"), 20), "a folder could not be deleted")
     code, text = cluster.command("backup", 1, f"{cluster.root}/archive")
     print(text)
 
