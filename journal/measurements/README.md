@@ -14,6 +14,7 @@
 - [Eased tests and weakened promises, put back](eased-tests-put-back.md)
 - [A review of the edits to tests and promises after 2db40dcb](edited-tests-after-2db40dcb.md)
 - [A review of the edits to tests and promises after 3e800ce6](edited-tests-after-3e800ce6.md)
+- [A review of the edits to tests and promises after d1350eb8](edited-tests-after-d1350eb8.md)
 - [Edited tests, run on their bugs](edited-tests-on-their-bugs.md)
 - [A review of the edits to tests and promises since 0.3.0](edited-tests-since-0.3.0.md)
 - [The review's leads about failover](failover-leads.md)
