@@ -25,6 +25,16 @@ pub struct Recovery {
     pub basis: Edition,
     /// The highest floor or saved record of any copy. No log below it is elected, unless a loss is accepted.
     pub floor: LogId,
+    /// The highest edition to which refusals and starts have raised an [outdated](Config::outdated_at) copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub raised_to: Option<Edition>,
+}
+
+impl Recovery {
+    /// A disk that has seen a later edition than this knows of a value of which no copy was found.
+    pub(crate) fn last_known(self) -> Edition {
+        self.basis.max(self.raised_to.unwrap_or(self.basis))
+    }
 }
 
 impl Incarnation {
@@ -58,6 +68,7 @@ impl Config {
     fn recovered_with(&self, other: &Self, newest: &Self) -> Self {
         let (basis, bases) = (newest.origin().basis, [self, other].map(|it| it.origin().basis));
         let floor = self.origin().floor.max(other.origin().floor);
+        let raised_to = self.origin().raised_to.max(other.origin().raised_to);
         let known = self.outdated_by.values().chain(other.outdated_by.values()).chain(&bases);
         let skipped = known.map(|edition| (edition.epoch.0 + GAP, edition.version + GAP));
         let used = [self, other].map(|config| (config.epoch.0 + 1, config.version + 1));
@@ -81,7 +92,7 @@ impl Config {
             inherited: Vec::new(),
             outdated_by: Default::default(),
             outdated_at: None,
-            recovery: Some(Recovery { basis, floor }),
+            recovery: Some(Recovery { basis, floor, raised_to }),
             vouched_epochs: self.vouched_beside(other),
             bystanders: newest.uninvolved(),
             level: self.level.max(other.level),
@@ -117,7 +128,9 @@ impl Config {
         let recovery = self.recovery?;
         let is_newer = |copy: &&Self| {
             copy.cluster == self.cluster
-                && (copy.origin().basis > recovery.basis || copy.edition() > self.edition())
+                && (copy.origin().basis > recovery.basis
+                    || copy.origin().last_known() > recovery.last_known()
+                    || copy.edition() > self.edition())
         };
         let mut amended = recovered(Some(copy.filter(is_newer)?));
         // Those that have started since the recovery need not do so again.
@@ -169,6 +182,7 @@ impl Config {
     fn origin(&self) -> Recovery {
         let floor = self.floor.max(self.saved.unwrap_or_default());
         let basis = self.outdated_at.unwrap_or(self.edition());
-        self.recovery.unwrap_or(Recovery { basis, floor })
+        let raised_to = self.outdated_at.map(|_| self.edition());
+        self.recovery.unwrap_or(Recovery { basis, floor, raised_to })
     }
 }

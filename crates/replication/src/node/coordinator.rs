@@ -301,7 +301,7 @@ impl Node {
         member.start_id = Some(self.epoch_id);
         member.client_address = Some(self.client_address.clone());
         // This disk has seen a later value than the newest copy, and has kept no copy of it.
-        if config.recovery.is_some_and(|it| self.has_seen_later_than(it.basis)) {
+        if config.recovery.is_some_and(|it| self.has_seen_later_than(it.last_known())) {
             config.bystanders.clear();
         }
         // The epoch was given to an earlier process, whose records this disk may have forgotten.
