@@ -19,7 +19,7 @@ The cursor is taken, the scan ends, and it lists all that stayed.
 
 ## Test
 
-`tests/bugs/transactions/old_cursor_starts_again.py`, which fails on the build before the fix. It takes the place of the test that B511's fix removed.
+`tests/bugs/transactions/old_cursor_starts_again.py`, which fails on the build before the fix. It takes the place of the test that B511's fix removed. It runs alone, since a backup that is starved for 0.5 s rightly starts the scan again.
 
 ## Cost
 
