@@ -24,7 +24,7 @@ Looking for the same mistake found two more. Ten flushes in a pipeline were each
 
 ## Test
 
-`flush_with_little_room.py`. `backlog long`, which flushes at the top of a swing, showed just what was first seen, in one run of two. With `steady`, which is not yet a case, it did in 3 runs of 3, and passed its one run with the fix. `long squeezed`, `scripts` and `once repeated` failed on the build before too. `backlog once` failed on a first fix, which only finished the flush after 5 s, and once on a second, which kept a quarter of the room as a margin.
+`flush_with_little_room.py`. `backlog long`, which flushes at the top of a swing, showed just what was first seen, in one run of two. With `steady` it did in 3 runs of 3. `long squeezed`, `scripts` and `once repeated` failed on the build before too. `backlog once` failed on a first fix, which only finished the flush after 5 s, and once on a second, which kept a quarter of the room as a margin.
 `full_disk_with_reserve_lost.py flush once long` passes, but so did 3 runs of 3 before, so it is only a guard. Nothing tests the borrowing by itself.
 `once/tests.rs` has the choices of the flush. They need the new code, so they were not run without it.
 

@@ -550,7 +550,9 @@ impl Runner<'_> {
             };
         }
         let ended = || errors::unavailable(Unavailable::Ended, writes);
-        match how.misplaced.then(ended).or(how.late.then_some(errors::LATE)) {
+        // One that has had a slow run was begun in time.
+        let is_late = how.late && self.held_back.cpu.is_zero();
+        match how.misplaced.then(ended).or(is_late.then_some(errors::LATE)) {
             None if self.account.must_wait() => Err(Pause::Memory),
             refusal => Ok(refusal),
         }
