@@ -708,3 +708,4 @@
 | [B703](703-missing-log-folder-restarts.md) | a restart for a missing name drops the writes of a truncated segment | mended | [1](../../tests/bugs/storage/missing_log_folder_restarts.py) |
 | [B704](704-node-redis-cluster-stays-on-cut-off-primary.md) | node-redis's cluster client stays with a primary that is cut off | **open** | [1](../../tests/bugs/clients/node_redis_cluster_stays_on_cut_off_primary.py) |
 | [B705](705-recovery-blames-new-members-after-refusal.md) | after a refusal and a recovery, new members count as lost disks | mended | [1](../../tests/bugs/failover/recovery_blames_new_members_after_refusal.py) |
+| [B706](706-pipelined-slow-write-is-late.md) | an idle node refused a pipelined slow write as late | mended | [1](../../tests/bugs/scripting/pipelined_slow_write_is_late.py) |
