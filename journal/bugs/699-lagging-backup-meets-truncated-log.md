@@ -20,4 +20,4 @@ If the segment was truncated, and the node has replayed what the backup asks for
 
 ## Cost
 
-The backup waits for that checkpoint, whose mark needs another backup to commit it. With no other, it waits until one is back, or the node is stopped cleanly and so takes the checkpoint itself.
+The backup waits for that checkpoint. That wait could be endless at first, which is [B707](707-truncated-primary-waits-for-ever.md).

@@ -5,6 +5,7 @@ Found by a tester of the core.
 ## How it showed
 
 A job truncated the logs of both nodes and removed `store/`. Each restarted before its checkpoint past the hole, and all 900,000 keys were gone. Under load, a removed `log/` caused the same restart in 3 tries of 90.
+A tester of storage lost both nodes' pools that way, with `rm -rf DIR/*` on nearly full disks.
 
 ## Cause
 
@@ -21,7 +22,7 @@ Taking the checkpoint after any failure, as a clean stop does, was rejected. Tha
 
 ## Test
 
-`tests/bugs/storage/missing_log_folder_restarts.py`, which failed in 4 runs of 4 on the build before the fix. The finder's script, with `store/`, passes too.
+`tests/bugs/storage/missing_log_folder_restarts.py`, which failed in 4 runs of 4 on the build before the fix. Both finders' scripts pass too.
 `a_writer_that_has_failed_stays_failed` got its failure from a missing folder. It now puts a file in that folder's place.
 
 ## Cost

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use abreast_log::Position;
+use abreast_store::Store;
 
 use crate::admin::archive;
 use crate::runtime::shared::Shared;
@@ -83,6 +84,15 @@ pub(crate) async fn keep_passing_holes(shared: &Arc<Shared>) {
     }
 }
 
+/// Begins such a checkpoint without a mark, unless one is under way, or replay is.
+pub(crate) fn begin_own_checkpoint(shared: &Shared, store: &Store) {
+    store.request_unmarked_checkpoint(|| {
+        shared.replayer.is_done(store)
+            && store.checkpoint_progress().is_none()
+            && store.checkpointed().position < store.readable().position
+    });
+}
+
 /// Waits a little for that checkpoint, before a clean stop.
 pub(crate) fn wait_for_whole_log(shared: &Shared) {
     keep_trying(|| !shared.is_running() || !has_hole(shared));
@@ -121,11 +131,9 @@ impl Rescue {
         let store = shared.store();
         store.hurry_checkpoints_until(|| {
             let is_replayed = shared.replayer.is_done(&store);
-            store.request_unmarked_checkpoint(|| {
-                is_replayed
-                    && store.checkpoint_progress().is_none()
-                    && store.checkpointed().position < store.readable().position
-            });
+            if is_replayed {
+                begin_own_checkpoint(shared, &store);
+            }
             let Some(progress) = store.checkpoint_progress() else {
                 return is_replayed || shared.has_failed();
             };

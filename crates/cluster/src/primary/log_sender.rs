@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use crate::backup::relay::routes::Route;
 use crate::link::Flow;
 use crate::link::{Link, Receiver};
+use crate::node::files;
 use crate::peers::reverse_dial;
 use crate::peers::table::Contact;
 use crate::primary::send_stream::{Line, Outflow};
@@ -91,13 +92,16 @@ fn give_up_reading(shared: &Arc<Shared>, after: Position, error: DiskError) -> i
         DiskError::Damaged { .. } if shed_log(shared, after) => {
             tracing::error!("{error}; members that need that part will get a checkpoint instead");
         }
-        DiskError::Damaged { .. } if is_passing => {}
+        // A mark might never be committed without this very member.
+        DiskError::Damaged { .. } if is_passing => {
+            files::begin_own_checkpoint(shared, &shared.store())
+        }
         _ => shared.fail(error.into()),
     }
     ended
 }
 
-/// Whether what follows `after` was [cut short](crate::node::files) and has been replayed. Only memory
+/// Whether what follows `after` was [cut short](files) and has been replayed. Only memory
 /// has it then until the next checkpoint, so a restart would lose it.
 fn awaits_checkpoint(shared: &Shared, after: Position) -> bool {
     after < shared.store().readable().position
