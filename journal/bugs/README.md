@@ -709,3 +709,4 @@
 | [B704](704-node-redis-cluster-stays-on-cut-off-primary.md) | node-redis's cluster client stays with a primary that is cut off | **open** | [1](../../tests/bugs/clients/node_redis_cluster_stays_on_cut_off_primary.py) |
 | [B705](705-recovery-blames-new-members-after-refusal.md) | after a refusal and a recovery, new members count as lost disks | mended | [1](../../tests/bugs/failover/recovery_blames_new_members_after_refusal.py) |
 | [B706](706-pipelined-slow-write-is-late.md) | an idle node refused a pipelined slow write as late | mended | [1](../../tests/bugs/scripting/pipelined_slow_write_is_late.py) |
+| [B707](707-truncated-primary-waits-for-ever.md) | a primary with a truncated segment takes no more writes | mended | [1](../../tests/bugs/storage/truncated_primary_waits_for_ever.py) |
