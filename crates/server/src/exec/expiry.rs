@@ -10,7 +10,7 @@ use std::time::Duration;
 use abreast_cluster::{Service, Unavailable};
 use abreast_commands::{ImportHolds, notify_expired, stored_expiry};
 use abreast_store::{IndexShard, IoMode, Overdue, SweepHooks, Transaction};
-use abreast_view::{IMPORT_HOLDS, Interrupted};
+use abreast_view::{IMPORT_HOLDS, Interrupted, Space};
 
 use crate::stats::counters::Event;
 use crate::{Server, key_changes};
@@ -23,7 +23,7 @@ const PAUSE: Duration = Duration::from_millis(25);
 /// Each shard of a lap adds this to the pause, up to 0.4 s for them all. So when many keys expire,
 /// several go in each record.
 const PAUSE_A_SHARD: Duration = Duration::from_micros(100);
-/// The pause after a look at every shard that has found only renewed keys.
+/// The pause after a look at every shard that has found only renewed or flushed keys.
 const PAUSE_IF_PUT_OFF: Duration = Duration::from_millis(400);
 /// How many threads sweep the shards whose entries, or renewed keys, have to be read from the disk.
 const BLOCKING_THREADS: usize = 16;
@@ -59,12 +59,14 @@ fn import_holds(service: &Service) -> ImportHolds {
     ImportHolds::at(view, service.clock.now_ms()).unwrap_or(ImportHolds::InForce)
 }
 
-/// Whether no key has expired, so that a lap would only move the entries of renewed keys, and
+/// Whether no key has expired, so that a lap would only move renewed keys' entries or delete flushed keys, and
 /// [that has to wait](Service::may_tidy_up).
 fn has_only_tidying_to_put_off(service: &Service) -> bool {
     let has_none = |shard: &mut Overdue| {
         let view = &mut service.store.snapshot(IoMode::Blocking);
-        shard.advance(view, service.clock.now_ms(), stored_expiry).unwrap_or_default().is_empty()
+        let due = shard.advance(view, service.clock.now_ms(), stored_expiry).unwrap_or_default();
+        let (secret, catalog) = (service.store.hash_secret(), service.store.newest_catalog());
+        due.iter().all(|key| catalog.database_of(Space::of(secret, key).0).is_none())
     };
     !service.may_tidy_up()
         && Overdue::of_each_shard(0).iter_mut().all(|it| !service.may_tidy_up() && has_none(it))
