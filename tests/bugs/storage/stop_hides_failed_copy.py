@@ -1,6 +1,7 @@
 """A stop that fails to put deleted files back, other than for want of room, exits with 0.
 
 A backup's log is deleted, or with `pool` its pool, and it gets SIGTERM. Each write to the copy fails with `EIO`.
+With `hung`, the first write never returns instead.
 
 Promise (operations.md): a node that cannot make its files good exits with status 1.
 
@@ -21,14 +22,17 @@ ssize_t pwrite64(int fd, const void *bytes, size_t size, off64_t at) {
     char link[32], path[512] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     int is_draft = readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".new");
-    if (is_draft && (strstr(path, "/log/") || strstr(path, "/pool")) && on_thread("")) return errno = EIO, -1;
+    if (is_draft && (strstr(path, "/log/") || strstr(path, "/pool")) && on_thread("")) {
+        if (IS_HUNG) sleep(600);
+        return errno = EIO, -1;
+    }
     return syscall(SYS_pwrite64, fd, bytes, size, at);
 }
 """
 
 
 def scene(program: str, is_control: bool) -> tuple[bool, str]:
-    cluster, shim = Cluster(program, count=2), Shim(FAILING_COPIES)
+    cluster, shim = Cluster(program, count=2), Shim(FAILING_COPIES, IS_HUNG=int("hung" in sys.argv))
     with shim.preloaded():
         cluster.start_all()
     cluster.fill(range(100))
@@ -40,7 +44,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     for path in [] if is_control else paths:
         os.unlink(path)
     process.terminate()
-    code = process.wait(60)
+    code = process.wait(120)
     need(is_control or not any(map(os.path.exists, paths)), "the files are back")
     return code != (0 if is_control else 1), f"exit code {code}: {cluster.log(backup)[-1]}"
 

@@ -439,7 +439,8 @@ impl Node {
             if let Ok(outcome) = finished.recv_timeout(SHUTDOWN_LIMIT) {
                 break outcome;
             } else if watched.progress() == before {
-                break (false, (before == at_first).then_some(()).ok_or(Error::FilesAreLost));
+                let has_lost_none = before == at_first && !abreast_vfs::is_putting_back();
+                break (false, has_lost_none.then_some(()).ok_or(Error::FilesAreLost));
             }
         };
         if !is_clean {
