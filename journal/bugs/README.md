@@ -711,3 +711,4 @@
 | [B706](706-pipelined-slow-write-is-late.md) | an idle node refused a pipelined slow write as late | mended | [1](../../tests/bugs/scripting/pipelined_slow_write_is_late.py) |
 | [B707](707-truncated-primary-waits-for-ever.md) | a primary with a truncated segment takes no more writes | mended | [1](../../tests/bugs/storage/truncated_primary_waits_for_ever.py) |
 | [B708](708-flushed-key-changes-restored-digest.md) | a flushed key changed a restored cluster's digest at its old deadline | mended | [1](../../tests/bugs/archives/flushed_key_changes_restored_digest.py) |
+| [B709](709-stop-hides-hung-copy.md) | a stop whose copy of a deleted file hangs at once exits with 0 | mended | [1](../../tests/bugs/storage/stop_hides_failed_copy.py) |
