@@ -27,6 +27,9 @@ A trace of the free bytes showed two shapes. In one run the backup kept pace wit
 `tests/bugs/disk_space/full_backup_overshoots.py`. On the build before, two runs of two failed, with 6 and 197 MiB left. Now the backup stops with 270 to 284.
 `log_that_came_after_the_measurement_counts_twice` has the arithmetic.
 
+`beyond` then passed 44 runs of 44, 28 of them with `settles`, three or four at once on three cores. In 36 the backup stopped with 285 to 298 MiB left.
+In the other eight a backup was paused every few seconds, and as little as 186 were left. A full backup takes a backlog that fits whenever the other is away ([B414](414-restart-uses-up-full-backups-reserve.md)), so many pauses can wear its room down.
+
 ## Cost
 
 One atomic addition for each batch on a backup. Near its limit, a backup catches up in smaller steps.
