@@ -24,4 +24,4 @@ Dropping each sweep that deletes nothing was rejected. A sweep reads only a shar
 
 ## Cost
 
-Until that first write or expiry, one thread reads those renewed keys again and again, with pauses of 0.4 s. So the first expired key is deleted later, by that pause and one such reading. This was not measured with many keys.
+Until that first write or expiry, one thread reads those renewed keys again and again, with pauses of 0.4 s. So the first expired key is deleted later, by that pause and one such reading. With 400,000 renewed keys, a tester saw an idle node use 12% of a core, against 5%, and the first expired key go 0.4 s late.

@@ -94,3 +94,13 @@ None of these has been repeated with a control.
 - Valkey 9.1.0 cannot load an export whose library has a NUL byte, or calls `redis.log` as it loads.
 - Just after a restart, `backup` and `export` once said `n1 did not answer: : invalid socket address`.
 - By reading, 0.3.0 ignores a checkpoint's `deleted_through`, so a roll-back on a completely full disk is untested.
+
+## The last fixes to deleted files, full disks and recovery
+
+- Seen once, before those fixes too: in zones a, a, b, b, the current backup of b dies, the primary's log is truncated, and the stale one of b returns. No primary serves. It was not run without the truncation.
+- By reading, a stop exits with 0 if the whole folder was deleted just before it.
+- By reading, `put_back` waits for the writer's lock on the thread that makes room, while the writer may be waiting for room.
+- By reading, a backup whose replay has to read a hole in its log still restarts.
+- By reading, `having_received` grows while the maintenance thread is held up, so a backup with room could pause.
+- With its limit on open files forced down to 3, a node aborts at SIGTERM.
+- By reading, `recover` forgets a new member if the copy of the node that refused the old value lags its `seen.json` (B698).
