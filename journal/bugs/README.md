@@ -712,3 +712,4 @@
 | [B707](707-truncated-primary-waits-for-ever.md) | a primary with a truncated segment takes no more writes | mended | [1](../../tests/bugs/storage/truncated_primary_waits_for_ever.py) |
 | [B708](708-flushed-key-changes-restored-digest.md) | a flushed key changed a restored cluster's digest at its old deadline | mended | [1](../../tests/bugs/archives/flushed_key_changes_restored_digest.py) |
 | [B709](709-stop-hides-hung-copy.md) | a stop whose copy of a deleted file hangs at once exits with 0 | mended | [1](../../tests/bugs/storage/stop_hides_failed_copy.py) |
+| [B710](710-repeated-stalls-stop-failover.md) | with two members away, there is no failover while all the others keep stalling | **open** | [1](../../tests/bugs/failover/repeated_stalls_stop_failover.py) |
