@@ -41,3 +41,8 @@ With three and four nodes the ranges do not overlap, so this is likely a real co
 
 The same command with four nodes, on 8a95432f, which also looks at its segment's size for each group of the log: 537, 550 and 555 thousand writes a second, against 513, 574 and 587. The median is 4% lower, within the old build's range.
 The p99 was 119, 114 and 106 ms, against 106, 116 and 100. No answer was wrong, none was refused, and the nodes were identical.
+
+## After the fixes up to B709
+
+The same command with four nodes, on fa00fd58: 464, 507 and 501 thousand writes a second, against 447, 500 and 514. The medians are equal, but the cores waited for the host for 32 to 66 s a run, so the earlier cost is not ruled out.
+The p99 was 95, 89 and 97 ms, against 113, 101 and 96. No answer was wrong, none was refused, and the nodes were identical.

@@ -513,3 +513,18 @@ In three more runs beside `c0f0f06`, `97b5eae` refused 0, 0 and 5, and `c0f0f06`
   Both histories pass the mended check, and neither seed was run again. A subscriber cannot see this gap unless it asks `INFO`; a `LOADING` error would be safer.
 - **Two scenes and the fault `greedy_neighbour` moved killed nodes' folders** to a small disk. Such copies now count as having lost data, so the cluster rightly stopped.
   They now stop the nodes with SIGTERM before the move. The fault still kills all nodes twice, and now also requires them to recover before each move.
+
+## After the last fix: B709
+
+Every check of `make promises` ran once on the release build of `5b359e17`, with seed 5105. They ran four at a time on 16 cores, beside the full CI. All held.
+
+| check | what it covered |
+| --- | --- |
+| `promise_check.py` | 90 s with etcd and TLS, through 11 elections |
+| `zone_check.py` | 601,186 requests, on three layouts of zones |
+| `keyspace_check.py` | 36,080 requests through 20 faults |
+| `feed_check.py` | 372,234 requests through 22 faults, with 9 restores and a rolling upgrade |
+| the spot, feature, data and client checks | 207 staged results |
+
+`upgrade_and_roll_back.py` also passed against the real `defb7234`. It saved 109,790 blocks, and the longest gap in writes was 0.56 s.
+None of these runs stages an open bug, so the promises that are marked as broken stay so.
