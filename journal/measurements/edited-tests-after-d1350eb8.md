@@ -24,3 +24,6 @@ The second read those from there to `0eb35fb2`, and looked at what had become of
 | `PROMISES.md` | Marks come and go, and Q119 is new. No promise's words have changed. | As strict. The marks that the first reviewer missed are there, and every open bug has one. **Q116 stays broken** on a full disk, as the price of B395's fix, with no open case | Read, and compared with `cases.txt` |
 
 The first reviewer's corrections to the README, the changelog and the manual have all been made.
+
+One edit came after this review, and nobody else has checked it. `merge_outgrows_its_inputs.py` once could not set its scene, since a write was still accepted after its disks had been shrunk twice.
+It now shrinks them until a write is refused, up to six times. Its workload and verdict are the same, and it passed 7 runs of 7, each in two rounds.
