@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
-"""Writes the README.md of each folder of journal/, from the entries' titles and tests/bugs/cases.txt."""
+"""Writes the indexes of the journal's decisions and measurements, from the entries' titles."""
 
+import argparse
 import re
+import subprocess
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
@@ -13,17 +15,13 @@ def entries(folder: str) -> list[tuple[str, str]]:
     return [(path.name, path.read_text("utf-8-sig").partition("\n")[0].lstrip("# ")) for path in paths]
 
 
-def bug_table() -> list[str]:
-    cases = (ROOT / "tests/bugs/cases.txt").read_text("utf-8-sig")
-    rows = ["| bug | what went wrong | state | scripts |", "| --- | --- | --- | --- |"]
+def print_bugs() -> None:
+    cases = subprocess.run([ROOT / "tests/bugs/run", "--list"], stdout=subprocess.PIPE, text=True, check=True).stdout
+    open_bugs = re.findall(r"^(B\d+)\s+open\s", cases, re.MULTILINE)
     for name, title in entries("bugs"):
         bug = f"B{int(name.partition('-')[0])}"
-        lines = re.findall(rf"^{bug}\s+(\w+)\s+(?:alone\s+)?(\S+)", cases, re.MULTILINE)
-        state = "**open**" if any(state == "open" for state, _ in lines) else "mended"
-        scripts = dict.fromkeys(script for _, script in lines)
-        links = " ".join(f"[{n}](../../tests/bugs/{script})" for n, script in enumerate(scripts, 1))
-        rows.append(f"| [{bug}]({name}) | {title.removeprefix(f'{bug}: ')} | {state} | {links} |")
-    return rows
+        state = "open" if bug in open_bugs else "mended"
+        print(f"{bug:7}{state:8}{title.removeprefix(f'{bug}: ')} (journal/bugs/{name})")
 
 
 def write_index(folder: str, lines: list[str]) -> None:
@@ -32,6 +30,10 @@ def write_index(folder: str, lines: list[str]) -> None:
 
 
 if __name__ == "__main__":
-    for topic in "decisions", "measurements":
-        write_index(topic, [f"- [{title}]({name})" for name, title in entries(topic)])
-    write_index("bugs", bug_table())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--bugs", action="store_true", help="write nothing, but print each bug with its state")
+    if parser.parse_args().bugs:
+        print_bugs()
+    else:
+        for topic in "decisions", "measurements":
+            write_index(topic, [f"- [{title}]({name})" for name, title in entries(topic)])

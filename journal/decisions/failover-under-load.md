@@ -19,7 +19,7 @@ The 10 s did not recur at a rate that was fresh before the fault. That run's new
 
 ## What was mended
 
-**Refused reads.** On an overloaded cluster, the successor answered one or two new connections with `TRYAGAIN` in each failover, between its election and its first lease. That was [B246](../bugs/README.md), which needs no slow failover. None was refused after its fix.
+**Refused reads.** On an overloaded cluster, the successor answered one or two new connections with `TRYAGAIN` in each failover, between its election and its first lease. That was [B246](../bugs), which needs no slow failover. None was refused after its fix.
 
 **A silent member of etcd.** A read waited 600 ms for it, and a swap 2 s. Reads are now *hedged*: every 100 ms without an answer the next endpoint is asked too, round and round, so a request that went to etcd's dead leader costs nothing either.
 A swap cannot be hedged, since a second try would look like a conflict. It follows a read that is under 100 ms old, which costs it one more round trip.

@@ -3,7 +3,7 @@
 ## The problem
 
 There were two systems. `replication` gave way for five faults, and ran an operator's switchover. `cluster` watched for five more, with timers and a backoff of its own, and then issued that command.
-The second system was out of the simulator's reach. Successors were ranked in six places, no two alike, and [B244](../bugs/README.md) had to mend two of them.
+The second system was out of the simulator's reach. Successors were ranked in six places, no two alike, and [B244](../bugs) had to mend two of them.
 
 A switchover could also take a healthy cluster down. The *primary* tried the coordinator, stopped writes, and raised the epoch for its successor.
 A successor that could not reach the coordinator then held the epoch for 2 s and gave up. One that could not hear a quorum did the same for 0.9 s.

@@ -1,6 +1,6 @@
 # Leads that the testers of `2db40dcb` and its fixes had no time for
 
-Each was seen once or twice, or only read in the code. The testers were models, and the lists are as they gave them. Some in the first three have since been mended: see [the bugs](../bugs/README.md) from B626 on. [Earlier leads](testers-leads.md) are apart.
+Each was seen once or twice, or only read in the code. The testers were models, and the lists are as they gave them. Some in the first three have since been mended: see [the bugs](../bugs) from B626 on. [Earlier leads](testers-leads.md) are apart.
 
 ## The core and its promises
 

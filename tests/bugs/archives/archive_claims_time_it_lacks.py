@@ -1,3 +1,4 @@
+# case: B336 mended
 """An archive covers a time for which it lacks an acknowledged write, so a restore to that time silently drops it.
 
 point-in-time.md: `--until TIME` restores "every write that was acknowledged before that time". "A point that the

@@ -1,3 +1,5 @@
+# case: B625 mended
+# case: B684 mended -- request
 """`abreast backup` never ends if only the connection that carries its request falls silent.
 
 That connection waits while the nodes digest their data, which may take hours. A firewall or a path may lose it. Here

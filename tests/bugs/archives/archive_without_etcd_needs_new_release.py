@@ -1,3 +1,4 @@
+# case: B341 mended
 """An archive that is made during an unfinished upgrade, while etcd is down, cannot be read by the old program.
 
 docs/upgrading.md: "Until step 4, every node writes and sends only the old release's formats, so the old program

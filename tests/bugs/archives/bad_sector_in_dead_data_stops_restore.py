@@ -1,3 +1,4 @@
+# case: B535 mended
 """`check-backup` says that an archive with a bad sector can still be restored, and `restore` cannot restore it.
 
 An archive has a value that was overwritten before it was made. One sector in the middle of that old value gives EIO.

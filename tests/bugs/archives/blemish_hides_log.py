@@ -1,3 +1,4 @@
+# case: B624 mended
 """Harmless damage in an archive's copy makes `check-backup` skip the log, and call a broken archive restorable.
 
 A followed archive has a FLUSHALL in its log. One sector of an overwritten value in its copy is zeroed, and so is

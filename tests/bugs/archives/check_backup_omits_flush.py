@@ -1,3 +1,4 @@
+# case: B339 mended
 """`check-backup` does not list the mistaken FLUSHALL, and does not say that its list is cut short.
 
 point-in-time.md, Undoing a FLUSHALL, step 3: "Find the flush", with `check-backup`. P202: it "lists exactly the flushes

@@ -1,3 +1,4 @@
+# case: B536 mended
 """An archive with a damaged log cannot be restored to the time that `check-backup` names, and hides its flushes.
 
 The last block of an archive's log is damaged, well after a FLUSHALL. `check-backup` says "It can be restored up to

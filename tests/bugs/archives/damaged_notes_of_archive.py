@@ -1,3 +1,4 @@
+# case: B621 mended
 """`check-backup` misses a changed digit in `backup.json`, and names no position if `log/state.json` is damaged.
 
 With another cluster's id in `backup.json`, the archive passed for whole, and no follower could go on with it.

@@ -1,3 +1,4 @@
+# case: B708 mended
 """A restored cluster's digest changes at the deadline of a key that had been flushed before the restored point.
 
 FLUSHDB leaves its keys for a later sweep, which a restored cluster puts off. But their entries in the expiry index fall

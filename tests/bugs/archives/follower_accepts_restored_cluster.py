@@ -1,3 +1,4 @@
+# case: B337 mended
 """A follower says that it follows a restored cluster into an archive of the old one, and saves nothing.
 
 point-in-time.md: a follower exits with `it belongs to another cluster` if "the address is wrong, or the cluster has

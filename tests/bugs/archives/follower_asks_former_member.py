@@ -1,3 +1,4 @@
+# case: B622 mended
 """A follower exits in an outage of 20 s, because another cluster now has the address of a member that was removed.
 
 It should wait for as long as it takes. `control` leaves that address unused.

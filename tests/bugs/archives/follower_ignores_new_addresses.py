@@ -1,3 +1,4 @@
+# case: B623 mended
 """A follower that resumes gives up with "its log has been trimmed", and never asks the nodes that have that log.
 
 While the follower is stopped, two nodes move to new client addresses, and the third, which it names, gets an empty

@@ -1,3 +1,4 @@
+# case: B441 mended
 """A follower that continues a plain archive waits for ever on a stale node, and never asks the healthy ones.
 
 point-in-time.md: "If its node fails or falls behind, it turns to another", and "It can also continue a plain archive".

@@ -1,3 +1,4 @@
+# case: B342 mended
 """After the authority has been rotated as the manual says, the follower's unit stays active and archives nothing more.
 
 docs/security.md, Rotating the authority. docs/point-in-time.md: "If its node fails or falls behind, it turns to

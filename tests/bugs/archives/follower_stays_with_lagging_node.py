@@ -1,3 +1,4 @@
+# case: B333 mended
 """A distant follower stays with a backup that falls ever further behind, and says nothing.
 
 point-in-time.md: "If its node fails or falls behind, it turns to another". contract.md: the follower is "at most a few

@@ -1,3 +1,6 @@
+# case: B701 mended
+# case: B701 mended -- same
+# case: B687 mended -- long
 """After `accept-loss`, a follower whose copy is of the lost history exits with 0 while the new log is shorter than it.
 
 usage: follower_under_longer_copy.py ABREAST [control|long|same]

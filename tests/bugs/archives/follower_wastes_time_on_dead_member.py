@@ -1,3 +1,5 @@
+# case: B442 mended
+# case: B442 mended -- tunnel
 """A follower that works off a burst of writes keeps leaving its healthy node for members that do not answer.
 
 point-in-time.md: "If its node fails or falls behind, it turns to another." Here its node does neither.

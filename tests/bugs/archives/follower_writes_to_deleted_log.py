@@ -1,3 +1,7 @@
+# case: B533 mended
+# case: B679 mended -- truncated
+# case: B679 mended -- run
+# case: B679 mended -- closed
 """A follower whose log file has been deleted goes on writing to it, and exits with 0 as if it had every write.
 
 A job that cleans up `*.log` deletes the segment that a follower has open. (A node notices that, and writes the file

@@ -1,3 +1,4 @@
+# case: B398 mended
 """A restore that is killed while it writes `node.json` cannot be run again.
 
 docs/archives.md, Restoring: "If it is interrupted, run it again. If it had already written `node.json`, it says so,

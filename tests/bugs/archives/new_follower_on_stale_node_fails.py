@@ -1,3 +1,4 @@
+# case: B534 mended
 """A new follower that is pointed at a stale backup makes an archive that can never be followed.
 
 One backup has a full disk, and the others no longer have the log from where it stands. (A small disk makes

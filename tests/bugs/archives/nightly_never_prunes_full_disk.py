@@ -1,3 +1,4 @@
+# case: B395 mended
 """Once the archives' disk has no room for one more, the nightly unit never again makes an archive or deletes one.
 
 docs/archives.md, Every night: "`abreast-backup.timer` makes an archive each night, and keeps two weeks of them."

@@ -1,3 +1,5 @@
+# case: B395 mended -- full
+# case: B680 mended
 """The nightly unit deletes old archives on a night that makes no new one, though their disk has room.
 
 PROMISES.md, Q116: the nightly backup "deletes old archives only after a new one".

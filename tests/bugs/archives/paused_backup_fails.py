@@ -1,3 +1,4 @@
+# case: B397 mended
 """`abreast backup` fails with "Interrupted system call", and deletes its copy, if it is paused for a moment.
 
 archives.md, Timeouts: "It waits for as long as there is progress. It fails if its node sends nothing for 30 s".

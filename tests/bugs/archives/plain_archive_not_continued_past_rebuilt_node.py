@@ -1,3 +1,4 @@
+# case: B539 mended
 """A plain archive cannot be continued through a node that has had a new disk, though the others have all the log.
 
 An archive is made. A backup then gets an empty disk, and takes a copy. `backup --follow` on the archive, with that

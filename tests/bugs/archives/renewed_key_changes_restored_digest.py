@@ -1,3 +1,4 @@
+# case: B697 mended
 """`verify` differs from a restore's digest, though no client has written and no key has expired.
 
 usage: renewed_key_changes_restored_digest.py ABREAST [control]

@@ -1,3 +1,5 @@
+# case: B683 mended
+# case: B683 mended -- truncated
 """A follower that has failed for a lost segment goes on when it is run again, and exits with 0.
 
 A clean-up job deletes the archive's oldest segment. The follower notices and exits with 1 (B679). Its supervisor

@@ -1,3 +1,5 @@
+# case: B338 mended
+# case: B560 mended -- digest
 """A restore to just after a flush prints the flushed keys as restored, and a digest that `verify` never gives.
 
 point-in-time.md, Undoing a FLUSHALL: "Check the number of keys that it prints", which is the operator's guard against

@@ -1,3 +1,4 @@
+# case: B335 mended
 """A restore to a time has a FLUSHALL that was sent 0.2 s after that time.
 
 point-in-time.md: `--until TIME` restores the state "with every write that was acknowledged before that time, and none

@@ -1,3 +1,4 @@
+# case: B560 mended
 """A restored cluster keeps its digest through a failover and a restart, and deletes flushed keys after its first write.
 
 The archive is taken just after a FLUSHDB, whose keys are deleted in the background. Deleting them at once changed the

@@ -1,3 +1,4 @@
+# case: B396 mended
 """A follower that is run again while the whole cluster is down exits after 20 s, so nothing later is archived.
 
 point-in-time.md: "If the whole cluster is down, it says so and waits", and "If you run it again, it resumes, however it

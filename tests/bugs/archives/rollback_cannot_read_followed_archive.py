@@ -1,3 +1,4 @@
+# case: B340 mended
 """A rolling upgrade that is rolled back leaves the follower's archive unreadable by the old program.
 
 docs/upgrading.md: "Until step 4, every node writes and sends only the old release's formats, so the old program

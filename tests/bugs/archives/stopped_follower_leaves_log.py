@@ -1,3 +1,5 @@
+# case: B334 mended
+# case: B334 mended -- down
 """A follower that is stopped says "Stopped" and exits with 0, without having fetched the rest of the log.
 
 point-in-time.md, Undoing a FLUSHALL: "Stop the follower, with Ctrl-C or `systemctl stop`. It fetches the rest of the

@@ -1,3 +1,4 @@
+# case: B443 mended
 """A follower that is behind never ends after SIGTERM, though it has long had every write from before the signal.
 
 point-in-time.md: when it is stopped, "it fetches the rest of the log, and says what the archive covers. It exits with 0

@@ -1,3 +1,4 @@
+# case: B431 mended
 """Through the cluster port, redis-py's cluster client cannot publish at all.
 
 The client is made as in docs/clients.md, on a healthy cluster. `publish` and `spublish` raise "No way to dispatch this

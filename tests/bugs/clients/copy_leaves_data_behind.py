@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B250 mended
 """An import copies database 0, and reports success though the source has more.
 Should: each thing is either usable at the target, or is named and makes the script fail. The rest is copied.
 usage: SCRIPT ABREAST   (exit 1: the bug shows). Needs redis-server."""

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B249 mended
 """SCAN's cursors pass 2^63. phpredis keeps one in a signed integer, so it lists half of the keys and never ends.
 Should: every number that the server chooses fits a signed 64-bit integer and is exact as a double.
 usage: THIS ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""

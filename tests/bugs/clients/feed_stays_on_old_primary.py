@@ -1,3 +1,4 @@
+# case: B429 mended
 """A connection that was made to the primary goes on being served CHANGES after that node has become a backup.
 
 A consumer connects to the primary, as Sentinel's `master_for` does, so that "caught up" means that it has seen every

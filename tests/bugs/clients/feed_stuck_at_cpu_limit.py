@@ -1,3 +1,4 @@
+# case: B430 mended
 """A consumer of CHANGES that has fallen behind is refused for ever, if `--max-cpu-ms` has been lowered.
 
 The nodes run with `--max-cpu-ms 100`. A consumer follows `album:*`. While it is away, others make twelve million small

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B200 mended
 """HAProxy is paused for under 2 s while clients are connecting, and meanwhile there is a switchover. A client whose server it had chosen but not yet called
 is connected to the old primary when it wakes, and is served as a backup's for as long as it stays.
 Should: a reader of the write port misses no acknowledged write.

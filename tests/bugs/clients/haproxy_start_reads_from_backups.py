@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B166 mended
+# case: B166 mended -- leaderless
 """HAProxy takes every server to be up until its first check. So when it is started or reloaded, the write port of deploy/haproxy.cfg
 deals its clients out to all the nodes, and backups serve them. No node fails.
 Should: a reader of the write port misses no acknowledged write.

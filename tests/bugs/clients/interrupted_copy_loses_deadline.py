@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B228 mended
 """An import sends a key's deadline only after its contents. If it is cut short in between, and the key expires
 at the source before it is run again, the key lasts for ever at the target.
 Should: wherever the import is cut, a key that is at the target has its deadline.

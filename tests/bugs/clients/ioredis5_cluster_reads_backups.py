@@ -1,3 +1,7 @@
+# case: B689 open
+# case: B689 mended -- guarded
+# case: B689 mended -- ioredis guarded
+# case: B689 mended -- ioredis6
 """After a switchover, ioredis 5's cluster client reads from backups for good, though it is set to read from the master.
 
 The old primary closes the client's connection. The library then drops that node, and asks for the slots only after a

@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B96 mended -- ends
+# case: B97 mended -- watch
+# case: B97 mended -- watch ioredis5
 """ioredis across a failover, with the settings that docs/clients.md gives. With `earlier`, those that it gave before.
 
 ends:  ioredis 5 (5.8.2, one of the two versions that the tests install) ends for good when the primary is killed: every

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B237 mended
 """ioredis with `role: "slave"` and no `reconnectOnError` never leaves a backup that has gone stale, though two others are well.
 Should: it moves on, as redis-py does since B127.
 usage: SCRIPT ABREAST [ioredis5]   (exit 1: the bug shows). The backup's own settings are read from the page."""

@@ -1,4 +1,8 @@
 #!/usr/bin/env python3
+# case: B230 mended -- silent ioredis6
+# case: B230 mended -- twice ioredis6
+# case: B232 mended -- loading ioredis5
+# case: B232 mended -- loading ioredis6
 """ioredis, with the code of docs/clients.md, stays with a node that will not serve it, although there is a primary.
 
 silent:  the backups restart in turn, and the failover detector subscribes again only after a minute. Meanwhile the primary freezes.

@@ -1,3 +1,4 @@
+# case: B428 mended alone
 """Celery's and RQ's workers exit for good when the primary is cut off, instead of following the failover.
 
 Both use their Sentinel settings, as docs/applications.md says, and RQ has the manual's options for redis-py. They are

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B129 mended -- password
+# case: B129 mended -- tls
 """With a password or TLS, a connection that was made to the primary is served as a backup's, and never closed.
 
 The node noted whether it was the master only once the caller had signed in, and not when it accepted the call. A client that

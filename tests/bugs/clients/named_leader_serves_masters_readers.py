@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B149 mended
 """What B149 left. The primary is killed, and syncs are slow, so its successor takes a while to be promoted. The Sentinels name it meanwhile,
 by a bare address. A client that connects there gets a backup's reads, which may miss acknowledged writes.
 Should: the node that a Sentinel names as the master answers that client's reads only as the primary. It needs cc.

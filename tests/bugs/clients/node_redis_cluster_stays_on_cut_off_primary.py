@@ -1,3 +1,5 @@
+# case: B704 open
+# case: B704 mended -- anew
 """node-redis's cluster client stays with a primary that is cut off from the other nodes, though they have a new one.
 
 That node answers `CLUSTERDOWN`, and the library asks for the slots again only after a `MOVED`.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B199 open
+# case: B199 mended -- patched
 """node-redis, with the settings of docs/clients.md, sends the first command that finds its connection closed after those that were called behind it.
 So `Promise.all([set(k, "old"), set(k, "new")])` answers OK twice, and leaves "old".
 Should: a client's commands take effect in the order of the calls, as they do at any other time.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B198 mended -- two
 """node-redis reconnects to the old primary by itself, without asking a Sentinel or `ROLE`. If the news of the failover has not reached it,
 it reads from that backup until its next scan, which the advised settings put up to 8 s away.
 Should: the client of the master misses no acknowledged write.

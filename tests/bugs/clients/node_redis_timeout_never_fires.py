@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B201 mended
 """node-redis's `socketTimeout` counts from the last byte sent or received. So while an application goes on sending, a write to a silent primary
 neither gets an answer nor fails, though docs/clients.md says that it fails after 5 s.
 Should: it fails within about 5 s.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B126 mended
 """node-redis 6.4.0: a check-and-set that a failover interrupts can hang the client for good.
 
 `use` lends the one connection to the primary. If its function fails while it watches a key, the connection is RESET before it is

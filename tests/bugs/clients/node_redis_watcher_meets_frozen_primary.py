@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B208 mended
 """The `watcher` of docs/clients.md's node-redis section has no timeout that covers a sent command. If the primary freezes or its machine goes silent,
 the application's WATCH loop hangs, long after the failover, and so never reaches "after any error, destroy it".
 Should: it gets an error within about 5 s, and goes on with the new primary.

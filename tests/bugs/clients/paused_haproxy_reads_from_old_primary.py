@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B200 mended
 """HAProxy is paused for 2 s, and meanwhile there is a switchover. When it wakes it still sends the write port's clients to the old primary,
 which has forgotten the balancer after 1.5 s and serves them as a backup.
 Should: a reader of the write port misses no acknowledged write.

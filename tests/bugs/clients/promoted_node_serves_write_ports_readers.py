@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B149 mended
 """A balancer has found n0 to be the primary. The role is handed to n1 and straight back, before the balancer has dropped n0.
 As a backup n0 turns the balancer's clients away. But once it is named to lead again it serves them, though it is still a backup and lacks n1's last writes.
 Should: a reader of the write port misses no acknowledged write. The script plays the balancer: it asks `/primary`, and sends readers to n0 for a second.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B345 mended
 """A worker calls `session.blpop("jobs", timeout=0)`, which means "wait for ever", and a job is pushed a second later.
 
 The promise (clients/python/README.md): a session "has redis-py's methods for the data commands", and its Limits name

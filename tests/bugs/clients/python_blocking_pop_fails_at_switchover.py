@@ -1,3 +1,4 @@
+# case: B435 mended
 """At every switchover, the Python package's waiting `blpop` and `xreadgroup` raise `ResponseError: UNBLOCKED`.
 
 Two workers wait for jobs. The operator runs `abreast switchover`, and a job for each is then sent

@@ -1,3 +1,4 @@
+# case: B436 mended
 """If its own connection goes silent, the Python package's `blpop(timeout=2)` never returns, and keeps a popped job.
 
 The nodes are reached through a proxy. As a worker sends its pop, that one connection stops carrying replies, as when a

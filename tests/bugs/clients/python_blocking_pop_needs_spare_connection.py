@@ -1,3 +1,4 @@
+# case: B437 mended
 """With `max_connections` equal to its number of threads, every `blpop` of over a second raises `UncertainWrite`.
 
 No fault. The README says of `max_connections` that "a thread holds one while it waits for a reply", so a program with

@@ -1,3 +1,4 @@
+# case: B538 mended
 """With a `catch_up` of over a second, a blocking command of the Python package that every node refuses never ends.
 
 The session's position is one that no node has, as from a cookie that is older than a restore. Each node holds

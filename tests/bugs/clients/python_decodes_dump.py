@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B349 mended
 """With `decode_responses=True`, as in the README's example, a session copies a key with `dump` and `restore`.
 
 The promise (clients/python/README.md): a session "has redis-py's methods for the data commands", and a `Result` is

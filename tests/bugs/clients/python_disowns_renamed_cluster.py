@@ -1,3 +1,4 @@
+# case: B576 mended
 """After a rolling restart that changes `--sentinel-name`, the Python package never reaches its cluster again.
 
 The package takes no such name, and used to ask each node. Since B513 it keeps the first that it hears, and passes

@@ -1,3 +1,4 @@
+# case: B499 mended
 """With `decode_responses=True`, one key whose name is not UTF-8 stops `abreast.Changes` for good.
 
 Usage: script ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B528 mended
 """The Python package's change feed never advances if one page takes longer than `socket_timeout`.
 
 A consumer with a pattern has been away while 270 MB of other keys' names were logged. A node works on one

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B347 mended
 """Both backups have had new disks, so only the primary's log reaches back to a consumer's position. The primary is
 restarted, and the consumer polls meanwhile. The node is back well within the package's timeout.
 

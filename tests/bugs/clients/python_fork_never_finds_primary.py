@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B346 mended
 """A process has a `Cluster` that one of its threads is using, and forks workers, as multiprocessing, RQ and Celery do.
 One worker is forked during an outage. The cluster comes back whole, and the worker then writes.
 

@@ -1,3 +1,4 @@
+# case: B567 mended
 """The Python package raises "max number of clients reached" at its caller, and asks no other node.
 
 One backup is at `--max-clients`, and the package has to connect to it again, as after a restart. The other two nodes

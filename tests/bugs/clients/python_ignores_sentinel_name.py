@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B348 mended
 """The nodes have `--sentinel-name mymaster`, as after a move from Redis. The Python package must still find the
 primary. docs/clients.md offers that option and, in the next paragraph, the package. Needs redis-py.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B343 mended
 """A block's `execute` is interrupted by an exception from a signal handler, as with a task's time limit or Ctrl-C,
 while the primary is paused for a moment. The write then commits. The application calls the same block's `execute` again
 while the nodes are down, and the nodes come back.

@@ -1,3 +1,4 @@
+# case: B438 mended
 """One session's `CLIENT MAX-DELAY` stays on its pooled connection, and gets another session's writes refused.
 
 No fault. A session for an impatient request sends `CLIENT MAX-DELAY 1`. The package lets it through, and gives the

@@ -1,3 +1,4 @@
+# case: B613 mended
 """The Python package applies a write twice if its credentials change to another user before it resends that write.
 
 Its README: "A write that may have happened is sent again under ONCE, so it counts exactly once", and it takes

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B344 mended
 """After a switchover, the former primary loses its link to the others. A write is acknowledged by the new primary. A
 block of GET and SORT (or GEORADIUS) is then run with `on_primary=True`, by a `Cluster` with `once=False`.
 

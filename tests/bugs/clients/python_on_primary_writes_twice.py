@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B197 mended
 """The Python package looks up a command's flags by the whole first argument, which redis-py splits into words. So it takes "INCR views" for no write,
 adds `ROLE` to a block that is `on_primary`, and sends the block again if that does not say `master`, though it has run.
 Should: one call adds one at most.

@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B106 mended -- frozen
+# case: B106 mended -- error
+# case: B137 mended -- nested
 """Two promises of clients/python/README.md. Needs clients/python and redis-py on PYTHONPATH.
 
 frozen: "a failover is only a pause", and a frozen node costs one `socket_timeout`. The primary freezes, and is replaced in a second.

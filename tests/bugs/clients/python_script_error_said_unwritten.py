@@ -1,3 +1,4 @@
+# case: B514 mended
 """The Python package takes a script's own error for a node's refusal, and says that nothing was written.
 
 A script counts a view, and answers `LOADING …` since its album is not ready. redis-py's parser raises

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B279 mended
 """One session's block has SELECT. Another session's write must still go to database 0. Needs redis-py.
 usage: python_select_leaks.py ABREAST [control]   (exit 1: the bug shows; `control` selects database 0)"""
 

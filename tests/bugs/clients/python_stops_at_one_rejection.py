@@ -1,3 +1,4 @@
+# case: B597 mended
 """The Python package raises `AuthenticationError` for half of its reads if one backup does not know its password.
 
 That backup's file of users is out of date. The other backup and the primary would serve every read. The package's

@@ -1,3 +1,5 @@
+# case: B641 mended
+# case: B641 mended -- settled
 """The Python package applies a write twice if a `StreamingCredentialProvider` changes its user.
 
 B613's fix notes a connection's user when it connects. But for such a provider redis-py sends a new `AUTH` on the open

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B231 mended
 """A `Cluster` of the Python package is for all of a process's threads, but redis-py 8 allows 100 connections to a pool.
 While 100 threads wait for the primary, any other is told that the cluster is `Unavailable`.
 Should: it gets a connection of its own.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B233 mended
 """With `decode_responses`, a reply that is no UTF-8 raises before the Python package has noted that the block has run.
 The session's position stays behind its own write, and `execute` sends the block again.
 Should: as after any other error in a reply, the position has moved, and the block is done with.

@@ -1,3 +1,4 @@
+# case: B529 mended
 """The Python package's `wait` and `waitaof` return at once, whatever their timeout.
 
 A session sends every command but a blocking one inside `MULTI`, where `WAIT` does not wait. So

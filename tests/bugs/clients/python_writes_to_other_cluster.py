@@ -1,3 +1,4 @@
+# case: B513 mended
 """The Python package moves to another cluster that has taken over a dead member's address, and writes there.
 
 A member dies, and a node of another cluster, with its own `--sentinel-name`, gets its address, as

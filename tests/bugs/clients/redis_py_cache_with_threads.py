@@ -1,3 +1,4 @@
+# case: B702 open
 """No fault at all. Threads share the client of docs/client-caching.md's example, and get values that are seconds old.
 
 On a hit, redis-py drains the connection that cached the entry, even while another thread is using that. It does the

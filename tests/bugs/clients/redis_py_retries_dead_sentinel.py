@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B238 mended
 """redis-py 6.0 to 8.1 asks a silent Sentinel again and again, with pauses, before it asks the next.
 Should: with the settings of docs/clients.md, which are read from there, it asks once.
 usage: SCRIPT ABREAST [as-installed]   (exit 1: the bug shows). Without `as-installed` the Sentinels' clients retry by default, as in those versions."""

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B127 mended
 """redis-py's `slave_for` never leaves a backup that has gone stale.
 
 n0, a backup, is cut off from the other nodes but not from its client. Two backups are well, and the Sentinels that hear them flag n0 `s_down`.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B105 mended
+# case: B130 mended -- wording
 """redis-py applies a watched block twice, though it has been told not to send commands again.
 
 If a connection that watches a key breaks, redis-py raises WatchError, even when EXEC has been sent. `Redis.transaction`, and the

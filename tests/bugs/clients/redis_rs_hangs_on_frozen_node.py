@@ -1,3 +1,4 @@
+# case: B432 mended
 """With the manual's settings, redis-rs never finds the primary while the first node in its list is frozen.
 
 The program is the one in docs/clients.md, which sets no timeout, and the blocking `SentinelClient` offers none for its

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B229 mended
 """redis-rs believes the first Sentinel that gives no error. One that is cut off answers `SENTINEL masters` and `SENTINEL slaves`
 with `s_down`, so the client finds neither the primary nor a backup for as long as the cut lasts. This speaks redis-rs 0.32's commands.
 Should: it finds both. And redis-py, which before version 8 goes on to the next Sentinel only after a `ConnectionError`, still does.

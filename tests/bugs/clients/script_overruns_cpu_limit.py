@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B260 mended
 """A script fills a table with numbers that all collide once the table has doubled. Lua moves them in one instruction.
 Should: the script ends, or is stopped soon after `--max-cpu-ms`.
 usage: SCRIPT ABREAST   (exit 1: the bug shows)"""

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B95 mended -- idle
+# case: B95 mended -- busy
 """A Sentinel-aware client that only reads is left on the old primary after a switchover, for good, and misses
 acknowledged writes, although it asked for the master ("reads on the primary are linearizable"; "it follows a failover").
 

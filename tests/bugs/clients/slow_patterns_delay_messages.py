@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B259 mended
 """One connection's slow patterns delay the messages of all the subscribers of its node.
 Should: as with a subscriber that reads slowly, the others wait for about a second at most.
 usage: SCRIPT ABREAST   (exit 1: the bug shows)"""

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B261 mended
 """A subscriber reads just fast enough never to be a second behind the feed, which falls ever further behind the log.
 Should: another subscriber of that node has its messages about a second after they were published.
 usage: SCRIPT ABREAST   (exit 1: the bug shows)"""

@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B114 mended -- redis-py
+# case: B114 mended -- redis
+# case: B134 mended -- redis one-way
 """The primary is cut off from the other nodes and from the coordinator, but not from its clients, as when its rack loses its uplink
 to the others. A new one is elected within a second or two. Does a stock client, with the settings of docs/clients.md, follow?
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B253 mended
 """A subscription is confirmed, though nothing can ever be published to it.
 Should: it is refused, or the request that would give it a message in Redis does so here.
 usage: SCRIPT ABREAST   (exit 1: the bug shows)"""

@@ -1,3 +1,4 @@
+# case: B427 mended
 """A graceful switchover destroys replies that a client is still reading, so popped jobs reach nobody.
 
 A worker keeps 100 LPOPs in flight: it reads a job of 16 KiB, works on it for 0.1 s, and sends one more LPOP. It never

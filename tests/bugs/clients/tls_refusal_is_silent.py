@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B263 mended
 """A TLS client beyond --max-clients is hung up on with no message, and neither INFO nor the log shows that.
 Should: `rejected_connections` counts each refusal, and the log names the limit.
 usage: tls_refusal_is_silent.py ABREAST   (exit 1: the bug shows)"""

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B205 mended
 """The only backup freezes, and a write with a time to live comes while the primary still has a lease. No check of the clock can come.
 The first fix of B205 held that write for 5 s. Should: it is refused after 3 s at most (P78).
 It may come too late for the lease, or the machine may stall, so it has several tries, and each that is held has to take 4.5 s.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B205 mended
 """A write with a time to live comes while the primary has a lease. The backups' messages are then held for 0.65 s, so the lease lapses
 while the write waits for a check of the clock. The first fix of B205 refused it, though a plain write waits for its commit and succeeds.
 Should: it succeeds. It may have come too late for the lease, so it has several tries. Needs gcc.

@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B242 mended
+# case: B242 mended -- tls refused
+# case: B242 mended -- tls
 """The backups are 40 ms away, there and back, and nothing is wrong. One connection pipelines 300 values of 30 kB with a time to live.
 The node read only 64 KiB for each check of the clock, which takes over 5.5 s. Should: a pipeline shares checks.
 tls:     the client speaks TLS. Needs openssl.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B186 mended
 """One backup hears nothing from the primary, and what it sends there takes 1 s. The other backup's wall clock is 1 s behind. Messages with
 no echo count as prompt, so the primary slews back with no hidden lag, and steps when the link clears: a lock ends 1 s early (P30).
 usage: deaf_backup_counts_as_prompt.py ABREAST [barred | reset | hears | right] [DELAY]   (exit 1: the bug shows; needs gcc)

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B192 mended
+# case: B192 mended -- wholly
 """n2's wall clock is 5 s ahead, and for 5 s n1 hears nothing from the primary, though it goes on sending. All three nodes are up.
 Should: deadlines are taken (P33, P114). With `right` all clocks are right. With `wholly` n1 hears nothing from n2 either.
 usage: deaf_backup_refuses_deadlines.py ABREAST [right] [wholly]   (exit 1: the bug shows; needs gcc)"""

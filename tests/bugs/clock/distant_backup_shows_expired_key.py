@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B110 mended
 """What is sent to one backup takes 1.2 s to arrive, as on a congested link, and the primary's disk stalls for some seconds.
 The log's time then stands still, so the backup must refuse a key that is over 2 s past its deadline. It measures that by its
 cluster clock, which is a copy of the primary's last reading, and so lags by the link's delay. It shows the key 3.2 s late.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B216 mended
+# case: B216 mended -- distant
 """The primary's clocks run 4.5% fast. True time is played by the backups' wall clocks, which are slowed by that much.
 Should: one wrong clock does not affect expiry (P33), and no key ends over 250 ms early (P30).
 usage: SCRIPT ABREAST [distant]   (exit 1: the bug shows; needs gcc)

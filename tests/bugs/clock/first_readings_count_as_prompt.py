@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B190 mended
+# case: B190 mended -- barred
+# case: B213 mended -- refusals
 """n2's wall clock is 1.8 s behind. All nodes stop, and n0 and n2 start again: they rightly refuse deadlines. Then n1 starts, and what it
 sends to n0 takes 1.8 s. Its first readings have no echo and count as prompt, so n0 gives out a lock by a clock that lags, and notes no
 hidden lag. The link clears, n0 steps, and the lock ends over 1 s early (P30).

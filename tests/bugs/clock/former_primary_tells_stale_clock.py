@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B187 mended
 """n0 is the primary and is cut off. n1 takes over; its wall clock is 0.4 s behind and what n2 sends it takes as long. It gives out a lock
 and dies, as the network heals. n0 still says that it was the last to set deadlines, so n2 steps over the hidden lag (P30).
 usage: former_primary_tells_stale_clock.py ABREAST [never | right]   (exit 1: the bug shows; needs gcc)

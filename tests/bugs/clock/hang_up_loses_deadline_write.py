@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B243 mended
 """Clients send MULTI, INCR, EXPIRE and EXEC in one piece, and close without reading. The first replies reset the connection while
 EXEC waited for a check of the clock, so the block never ran. Should: it runs, as in Redis, and as one with no deadline does.
 A stall of the machine may still lose some, so over half must be lost, three times. The backups are 40 ms away. Needs gcc.

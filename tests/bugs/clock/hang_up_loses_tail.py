@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B243 mended
 """Clients send PING and 500 small SETs with a time to live in one piece (27 kB), and close without reading. The PONG resets the connection during
 the check of the clock, and the last requests never run. Should: all run, as they do with no time to live.
 The backups are 40 ms away, unless `quick`. Needs gcc.

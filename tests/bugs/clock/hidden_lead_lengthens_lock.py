@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B252 mended alone
 """The primary's wall clock is 0.35 s ahead, and ever since the nodes started, all that it sends has taken as long.
 So no round trip shows that its clock is wrong. It gives out a lock, the links clear, and its clock is outvoted.
 Should: a time to live lasts that long, within 5% and 0.1 s.

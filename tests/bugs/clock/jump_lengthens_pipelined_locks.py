@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B293 mended
 """Three nodes are up, on quick links. While the primary works through a pipeline of `SET lock PX 1000`, its
 CLOCK_BOOTTIME jumps ahead by 0.4 s. The locks that it sets just then last 1.4 s. Should (time.md): with one node whose
 clocks do anything, "a time to live lasts as long as it should, within 5% plus 0.1 s", and after such a jump "commands

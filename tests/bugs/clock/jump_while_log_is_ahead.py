@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B257 mended -- 3
+# case: B257 mended -- 2
 """Every wall clock was a day ahead, and has been set right. Before `abreast reset-clock` is run, one node's
 CLOCK_BOOTTIME jumps a day ahead. The others follow it, and keys end a day early (B257).
 Should: a key that has an hour to live stays.

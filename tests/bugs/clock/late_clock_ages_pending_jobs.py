@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B291 mended
 """A cluster of three was shut down node by node, an hour ago. Two nodes come back first, and the backup's wall clock is
 15 minutes behind. A worker takes a job from a stream. Then the third node starts, and outvotes the wrong clock.
 The job has now been "idle" for 15 minutes, and a second worker gets it, though the primary's clock was always right.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B289 mended
 """A cluster of three was shut down node by node, an hour ago. Two nodes come back first, and the wall clock of one is
 15 minutes behind. A client writes under ONCE. Then the third node starts, and outvotes the wrong clock.
 Within a minute the client is forgotten, and its retry runs a second time.

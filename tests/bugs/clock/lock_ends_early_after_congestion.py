@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B109 mended
+# case: B165 mended -- behind moved
 """What is sent to one node takes 0.35 s to arrive, as on a congested link, and that node becomes the primary. Its lease holds.
 Every reading of a peer's clock is that late, so its cluster clock lags by as much, and it sets deadlines by that clock.
 When the congestion ends, the clock steps forward, and a lock of 2 s has a second holder after 1.65 s. All clocks are right.

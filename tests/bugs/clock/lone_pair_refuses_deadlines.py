@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B251 open
 """One of two nodes restarts with a wall clock that has gone 5 s ahead while it was down. Neither can tell which
 clock is wrong, so deadlines are refused until it is set right.
 Should: one wrong clock does not affect expiry.

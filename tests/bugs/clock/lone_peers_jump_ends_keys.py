@@ -1,3 +1,4 @@
+# case: B502 mended
 """A node that starts takes its only peer's clock, though both clocks of that peer jumped while it was alone.
 
 All wall clocks have gone back a day, so the cluster of two waits for `reset-clock`. One node is killed, both clocks of

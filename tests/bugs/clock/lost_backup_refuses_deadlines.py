@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B223 mended
 """All three clocks are right. All that n1 receives takes 0.33 s, and it becomes the primary. Later a backup is killed.
 Should: a slow link gets no command with a deadline refused (P114; operations: "a primary is elected while all that it receives is late").
 usage: SCRIPT ABREAST [even] [two] [stay | before]   (exit 1: the bug shows; needs gcc)

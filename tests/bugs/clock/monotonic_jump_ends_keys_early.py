@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B83 mended
+# case: B83 mended -- often
 """The primary's CLOCK_BOOTTIME jumps ahead by 0.42 s. The cluster clock takes that for a stall, and so keys end that much early.
 Should: no key goes more than 250 ms early, whatever one node's clock says. Needs gcc, on x86-64.
 usage: monotonic_jump_ends_keys_early.py ABREAST [often]   (exit 1: the bug shows)

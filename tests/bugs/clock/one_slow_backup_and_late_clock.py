@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B178 mended
 """What ONE backup sends to the primary takes 1 s, and the other backup's wall clock is 1 s behind. The lease holds, and the role never
 moves. The primary slews back to the median, sets deadlines, and steps when the link clears: a lock of 2 s has a second holder after 1 s.
 Should: no key goes more than 250 ms early. B165 is said to be left only if the role moves, and for up to 0.5 s.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B685 mended
 """Every wall clock steps a day ahead. A script sets them right and resets the cluster's clock at once. The primary has
 not heard of its peers' new clocks yet, so it does nothing, and the cluster stays a day ahead.
 Should (runbooks.md): "If the clocks are now right, run `reset-clock`."

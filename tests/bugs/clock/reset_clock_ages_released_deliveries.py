@@ -1,3 +1,4 @@
+# case: B490 mended
 """After a `reset-clock`, a job that 0.3.0 has delivered seems older by the size of that reset.
 
 The folders are those of a cluster whose clocks were a day ahead until a reset. It was then rolled back to 0.3.0, which

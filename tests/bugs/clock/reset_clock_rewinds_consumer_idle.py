@@ -1,3 +1,4 @@
+# case: B571 mended
 """After `reset-clock`, a stream consumer's idle time falls back to 0, though nobody has seen it.
 
 time.md: idle times, also those of `XINFO CONSUMERS`, go by the log's time, "so `reset-clock` does not disturb" them.

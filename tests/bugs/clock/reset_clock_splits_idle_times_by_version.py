@@ -1,3 +1,4 @@
+# no case: it needs a released program, in RELEASED_ABREAST
 """After one `reset-clock`, this build and 0.3.0 date a stream's deliveries a day apart, for ever.
 
 The clocks were once a day ahead, and the operator ran `reset-clock` on this build. All clocks are right from then on.

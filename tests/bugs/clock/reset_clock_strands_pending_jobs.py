@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B292 mended
 """Every wall clock steps a day ahead, and is corrected. A worker then takes a job from a stream, and dies. The operator
 runs `abreast reset-clock`, as the runbook says. From then on the job's idle time is 0 for a day, so no other worker's
 XAUTOCLAIM gets it. Before the reset its idle time was right.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B188 mended
 """What one backup sends to the primary takes 0.5 s, and the primary's wall clock is as much behind. A lock is taken, all nodes are
 killed and started again, and the link is clear. The hidden lag is forgotten, the clock steps, and the lock ends 0.5 s early (P30).
 usage: restart_forgets_hidden_lag.py ABREAST [right | quick | one]   (exit 1: the bug shows; needs gcc)

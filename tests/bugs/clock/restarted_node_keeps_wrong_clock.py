@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B212 mended
+# case: B212 mended -- lopsided
 """Two of three nodes are up, and their link takes 0.2 s each way. The backup restarts at once, with a wall clock that is 0.8 s ahead.
 Should: nothing happens (operations, A clock is wrong: "one clock steps, while only two nodes are up"; P114, P30).
 usage: SCRIPT ABREAST [right | prompt | lopsided]   (exit 1: the bug shows; needs gcc)

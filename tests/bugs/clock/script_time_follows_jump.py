@@ -1,3 +1,4 @@
+# case: B425 mended
 """If the primary's monotonic clock jumps while a script runs, `TIME` has the whole jump, and the script commits.
 
 Three nodes hear each other, and one clock misbehaves once. A script works in batches, and renews a lease of ten

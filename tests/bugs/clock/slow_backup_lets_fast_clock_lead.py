@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B213 mended
+# case: B213 mended -- refusals
 """Three nodes are up. n2's wall clock is 1.5 s ahead, and all that n1 receives is 2 s late. The primary's clock and its link to n2 are fine.
 Should: one wrong clock does not affect expiry (P33), no key ends early (P30), and no deadline is refused (P114).
 usage: SCRIPT ABREAST [right | prompt] [refusals]   (exit 1: the bug shows; needs gcc)

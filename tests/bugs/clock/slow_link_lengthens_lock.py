@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B209 mended
 """What one backup sends to the primary takes 0.5 s, and the primary's wall clock is as much behind. A lock of 1 s allows for the lag
 that this may hide. The link stays slow, so the clock never makes that up, and the lock lasts 1.4 s (P33).
 usage: slow_link_lengthens_lock.py ABREAST [right | quick]   (exit 1: the bug shows; needs gcc)

@@ -1,3 +1,4 @@
+# case: B489 mended
 """A slow script commits a reading of `TIME` that is still in the future, so the next script sees time go back.
 
 No fault. A script reads short-lived keys, works until `TIME` says that 0.5 s have passed, and stores its last reading.

@@ -1,3 +1,4 @@
+# case: B290 mended
 """In a slow script, a key whose deadline is a second after `TIME` is gone at once, and comes back with no deadline.
 
 No fault. While another client writes an unrelated key, a script does

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B141 mended -- later
+# case: B141 mended -- clearing
 """What the primary sends begins to take 0.45 s, and then its CLOCK_BOOTTIME jumps ahead by as much. That looks just like a slower way in, which
 a mend of B113, since undone, believed. The link clears a second later.
   later     Locks that are due a second after that end early.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B214 mended
 """All clocks are right, and two of three nodes are up. For 9 s what the primary sends is 0.95 s late, and its clock runs ahead meanwhile.
 Should: a slow link ends no key early (P30, P114). One key has a time to live from before, and one gets a time of day after the link clears.
 usage: SCRIPT ABREAST [prompt]   (exit 1: the bug shows; needs gcc)

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B113 mended
 """What is sent to the primary begins to take 0.35 s, as on a congested link. Its lease holds, all clocks are right, and plain writes go on.
 The peers now seem to have counted 0.35 s less than the primary, which wears off only at 5%. So for some 4 s every command that
 sets a deadline waits, and is then refused, as if the clocks disagreed.

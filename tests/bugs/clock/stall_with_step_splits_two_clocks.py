@@ -1,3 +1,4 @@
+# case: B497 mended
 """One of two nodes loses the time of a stall if its time of day is set back meanwhile, and never gets it back.
 
 All wall clocks have gone back an hour, so the cluster waits for `reset-clock`, and times to live still work. One of

@@ -1,3 +1,4 @@
+# case: B559 mended
 """`XADD key *` gives IDs up to 2 s before `TIME`, while another client's script waits for `TIME`.
 
 time.md: that ID "is a time of day". No fault. A script reads short-lived keys and works for 1.5 s by `TIME`, so the

@@ -1,3 +1,4 @@
+# case: B550 mended
 """`restore --until TIME` has writes that were sent seconds after that time, if a script was waiting for `TIME`.
 
 point-in-time.md: a time restores "every write that was acknowledged before that time, and none that was sent after

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B224 mended
 """All four clocks are right. What n3 sends takes 2.5 s. Then so does what the primary sends, while the coordinator is away for 7 s. n1 or n2 takes over.
 Should: a slow link gets no command with a deadline refused (P114).
 usage: SCRIPT ABREAST [near | one | coordinator]   (exit 1: the bug shows; needs gcc)

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B205 mended
+# case: B205 mended -- kill
 """The primary is stopped for 0.6 s, and both its clocks miss that. It gives out a lock as it goes on, before it has heard from a
 backup, whose messages are held for 0.1 s more. Then they show the pause, the cluster's clock steps, and the lock ends that much early.
 Should: no key goes more than 250 ms early (P30). Needs gcc, on x86-64.

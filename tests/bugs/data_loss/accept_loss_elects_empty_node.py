@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B227 mended
 """Of four nodes, n0 is gone, n1 has the newest writes in its log and a suspect store, n2 has a sound store and lacks only those writes,
 and n3 has a new disk. `accept-loss` is given to n3, which makes itself the leader. It needs a copy, which n1 may not give, so the
 command fails every time. An operator who then stops n1, to get on, gives up the writes that only n1 has.

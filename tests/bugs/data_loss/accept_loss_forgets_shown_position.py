@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B404 mended
+# case: B404 mended -- bare
 """The operator follows "Accepting a loss". Step 2 prints a position, up to which no write is given up. Then the node
 with the best log becomes unreachable. Step 3, the same command with --yes, does not know what step 2 printed: it
 takes whatever position there is now. The cluster goes on from two stale nodes, and the returning node cuts its log.

@@ -1,4 +1,8 @@
 #!/usr/bin/env python3
+# case: B88 mended
+# case: B88 mended -- recover
+# case: B88 mended -- unused
+# case: B88 mended -- unused recover
 """A folder from a fork of the cluster has the cluster's id. Once the coordinator has forgotten that folder's epoch, as it has
 after its value was made anew, it cannot be told from that of a member that was long away. If the other disks are lost,
 `accept-loss` goes on with it, and serves a value that this cluster never had. `status` says that it could not be checked.

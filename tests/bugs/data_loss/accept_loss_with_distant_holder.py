@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B245 mended
 """n0 and n1 have new disks, and n2 has the data and a round trip of 1 s. `accept-loss` is given to n0. The epoch goes to n2, which can
 hold no lease. The command says that it did not finish, and a primary serves only after a further election.
 Should: n0 leads and the command succeeds, as before B227. With `control` the link is quick.

@@ -1,3 +1,4 @@
+# case: B590 mended
 """The runbook "Choosing between two histories" ends in a refusal: the folder that `recover` read "cannot be checked".
 
 c is added after a snapshot of etcd, and saves a write with a. etcd is rolled back, a loses its disk, and a and b go

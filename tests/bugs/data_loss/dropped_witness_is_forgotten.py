@@ -1,3 +1,4 @@
+# case: B607 mended
 """A write loses its third record when the sync set drops the backup that was its only witness.
 
 The coordinator takes no watermark, as for an etcd user without the cluster's prefix. c witnesses a write, and dies.

@@ -1,4 +1,9 @@
 #!/usr/bin/env python3
+# case: B85 mended -- stale
+# case: B85 mended -- serving
+# case: B85 mended -- ordinary
+# case: B254 mended -- young
+# case: B254 mended -- again
 """A real etcd is restored from a snapshot, with its old addresses and token. Or it only lives its ordinary life.
   stale     The snapshot names an old sync set, one disk is lost, and the two nodes of that set start first (B85).
             Should: they wait and say why. Once every member has started, nothing is lost, with no operator.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B265 mended
 """An import follows Redis into an empty cluster. A client writes a key to the cluster, and Redis runs FLUSHALL.
 Should: the key stays, as it does if it was written before the import began.
 usage: followed_flush_deletes_own_keys.py ABREAST   (exit 1: the bug shows)"""

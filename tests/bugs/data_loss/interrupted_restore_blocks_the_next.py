@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B121 mended
 """A restore is interrupted while it copies (Ctrl-C, a lost session, a power cut). Its half of a copy stays in the data folder, under
 a hidden name, and every later restore says "the data folder is not empty", even after `rm -r FOLDER/*`, when `ls` shows nothing.
 Should: a restore that did not finish can be run again, and leaves no half of a copy.

@@ -1,3 +1,5 @@
+# case: B582 mended
+# case: B582 open -- newcomer
 """B85 again: a member that is known to have lost data counts as one that could object to a rolled-back etcd.
 
 etcd's disk is snapshotted while c is outside the sync set. Then b stops, and 100 writes are acknowledged on a and c.

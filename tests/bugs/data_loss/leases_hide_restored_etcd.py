@@ -1,3 +1,4 @@
+# case: B350 mended
 """Another application's leases hide that etcd was restored, and the cluster then serves without acknowledged writes.
 
 etcd's snapshot is taken while a and b serve. Then b is killed, c starts, and 100 writes are acknowledged on a and c.

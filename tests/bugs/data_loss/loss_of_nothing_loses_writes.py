@@ -1,3 +1,5 @@
+# case: B592 mended
+# case: B592 mended -- elsewhere
 """`accept-loss` says that nothing is lost, and then gives up acknowledged writes if their node goes down meanwhile.
 
 a and b save 100 writes while c and d are down. After a power cut a comes back empty, b intact, and c with its old

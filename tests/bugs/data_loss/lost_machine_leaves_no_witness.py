@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B556 mended alone
 """Three machines each run a node and a member of etcd, as docs/deploying.md has it. A backup's machine is cut off.
 etcd keeps its leader and answers at once. But the primary sends watermarks only to the lost member, and waits 2 s
 for it. So all writes stop for 0.5 s, and are then acknowledged with no witness for 1.5 s. Here the other two disks

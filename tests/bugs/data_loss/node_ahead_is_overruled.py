@@ -1,3 +1,4 @@
+# case: B644 mended
 """Two stale nodes serve old data from a rolled-back etcd, although they hear a member that reports a later epoch.
 
 etcd's disk is snapshotted while c is cut off. c rejoins, b is frozen, and d is cut off from everything. c becomes the

@@ -1,4 +1,8 @@
 #!/usr/bin/env python3
+# case: B86 open -- recover
+# case: B86 mended -- files recover
+# case: B86 open
+# case: B86 mended -- files
 """The coordinator loses its value, with the floor and the watermark, and is made anew. Two disks also go back, to a state that
 is no older than the third node has heard of. The first election then loses their later writes without a word.
 Should: the cluster stops and says why, or the write is there.

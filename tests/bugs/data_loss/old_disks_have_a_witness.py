@@ -1,4 +1,9 @@
 #!/usr/bin/env python3
+# case: B84 mended -- pair
+# case: B84 mended -- down
+# case: B84 mended -- frozen
+# case: B84 mended -- late
+# case: B86 mended -- late recover
 """Both disks of a write go back, as by block-level snapshots, after a power cut in the moment of its acknowledgement.
 Nothing else had a record of it, so the cluster served without it.
   pair     The cluster has two nodes.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B84 open
+# case: B84 mended -- files
 """Writes after the last watermark are lost without a word, if both of their disks go back and no other node had heard from those.
 That is about a second's worth, or, as here, all that was written while the coordinator was down.
 Should: the cluster stops and says why, or the write is there.

@@ -1,3 +1,4 @@
+# case: B580 mended
 """After `abreast recover`, an interrupted election makes the cluster take its own new epoch for a clone's.
 
 etcd loses its data, and b its disk. `abreast recover` is run on a's folder, and both members start. a is elected,

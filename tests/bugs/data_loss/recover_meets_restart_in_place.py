@@ -1,3 +1,4 @@
+# case: B647 mended
 """`abreast recover --force`, run "at once" after a rollback of etcd, leaves intact nodes with unusable data.
 
 etcd is rolled back under a running cluster. Since B591's fix each node then restarts in place. It reads the old value,

@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B84 mended -- ext4
+# case: B84 mended -- no-birth
+# case: B84 mended -- overlay
 """The power fails, and both nodes' file system comes back under another device number. Their folders must not be taken
 for copies, which would stop the cluster. Then they really are replaced by copies, which must stop it.
   ext4      The file system is recovered from its journal.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B415 mended
 """A cluster in the zones x, x, y and z is restored from its archive, and every node is started with its zone. Zone x
 is cut off from the others, as if their copies were still travelling. A cluster made by `init` acknowledges nothing
 then. The restored one acknowledges writes that are only in x, and the loss of x loses them.

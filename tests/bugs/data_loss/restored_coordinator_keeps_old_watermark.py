@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B84 mended
 """Two nodes have the coordinator as their witness. It is restored from a copy while they run and no client writes.
 The primary puts the metadata right, and `status` is clean. But it does not raise the watermark again, so the writes
 since the copy have lost their witness. Both disks are then rolled back, and the cluster serves without one of them.

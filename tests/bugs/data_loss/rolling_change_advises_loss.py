@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B132 mended
 """Four nodes are restarted one at a time, with a new peer secret or a build with another peer protocol. The two that have been restarted
 take the other two for gone, though those go on serving. Their `status` advises accepting the loss, and that gives up what has been written since.
 Should: `status` says that the others run, no loss is accepted, and once all have been restarted every write is there.

@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B146 mended -- authority
+# case: B146 mended -- on
+# case: B146 mended -- off
 """Four nodes are restarted one at a time, with certificates of a new authority, or with TLS between peers turned on or off. The two that have been
 restarted take the other two for gone, though those go on serving. Their `status` advises accepting the loss, and that gives up what has been written since.
 Should: `status` says that the others run, no loss is accepted, and once all have been restarted every write is there. Needs openssl.

@@ -1,3 +1,4 @@
+# case: B645 mended
 """After a rollback of etcd, an election passes over the log of a running backup that has the acknowledged writes.
 
 etcd's disk is snapshotted while c is cut off, so the sync set is a and b. c rejoins, b is cut off from everything, and

@@ -1,3 +1,4 @@
+# case: B646 mended
 """B582 again: beside two stale nodes, members that are known to have lost data no longer stop a rolled-back cluster.
 
 etcd's disk is snapshotted, and c's folder copied, while c is outside the sync set. c rejoins, b is frozen, and d is cut

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B202 mended
 """n0 and n1 save "new", and go down. A loss is accepted on n2 and n3, which write other things and go down too. n0 and n1 turn out to be alive,
 and a second loss is accepted on them, so "new" is served again. When they go down again, `accept-loss` on n2 and n3 names a position past that write, and loses it.
 Should: it names a position before the two histories part, as it does with `control`, which asks at the first loss.

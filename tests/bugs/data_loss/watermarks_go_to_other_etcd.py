@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B570 mended
 """Two nodes have etcd as their witness. Their second endpoint is mistyped, and is another etcd's. Their own etcd is
 restarted. The primary's watermarks then go to the other etcd for good, and count as witnessed there. Seconds later both
 disks are rolled back, and the cluster serves without an acknowledged write.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B122 mended
 """The primary n0 holds a wrong value at rest. n2 is down, so `verify` finds a tie, and the right backup n1 stops serving. The operator
 runs `trust n1`. It puts the absent n2 in doubt, and then fails, since n0 crashes before it is told. n0 restarts and leads again.
 n2 comes back. Being in doubt it has no vote, and is compared only with the nodes that serve: with n0. So its right data is replaced by

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B51 mended
 """Storage that all nodes share fails to read one block of each store for 20 s, while all else works. No node can tell that
 from a bad sector, so each sets its store aside, and the cluster stays down though every byte can be read again.
 Should: the nodes take their stores back by themselves. Needs cc.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B120 mended
 """n0's memory spoils a value, and it is condemned. While its new copy is on the way, the operator also has n2 rebuilt, whose data is
 right. Then the primary n1 dies for good. No node is left that may lead, and `status` says to name the right one to `trust`.
 `trust n2` takes every node with the same health as n2 for one on its side, unless their digests are known to differ. But `rebuild`

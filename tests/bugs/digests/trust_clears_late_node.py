@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B172 mended -- restart
+# case: B172 mended -- twice paused
 """What B172 left. n0 has a wrong value at rest, and n2 is a copy of n0. n1 leads, and n2 is down. `verify` stops n0. n2 is started, and
 replays over a narrow link. Before it reaches that `verify`, n1 is trusted. n2 is cleared, and serves the wrong value for good.
 `restart`: n0 was switched off, and n1 restarted, before that. Controls: `restart same` (n1 is not restarted), `restart untrusted`.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B145 mended
 """n0 and the primary n1 each have another wrong value at rest, and n3 is a copy of n1. `verify` stops n0, and also n2, which alone is right.
 The scrub goes on, and 64 slices later the digest that showed the difference is no longer compared. That takes an hour, so here switchovers bring the slices.
 The operator trusts n2. Both it and n0 are suspect, so `trust` takes them for one side, and clears n0, which serves its wrong value.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B133 mended
 """n2 is down during a `trust`, and so is put in doubt. Later `verify` stops n0, which has a wrong value at rest, and the primary n1 dies for good.
 n2 comes back, and cannot be compared, since there is no primary. The operator knows that n0 is wrong, and trusts n2. Both are suspect, n2 only
 for its doubt, and they have no digest in common. So `trust` takes n0 to be on n2's side and clears it. n0 has the newer log, leads, and serves its wrong value.

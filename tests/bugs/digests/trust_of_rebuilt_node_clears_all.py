@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B191 mended
 """What the second mend of B172 left. n0 has a wrong value at rest, and n2 is a copy of n0. `verify` stops n0, which is switched off.
 n2 is restarted before it has finished its digest, and so never gives it. n3 is restarted and rebuilt, so it has no state digest.
 It is then trusted. n2 has matched "each" of no digests, is cleared, and serves the wrong value.

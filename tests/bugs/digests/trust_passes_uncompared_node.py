@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B172 mended
 """n0 has a wrong value at rest, and n2 is a copy of n0. n1 leads, and n2 is down. `verify` stops n0, and cannot reach n2. The operator
 starts n2, and once `status` shows it he trusts n1. n2 is still replaying towards that `verify`, so no digest of it is known to differ.
 `trust` takes it for right, and has n1 and n3 forget the digests that would have shown it wrong a moment later. It serves the wrong value.

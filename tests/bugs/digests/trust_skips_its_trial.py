@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B211 mended -- apart
+# case: B211 mended -- twice
 """A cluster of three, all up, in which no data differs. n2 has been rebuilt, so it has matched nobody yet. It is trusted, and cannot take over.
 `apart`: n2 alone cannot reach the coordinator, and n0 is asked. `twice`: the coordinator is full, and `trust` is run more than once at a time (16 times, as it is a race).
 The right primary is passed over and stops, and no node serves until the coordinator is mended.

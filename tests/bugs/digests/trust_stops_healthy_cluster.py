@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B210 mended -- again
+# case: B211 mended -- primary
+# case: B211 mended -- down
 """A cluster of three, in which no data differs. n2 has been rebuilt, so it has matched nobody yet. The coordinator is down.
 `primary`: n2 is trusted. The right primary is passed over and stops, nobody can be elected, and no node serves until the coordinator is back.
 `down`: the same, while n1 is down too.

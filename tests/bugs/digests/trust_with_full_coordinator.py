@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B211 mended -- full
 """A cluster of three, all up, in which no data differs. n2 has been rebuilt, so it has matched nobody yet.
 `full`: the coordinator answers reads but takes no changes, as a full etcd does. Nobody has tried one, so nobody knows. n2 is trusted.
 The right primary is passed over and stops, nobody can be elected, and no node serves until the coordinator is mended.

@@ -1,4 +1,12 @@
 #!/usr/bin/env python3
+# case: B21 mended -- elected
+# case: B89 mended
+# case: B89 mended -- write
+# case: B111 mended -- emptied
+# case: B111 mended -- trusted
+# case: B111 mended -- rebuilt
+# case: B151 mended -- alone
+# case: B155 mended -- restarted
 """A value goes wrong in the primary's memory. At the next checkpoint both backups agree against it, and every node begins to work
 the digest out from its log. That takes up to a minute for the largest checkpoints, which a delay stands for here. Meanwhile the
 primary goes on serving the value.

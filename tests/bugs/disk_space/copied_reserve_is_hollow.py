@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B154 mended
 """A node's folder is moved by a tool that leaves holes for zeros, as `rsync -S` does. Its reserve then has its size and holds no room, and the node counts on it.
 Should: "That space is really allocated".
 usage: copied_reserve_is_hollow.py ABREAST   (exit 1: the bug shows)"""

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B162 mended
 """Three nodes share a full disk, and a checkpoint has drawn on their reserves. Some room comes free, and another program
 takes it again just as large deletions arrive. Should: each is refused, or acknowledged, and the primary keeps its role.
 Needs root, for unshare -m.

@@ -1,3 +1,12 @@
+# case: B100 mended -- backlog
+# case: B374 mended -- long
+# case: B588 mended -- long squeezed
+# case: B588 mended -- backlog long
+# case: B588 mended -- backlog long steady
+# case: B588 mended -- backlog once
+# case: B588 mended -- scripts
+# case: B588 mended -- once repeated
+# case: B660 open -- long squeezed remembered
 """Another program has won all but 10 MiB of each disk, and FLUSHALL is refused, or frees nothing.
 
 Promise (P119): "On a full disk FLUSHALL is taken and gives room back". These words add to the scene:

@@ -1,3 +1,4 @@
+# case: B527 mended
 """On a full disk, a FLUSHALL that has megabytes of scripts to keep says OK, and the space never comes back.
 
 A cluster has 60 MB of keys, and 8 MB of scripts from SCRIPT LOAD, which is where any application that keeps loading

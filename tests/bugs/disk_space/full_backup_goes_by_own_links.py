@@ -1,3 +1,5 @@
+# case: B678 mended
+# case: B678 mended -- primary
 """A full backup judges by its own links whether two other members can save writes.
 
 c's disk is nearly full. It cannot reach the other backup, b, though the primary can. So it goes on taking every write,

@@ -1,3 +1,4 @@
+# case: B686 mended
 """A backup that is nearly out of room takes the log far past the point where it should stop.
 
 c takes no log, and has missed 600 MB. Three times its disk is grown so that a little of that fits. Each time it should

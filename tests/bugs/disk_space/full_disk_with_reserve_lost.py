@@ -1,4 +1,12 @@
 #!/usr/bin/env python3
+# case: B100 mended -- flush
+# case: B103 mended -- checkpoint
+# case: B103 mended -- stolen
+# case: B103 mended -- large
+# case: B103 mended -- written
+# case: B103 mended -- merge
+# case: B267 mended -- flush once
+# case: B588 mended -- flush once long
 """Another program has filled both disks, and has won all of the reserve but the log's share. Deletions go on.
 `flush`: it takes whatever comes free, so their checkpoint does not fit, and they pile up behind it until they are refused. Should: FLUSHALL gets in, and frees the room.
 `checkpoint`: a hash of 200 MB is deleted behind such a checkpoint. Should: its room comes back.

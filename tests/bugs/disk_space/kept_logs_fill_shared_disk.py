@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B94 mended
 """Four nodes share one disk of 2 GiB, as under `abreast up`, and hold 20 MiB of data. One is away while that is overwritten many
 times. Each of the others keeps log for it, up to half of the room that it sees, and each takes the others' kept log for room that
 is gone (room.rs, lacks). So the disk counts as nearly full now and then, and writes are refused. In a240445 the member

@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B179 mended
+# case: B179 mended -- logged
+# case: B179 mended -- logged again
 """Three nodes share a disk with gigabytes free. Another program takes it all, once, just as a large write (or with `lrem`, large deletions)
 arrives. That is let in by the last measurement, and outgrows the reserves. Should: it is refused or acknowledged, and deletions go on (P66).
 usage: large_write_meets_disk_just_filled.py ABREAST [lrem | logged [again]] [control]   (exit 1: the bug shows; needs root and a loop device)

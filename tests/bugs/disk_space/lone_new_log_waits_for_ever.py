@@ -1,3 +1,6 @@
+# case: B652 mended
+# case: B652 mended -- running control
+# case: B652 mended -- other
 """The last node left has begun its log anew, and restarted. `accept-loss` says to wait for a search that never ends.
 
 n1 was left behind, and begins a new log while its copy comes. Then n0 and n2 are gone for good. n1's old store is

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B374 mended
+# case: B374 mended -- more
 """120,000 short-lived clients have each sent one write under ONCE: 200 a second for ten minutes. Then another program
 fills both disks, and wins all of the reserve but the log's share, as in
 tests/bugs/disk_space/full_disk_with_reserve_lost.py.

@@ -1,3 +1,4 @@
+# case: B653 mended
 """A restarted backup still gives up the log that it began anew, if it hears any node that is of no help.
 
 Of four nodes, n1 and n3 were left behind. n2 fails, and n1 begins a new log while its copy comes. Writes are

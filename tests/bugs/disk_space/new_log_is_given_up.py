@@ -1,3 +1,6 @@
+# case: B584 mended
+# case: B584 mended -- other
+# case: B584 mended -- restarted
 """A backup that has begun its log anew throws that log aside when the primary has been down for 5 s, and the
 cluster then cannot elect.
 

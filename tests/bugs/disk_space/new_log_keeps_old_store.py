@@ -1,3 +1,5 @@
+# case: B585 mended
+# case: B585 mended -- roomy
 """A backup that begins its log anew keeps its old, sound store for good, so a copy that fitted no longer does.
 
 n1 was stopped until the primary had trimmed its log past it. Its disk has room for the data with plenty to spare, and

@@ -1,3 +1,4 @@
+# case: B586 mended
 """A backup that begins its log anew often loses the copy that is on its way, which starts again from nothing.
 
 n1 is out of the log's reach, and has received most of its copy over a slow link when n2 fails. It begins a new log, and

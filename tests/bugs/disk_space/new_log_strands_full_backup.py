@@ -1,3 +1,4 @@
+# case: B589 mended
 """A short restart of one backup strands a full one for good: not even FLUSHALL brings it back.
 
 n1 is out of the log's reach, and its disk has no room for a copy. It waits for deletions, with a sound store. n2 is

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B102 mended
+# case: B102 mended -- emptied
 """Of three nodes, one has lost its store, and has kept its log. Its copy waits for room, and it saves no log meanwhile.
 So when the other backup fails, the two that run take no writes, though the disk of each has room for them.
 `emptied`: it has lost its log as well, and the others have trimmed theirs.

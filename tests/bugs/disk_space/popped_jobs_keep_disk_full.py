@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B373 mended
 """A backlog of jobs fills the disks. A worker drains it with `ONCE … BLPOP`, as docs/queues.md advises, and goes on
 polling.
 

@@ -1,3 +1,4 @@
+# case: B414 mended
 """A routine restart of one backup makes a nearly full one fill its disk completely, and it never comes back.
 
 Of three nodes, c has the smallest disk. It becomes nearly full and takes no more of the log, so as to keep its

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B160 mended
 """Of three nodes, one is down. Another has lost its store, and keeps room for its copy, so writes are refused. Then it and the primary are
 restarted again and again under load. Some writes get through each time, until the copy no longer fits. Then it never comes unless an operator steps in.
 Should: the copy still fits after 40 restarts, and writes do not keep getting through, as in `control`, which has none. Needs root, for unshare -m.

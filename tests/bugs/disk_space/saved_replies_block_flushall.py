@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B267 mended
 """A nearly full disk took blocks that read and delete, though under ONCE their replies were saved.
 Those filled it to the last byte. With that much saved, FLUSHALL then left the keys to be deleted one by one,
 or was refused, and nothing gave the room back.

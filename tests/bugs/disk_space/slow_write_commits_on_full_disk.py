@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B179 mended
 """Three nodes share a disk with gigabytes free. Another program takes it all, once, while a slow write with a large record is running.
 After others' writes are refused, it commits unchecked, and uses up every reserve. It is not answered, and nothing can be
 deleted until somebody else makes room. Should: it is refused, and reads and deletions go on (P66).

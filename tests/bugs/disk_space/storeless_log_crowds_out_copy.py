@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B148 mended
 """Of three nodes, one is down. Another has lost its store, and saves the writes while its copy comes. The log takes all the room that the copy
 does not claim, and the data grows by as much. Then that node is restarted. The next copy is larger, and does not fit beside a log that
 cannot be trimmed. It never comes unless an operator steps in, and writes stop once the log has filled the disk.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B579 mended
 """After `accept-loss`, a backup that was behind refuses reads until the log is as long again as the lost one.
 
 c and d are behind, on slow links, when a and b are lost for good. The operator accepts the loss, and c and d go on. The

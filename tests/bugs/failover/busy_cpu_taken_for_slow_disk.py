@@ -1,3 +1,4 @@
+# case: B276 mended
 """B276: a primary that has to wait for a CPU takes its disk for slow, and hands over.
 
 All three nodes keep their data in the same tmpfs, so no disk is slower than another. The primary shares one CPU

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B619 mended
 """An operator tries a new etcd with `etcdctl put foo bar`, and deletes the key a little later. From then on etcd holds
 only Abreast's keys, but the primary remembers it as shared for as long as it runs, and never compacts it.
 With one backup of two down, its watermarks fill the quota (2 MiB here), and the backup cannot start again.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B561 mended
 """Two nodes have etcd as their witness, 0.12 s away. One client writes, and waits for each reply.
 The primary asks for each watermark again after 0.1 s, while it is under way. The next write waits behind that copy.
 Should: a write takes one round trip to etcd. With `control` etcd is 0.035 s away.

@@ -1,3 +1,4 @@
+# case: B419 mended alone
 """With no fault at all, every write stalls again and again if the only other zone is distant and is relayed to.
 
 A primary and three backups run in zone a, and one more backup in zone b, with a round trip of 170 ms. Only b1 can

@@ -1,3 +1,4 @@
+# case: B608 mended
 """Two nodes have a coordinator that takes a watermark only once a second, as a shared etcd does at its limit.
 
 Each of those made writes wait for a witness again, so they stopped for half of every second. And the warning came and

@@ -1,3 +1,4 @@
+# case: B358 mended
 """While etcd takes no changes, a backup that was once silent for a second never counts again.
 
 Three nodes have no zones. etcd fills up, so it answers reads and refuses writes. Backup b is paused for 2 s, and

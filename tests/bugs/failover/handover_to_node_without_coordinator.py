@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B244 mended -- full
+# case: B244 mended -- switchover
 """One backup has not reached the coordinator for seconds, and says so in its reports. A handover goes to it all the same.
 It cannot take office, so there is no primary until it gives up, 2 s later.
 - switchover, SIGTERM: writes stop for 2.2 s, not 0.2 s, and the switchover fails.

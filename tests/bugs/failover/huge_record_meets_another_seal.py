@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B93 mended -- verify
+# case: B93 mended -- switchover
 """As huge_record_stops_heartbeats.py, but something else wants to seal while the record is being copied.
   verify:     `abreast verify`, which needs its point on the right batch.
   switchover: `abreast switchover`, which needs every record in the log.

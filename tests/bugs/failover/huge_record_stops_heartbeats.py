@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B93 mended
 """The primary copies each record into its batch under the lock that its heartbeats need. On a machine that is short of CPU, a record
 of 60 MB takes so long that the lease lapses, and other clients get `-MASTERDOWN` or `-NOREPLICAS` although every node is well.
 Here each copy of over 32 MiB takes 0.7 s.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B125 mended
 """A backup's disk hangs while no write comes, so nothing notices. Then the primary is killed, and that backup wins the election.
 Its first record does not sync, so it steps down without having taken office. The sync set still has all four nodes, and a node
 whose disk is stuck has no voice. So no further election is held, though it runs and two sound backups have every write.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B352 mended
 """Of four nodes, one backup's wall clock runs far too fast. The primary is stopped, as for a restart, and that backup
 is elected. It never gets a lease and never hands over, so no node takes a write or serves a read, though two
 healthy nodes are up. `abreast switchover` is refused as well.

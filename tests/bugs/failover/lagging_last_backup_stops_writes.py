@@ -1,3 +1,4 @@
+# case: B418 mended alone
 """After a failover, every write is refused until a backup that was left to fall behind has replayed its backlog.
 
 Of three nodes, c is on a busier machine. It saves the log promptly and replays it more slowly, so under load it

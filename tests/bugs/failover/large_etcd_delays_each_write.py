@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B558 mended
 """The cluster shares a healthy etcd that holds just over 1 GiB, of a quota of 8 GiB. One backup of three is down.
 A client writes every 2 s. Such an etcd is to be given one watermark a second, which would do for that. But the primary
 sleeps for a second before each, however long ago the last was. So each write waits 0.5 s, and then has no witness.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B143 mended
 """A quarter of the packets that the primary sends to its peers are lost, as with a bad cable. The three backups reach each other well.
 TCP backs off, so now one connection stands still for seconds, and now another. One backup is enough for the lease, so the primary
 keeps its role, while the others go stale and refuse reads.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B239 mended
+# case: B241 mended -- 330000
 """A backup asks for the log with the end of every epoch that its own log has. With about 19,000 of them the message is over the
 256 KiB that a peer takes, so no backup can follow any leader, and the cluster stops for good. Real elections would take an hour,
 so all but the last twenty or so are written into the stopped nodes' logs and the coordinator's value.

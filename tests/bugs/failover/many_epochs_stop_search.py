@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B248 mended
 """What B239 left. Both logs have a flipped bit, each in another record, and after those come 25,000 epochs (staged as for B239).
 A search lists the epochs in one message, and its connection still takes only 256 KiB, so every search fails.
 Should: the log is put together, and the last write is served. With 1200 epochs it is.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B264 mended
 """Members and etcd are given by name. The first address of etcd's name is silent, etcd's authority is replaced,
 and then the only name server stops answering. Each of those alone left the cluster with no primary.
 Should: writes resume after the primary's death.

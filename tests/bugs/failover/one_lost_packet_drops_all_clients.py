@@ -1,3 +1,4 @@
+# case: B364 mended
 """With deploy/haproxy.cfg, one lost packet closes every client's connection to a healthy primary.
 
 docs/deploying.md: "For a client that does not support Sentinel, run HAProxy beside it with `haproxy.cfg`."

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B557 mended alone
 """Of three nodes, one backup is behind a slow link. The other backup and the coordinator answer at once.
 With a round trip of 7 ms, every write waits for the slow backup, since the coordinator is not asked.
 With one of 100 ms, each write that follows a pause of over 250 ms waits 20 to 30 ms before the coordinator is asked.

@@ -1,4 +1,8 @@
 #!/usr/bin/env python3
+# case: B32 mended -- backup
+# case: B32 mended -- primary
+# case: B32 mended -- all
+# case: B91 mended -- restarts
 """One node's name lookups start to fail, which nothing notices, since its connections stay up. Others can still call it.
   backup:   it is a backup, and alone has the newest writes when the primary dies. Only the sender opens a stream of the log,
             so no node can be elected, and the cluster waits for ever.

@@ -1,3 +1,4 @@
+# case: B417 mended alone
 """The primary keeps pace only with backups in its own zone, so the loss of that zone means a long outage.
 
 Five nodes run in three zones: a1 (the primary), a2, a3, b1 and c1. b1 and c1 are on busier machines, so they save

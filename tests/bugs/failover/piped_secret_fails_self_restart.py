@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B362 mended
 """The nodes get their peer secret from a pipe, as with `--peer-secret-file <(vault …)`. The operator runs `abreast
 recover`.
 

@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B112 mended
+# case: B112 mended -- growing
+# case: B112 mended -- elected
 """What is sent to the primary takes 0.6 s to arrive, as on a congested link. The three backups are sound and reach each other.
 No heartbeat is confirmed within the lease's 0.5 s, so the primary serves nothing and vouches for nobody, and every backup goes stale.
 But its answers keep coming, so no backup calls an election, and it has none of the ailments for which a leader gives way.

@@ -1,3 +1,4 @@
+# case: B351 mended
 """A primary that reaches only its own zone keeps the role for ever, and the whole cluster stops.
 
 Four nodes run in two zones: a1 (the primary), a2, b1 and b2. a1 loses its route to zone b. Nothing else fails:

@@ -1,4 +1,8 @@
 #!/usr/bin/env python3
+# case: B33 mended -- reads
+# case: B33 mended -- one
+# case: B118 mended -- slow
+# case: B118 mended -- all
 """The primary's store fails in ways that do not stop its checkpoints, beside three healthy backups.
   reads: reads of the store's file hang, so no write to a key that is not in memory is ever answered.
   one:   a single read hangs, while others end. Its request is never answered, and nothing says so.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B240 mended
 """A restarted backup that is catching up says that it is ready as soon as its lag dips under 2 s, and then refuses reads again.
 Here its link carries about twice what is written.
 Should: once `/ready` says 200 it goes on serving (P42).

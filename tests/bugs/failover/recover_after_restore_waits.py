@@ -1,3 +1,4 @@
+# case: B361 mended
 """A restored cluster whose coordinator loses its data during the first copies never elects a primary.
 
 runbooks.md, etcd has lost its data: after `abreast recover`, "there is no primary until every member has started, and

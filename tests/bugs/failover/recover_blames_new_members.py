@@ -1,3 +1,4 @@
+# case: B360 mended
 """After `recover`, two members that start for the first time count as having lost data, and nobody is elected.
 
 Three nodes serve. Two members are added, and have yet to start when etcd loses its data. The operator runs `recover`

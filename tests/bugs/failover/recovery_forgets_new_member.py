@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B698 mended
 """A member is added, and etcd is rolled back to just before that. One node refuses the old value, and the others start
 on it. Each of those steps raises its version, so that it soon looks newer than the copy that has the new member.
 Should (recovery.md): "the first election hears from every member of the newest copy".

@@ -1,3 +1,4 @@
+# case: B366 mended
 """After HAProxy has been reloaded, its older connections stay with a primary whose machine has died.
 
 docs/deploying.md: a balancer "drops a node within 1.5 s of the node's last 200".

@@ -1,3 +1,4 @@
+# case: B363 mended
 """Under load, the last member of a second zone cannot be removed if it confirms writes sooner than the backup that
 stays.
 

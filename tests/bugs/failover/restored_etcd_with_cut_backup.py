@@ -1,3 +1,4 @@
+# case: B359 mended
 """When etcd is restored, one backup that is cut off from the others can stop a primary that is serving.
 
 Four nodes run. Backup d is cut off from the other nodes, reaches etcd, and has left the sync set. etcd is restored from

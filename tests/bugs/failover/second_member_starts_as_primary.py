@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B181 mended
 """In a new cluster, each of the first member's syncs takes 0.25 s. The second member waits only 0.15 s for it to stand, and wins.
 Should: "the first member starts as primary", says the contract. With `control` the syncs are not slowed. Needs cc.
 usage: second_member_starts_as_primary.py ABREAST [control]   (exit 1: the bug shows; 2: the scene could not be set)"""

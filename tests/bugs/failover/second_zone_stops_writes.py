@@ -1,3 +1,4 @@
+# case: B353 mended
 """Adding the first member of a second zone stops all writes, until it has fetched what was written during its copy.
 
 a1, a2 and a3 run in zone a, with 100 MB of data, and a client writes 1.5 MB a second. b1 is added in zone b, behind a

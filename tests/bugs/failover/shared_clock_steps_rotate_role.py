@@ -1,3 +1,4 @@
+# case: B459 mended
 """When every node's time of day steps forward every 0.4 s, the role goes round for as long as that lasts.
 
 Three nodes share a host whose time of day is stepped forward by 0.2 s every 0.4 s. Each step voids the primary's

@@ -1,3 +1,4 @@
+# case: B583 mended
 """With one of four members long gone, a primary that dies during a 5 s outage of etcd is never replaced.
 
 d has been down for a while, and a, b and c serve. The machine of a, the primary, fails, and etcd is away for 5 s (it

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B236 mended -- busy
+# case: B236 mended -- lost
 """A primary that gets SIGTERM asks once for a handover, and exits at once if that is refused.
 - busy: an operator's `switchover --to` a member that is down is still waiting. The writes in flight get -UNCERTAIN,
   and the backups hold an election, though two were ready.

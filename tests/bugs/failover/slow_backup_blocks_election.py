@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B115 mended
+# case: B115 mended -- wins
+# case: B144 mended -- sudden
 """What one backup sends takes 1.1 s to arrive, as on a congested link. It is fresh, serves reads, and stays in the sync set.
 Then the primary is killed. The election needs that backup's promise, and every candidate gives up after 0.9 s, just before it comes.
 So elections fail for as long as the delay lasts, though all three backups run and hear each other.

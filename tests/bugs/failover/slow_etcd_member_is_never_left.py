@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B556 mended
 """One backup of three is down, so etcd is the witness. The nodes have two endpoints of it, and the link to the first
 becomes slow, while the second answers at once. The primary keeps to the first for good. At 0.2 s every write waits for
 it. At 0.8 s every write takes 0.5 s or has no witness.

@@ -1,3 +1,4 @@
+# case: B357 mended
 """With a space after each comma of `coordinator`, a cluster looks healthy, and does not survive the loss of one
 machine.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B354 mended
 """The program that collects the primary's standard error stops reading, as a hung journald or log driver does.
 
 The application calls a script that uses `redis.log`, within its limit of 100 lines a second. Eight other clients only

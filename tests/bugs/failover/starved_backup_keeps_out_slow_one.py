@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B158 mended
 """Of three nodes, one backup is behind a link that takes 0.5 s, and has left the sync set for that. Then the log stops reaching the other,
 whose reports still come at once. The slow one has every write, but is kept out for the one that has none, and nothing is committed.
 Should: the slow backup rejoins and writes go on, as they do in `control`, where the other is killed.

@@ -1,3 +1,4 @@
+# case: B469 mended
 """A node that is no member stops a healthy cluster, if its folder comes from a rehearsal on a copy of that cluster.
 
 The folders of a and b are copied, and brought up for a rehearsal with `recover --force` under another coordinator.

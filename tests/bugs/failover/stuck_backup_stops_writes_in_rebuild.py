@@ -1,3 +1,4 @@
+# case: B418 mended
 """While one backup is rebuilt, another whose disk is stuck gets every write refused, though a dead one would not.
 
 Of three nodes, c's disk hangs. It leaves the sync set, and writes go on. Then b is rebuilt. It goes on saving the

@@ -1,3 +1,4 @@
+# case: B496 mended
 """While one of three zones is down, a stuck store on the backup in the second zone gets every write refused.
 
 a1 (the primary) and a2 run in zone a, b1 in b and c1 in c. c1 is down. Then the syncs of b1's store hang, while its

@@ -1,3 +1,4 @@
+# case: B354 mended
 """One of the primary's client threads is stuck, while all its other threads go on.
 
 Its clients get no answer, so the health checks must fail, and another node must take over. Once the thread moves again,

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B246 mended
 """The primary is killed, and the failover takes over 0.9 s, here for slow syncs. From then until it is promoted, the successor refuses
 the reads of every new connection, though it is fresh and serves the old ones. In a quick failover that lasts some
 milliseconds, which this script lets pass.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B159 mended
 """Of three nodes, one backup is behind a link that takes 0.5 s, and has left the sync set for that. Then the log's connection to the other
 slows to 4 kB a second, while its reports still come at once. The slow one has every write, but is kept out, and a write of 256 KiB waits.
 Should: the slow backup rejoins and the write is saved, as in `control`, where the other is killed, and in `near`, where no link takes 0.5 s.

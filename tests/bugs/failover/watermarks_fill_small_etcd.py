@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B558 mended
 """One backup of three is down while a client writes. etcd compacts as deploy/etcd.env says, and has a small quota.
 The primary writes to etcd for every commit, and holds back only at 1 GiB, whatever the quota. So etcd fills up and
 raises its NOSPACE alarm. Then the backup cannot start again, and there can be no failover.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B542 mended alone
 """The coordinator is down, and the second backup is a steady 0.3 s away, so it has each write within 0.5 s. Clients
 write all the time. The primary measures that backup's trail as up to twice its length, and so acknowledges many writes
 before the backup can have them.

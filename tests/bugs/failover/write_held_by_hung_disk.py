@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B70 mended
 """The only backup's disk hangs, while its heartbeats go on. So the primary keeps its lease, and a write never commits.
 Should: after 30 s the write is `-UNCERTAIN`, what has read it is `-TRYAGAIN`, and the connection is closed (docs/limits.md).
 Needs gcc, for a small LD_PRELOAD.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B658 open
 """Three zones have a node and a member of etcd each. The primary's nearest zone is 40 ms away, and the third 200 ms.
 etcd's leader is in the primary's zone, which is the best case. The watermark is sent only once the near backup has
 confirmed, and etcd then needs a round trip to that zone too. So every write takes two round trips.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B153 mended
 """A bit flips in a batch that the primary still has in memory. Its disk has the batch too, and that copy is sound. The only backup
 comes back with an empty folder. It refuses the batch, asks again, and is sent the same bytes for ever, so no write is saved.
 Should: the backup catches up. Needs the right to write /proc/PID/mem.

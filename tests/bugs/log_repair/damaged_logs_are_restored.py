@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B87 mended
 """The other ways into B87. Two nodes alone have the newest writes, from several epochs, and each has damage in several places of its
 log: in records, in the headers of batches, groups and segments, and over whole blocks. No batch is damaged on both.
 The operator accepts a loss as soon as one is offered, and nodes are killed while they recover.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B206 mended
 """One write follows a switchover. In both logs its group loses its header, and so does its segment, but its batch is sound.
 Each log's outline ended before the new epoch, so no search wanted the write, and `accept-loss` gave it up. Should: it is kept.
 usage: headless_log_drops_new_epoch.py ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""

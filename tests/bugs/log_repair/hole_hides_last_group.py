@@ -1,4 +1,8 @@
 #!/usr/bin/env python3
+# case: B194 mended -- kept
+# case: B194 mended -- traceless
+# case: B195 mended -- header
+# case: B195 mended -- record
 """The last write is on n0 and n1 only, its group is damaged in both, and n1's log also has a hole further back. The write should be found.
 kept: n1's group has a damaged header. n1 fills its hole from n2 before n0 starts, and moves its copy to kept/, which n0's search did not read.
 traceless: the same, but n1's group has lost its first sector, so n1 cannot know of it.

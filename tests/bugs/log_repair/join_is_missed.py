@@ -1,4 +1,13 @@
 #!/usr/bin/env python3
+# case: B131 mended -- turns last
+# case: B131 mended -- sectors
+# case: B131 open -- shredded
+# case: B219 mended -- tail last
+# case: B220 mended -- line last
+# case: B221 mended -- three
+# case: B225 mended -- bursts last
+# case: B234 mended -- beside last
+# case: B131 mended -- cross last
 """The logs have one batch damaged in different places. Every byte has a sound copy, but they are not joined.
 tail: the value ends in zeros. One log has a sector that reads as zeros, the other one flipped bit further on.
 line: one log has a bad data line in 12 rows, the other one flipped bit among them.

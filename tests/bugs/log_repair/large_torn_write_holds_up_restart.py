@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B207 mended -- cut 10
+# case: B207 mended -- cut 32
+# case: B207 mended -- holes 32
 """All three nodes die while they append one large value, each at another point of it. The write was never confirmed.
 No join can succeed, since every copy lacks the end. The election waits while each node tries.
 kill: the disks write 100 MB a second (this needs cc). All get SIGKILL at once, when each log shows the start of the value. No file is touched.

@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B87 mended -- given-up
+# case: B87 mended -- alone
+# case: B87 mended -- trimmed
 """More ways into B87, with two nodes.
 given-up: one record is damaged in both logs, and the loss is accepted. Then it can be read again, and both logs get new damage.
 alone: one disk is empty, and the other's segment has lost its header.

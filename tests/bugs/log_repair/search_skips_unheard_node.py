@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B173 mended
 """What B156 left. n0's log has a hole. n1's disk is an older copy, which has the record that n0 lacks. n2 is outside the sync set.
 For 15 s n0 and n1 cannot call each other, though n2 hears both. n0 takes n1 for gone, and says that its search is over. n2 sees
 the whole sync set, and goes on from n1's shorter log, with no operator.

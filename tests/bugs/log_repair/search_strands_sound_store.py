@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B196 mended
+# case: B222 mended -- late
 """n0's last checkpoint is held up, so n1's is ahead, of a record that is then damaged in both logs. The power fails with one unacknowledged write on n0.
 n0's search finds that the record is in no log, so n0 begins its log anew at the end of n1's, which strands its sound store. n1's disk then dies before n0 has a copy.
 Should: `accept-loss` goes on from n0's store and its log up to the damage. Needs cc.

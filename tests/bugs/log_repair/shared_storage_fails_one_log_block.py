@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B51 mended -- record
+# case: B51 mended -- last
+# case: B51 mended -- header
 """Storage that all nodes share fails to read one block of each log, after the checkpoint, while all else works. The nodes start
 meanwhile, and each ends its log there. The cluster stays down though every byte can soon be read again.
 Should: the nodes restore their logs by themselves. The block has a record, or the last record, or the segment's header. Needs cc.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B185 mended
 """n0's log has four holes. n1's disk is an older copy that has all of those records, but takes 3.2 s to read each for the search.
 After each batch n0 meets 3 s of silence, restores that one, and starts again. With seventeen holes it would exit, and blame its disk.
 Should: the log is restored with no operator, and without a start for each batch. With `control` n1's reads are quick. It needs cc.

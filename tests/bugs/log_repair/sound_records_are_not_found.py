@@ -1,4 +1,21 @@
 #!/usr/bin/env python3
+# case: B87 mended -- mute
+# case: B87 mended -- slow
+# case: B131 mended -- batch
+# case: B131 mended -- last
+# case: B131 mended -- headers
+# case: B131 mended -- torn
+# case: B131 mended -- unnoted
+# case: B131 mended -- sudden
+# case: B131 mended -- riddled
+# case: B131 mended -- noise
+# case: B131 mended -- neighbours
+# case: B157 mended -- hung
+# case: B157 mended -- stuck
+# case: B150 mended -- late
+# case: B150 mended -- reset
+# case: B156 mended -- resets
+# case: B156 mended -- endless
 """What B87 left. Both logs with the newest writes are damaged, each record has a sound copy, and the operator accepts the loss.
 batch: two writes share a batch, and each log has one flipped bit, in a different one. The batch has one checksum.
 last: each log has a flipped bit in the header of its last group, which then passes for a torn write.

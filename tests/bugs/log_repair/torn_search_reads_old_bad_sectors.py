@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B183 mended
 """n1 once had bad sectors in its log. It set that file aside in kept/, caught up, and has been sound since, through several epochs.
 Later a power cut tears the primary's last write, which nobody was told of. The first election waits while n1 reads those sectors again for the search.
 Should: it does not read them, so that there is a primary within seconds (P43). With `control` no write is torn. It needs cc.

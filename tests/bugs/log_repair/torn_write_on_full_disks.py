@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B184 mended
 """Another program has filled both nodes' disks. Each node has its reserve, and clients are deleting keys, as the documents advise. The power fails while both sync a group of
 deletions, none of which was acknowledged. The disks have lost different blocks of it.
 Should: there is a primary within seconds, with no operator (P43). With `control` the disks have room. It needs cc, and root for unshare -m.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B182 mended -- hung
 """n2 has left the sync set, and cannot get through its start. A power cut tears the primary's last write, which nobody was told of.
 n0 and n1, the whole sync set, come back with sound disks. They elect nobody for as long as n2's process is there, and `status` only says that an election is under way.
 full: n2's disk is full, reserve and all, so its start waits for room. This needs root, for unshare -m.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B87 mended
 """Damage after the checkpoint ends a log, and the sound records behind it are set aside. Here both holders of the newest writes
 have one flipped bit, in different records. The cluster stops and says so, but only `accept-loss` goes on, without the
 writes after the later damage, though every record still has a sound copy.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B203 mended -- sound
+# case: B204 mended -- hopeless
 """A join of two damaged copies of a batch (B131) passes the checksum and is wrong. The cluster serves a value that nobody wrote.
 The value is a list of counters. The damage is one bad data line: the top bit of one byte in each 64, in the two logs by turns.
 XXH3 adds such flips up in 33 bits, not 64, so some of them cancel far more often than the join reckons. FIRST is a value for which they do.

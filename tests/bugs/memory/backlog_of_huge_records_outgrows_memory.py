@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B90 mended
+# case: B90 mended -- crowd
 """A backup of 128 MiB that has to replay several records of 60 MB in a row passes its bound on memory. It may have four
 checkpoints due, each with one such record, and a record is also held as it arrives, in the window of replay and in a
 checkpoint's copy. A start on a log that ends in several such records does the same, as with the sorted sets' members of

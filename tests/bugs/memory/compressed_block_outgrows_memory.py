@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B177 mended
 """After its first million, a block's commands count as a sixteenth of their size. But a slow write takes 8 bytes outside the budget for
 each key that it names, repeated or not. So one block takes a node of 256 MiB to over a gigabyte, though it writes nothing.
 Should: a node stays within 1.1 times --memory and 200 MiB, plus the clients' budget (P73), and refuses a request that needs more.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B98 mended
 """A backup of 64 or 128 MiB passes its bound on memory with one record of millions of tiny keys. Until a checkpoint has saved them,
 it holds them all as versions, in about four times the record's size, beside the record itself. Several in a row add up (B90).
 Should: "allow a node 1.1 times its memory, and 200 MiB".

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B116 mended
 """A backup's cache is full, and its resident size is where the controller holds it, 64 MiB under its bound. Among the writes
 are hash values of 60 MB, each of which it holds several times over before the controller can act.
 Should: "allow a node 1.1 times its memory, and 200 MiB". The primary may take its clients' budget on top, so it is not judged.

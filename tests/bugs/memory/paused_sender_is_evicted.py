@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B161 mended
 """A client's value stops arriving for some seconds during its turn at the reserve, as when TCP has backed off or its
 application is busy. It is evicted, though the client behind it needs only the turn, and the reserve has room for both.
 Should: "clients that each send a large request or a whole pipeline at once are only slowed down".

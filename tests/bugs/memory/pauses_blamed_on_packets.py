@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B175 mended
 """What is sent to one backup of three is limited to 2 Mbit/s, so it trails. The primary's process pauses for 0.25 s every 1.5 s, well within its lease.
 No packet is lost between the primary and the other two, which refuse no read. Yet the primary gives way, and `status` blames its network.
 Should: the role stays, as it does with either fault alone (`pauses`, `backup`). Needs `ip`, `tc`, `unshare` and `nsenter`.

@@ -1,3 +1,4 @@
+# case: B673 mended
 """What is pipelined right behind `RESET` escapes a stranger's limits.
 
 security.md: after `RESET` a connection "has all the limits of one that has yet to authenticate". But it is answered

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B473 mended
 """On a cluster with users, a worker sends a pipeline that pops 100 large jobs and ends with `RESET`, before it gives
 the connection back to its pool. It reads the replies steadily, at about 1 MB a second. Nothing is wrong with any node.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B377 mended
 """Connections sign in and then log out with RESET. Their user is then removed from the users file.
 
 docs/security.md: "RESET logs out." Before authentication a connection gets 10 s and requests of 16 KiB, and "a new

@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B53 mended
+# case: B117 mended -- shrunk
+# case: B164 mended -- shrunk full
 """A backup of 64 MiB follows a primary of 8 GiB, which puts 512 MiB of log between two checkpoints. The backup can evict
 nothing before a checkpoint, and cannot mark one, so it holds all of that.
   shrunk: the backup has 8 GiB too while the writes are made, and then starts again with 64 MiB.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B376 mended
 """14,000 subscribers of one channel stop reading, and 20 messages of 30 KB are published: 600 KB in all.
 
 docs/limits.md: "All the memory that a node holds for its clients counts against one budget", 384 MiB here.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B59 mended -- tls
+# case: B61 mended -- plain 1024
 """Callers with no password flood a backup's client, Sentinel, HTTP and peer ports, each call from a new address,
 in one manner after another. Meanwhile users sign in, a balancer checks, and during the last flood the primary dies.
 Should: the node stays within its memory and its descriptors, every user and check is answered, and writes resume within seconds.

@@ -1,3 +1,4 @@
+# case: B444 mended
 """A backup whose disk hangs gains a thread, five descriptors and more log in memory every five seconds.
 
 c's syncs hang, so it stops reading the log, and after 5 s the primary gives that connection up and opens another.

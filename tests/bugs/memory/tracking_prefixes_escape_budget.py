@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B375 mended
 """600 connections of a read-only user each track 1,024 prefixes of 1,000 bytes, which docs/client-caching.md allows.
 
 docs/limits.md: "All the memory that a node holds for its clients counts against one budget", 384 MiB here.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B303 mended
 """An application has one connection that listens with `CLIENT TRACKING ON BCAST`, and reads on other connections to the
 same node, which is how BCAST is used with a pool. The node is cut off from the others and from etcd, and the key is
 then changed.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B465 mended
 """An application listens with `CLIENT TRACKING ON BCAST` on one backup, and spreads its reads over the backups. The
 listener's node is cut off from the others, and 2 s later invalidates everything. The application empties its cache, and
 fills it again from a healthy backup. Then the key is changed.

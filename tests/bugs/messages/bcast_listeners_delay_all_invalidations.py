@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B304 mended
 """No fault at all. Twenty BCAST listeners on a backup read steadily, at about two thirds of the rate at which keys are
 written. Another client of that backup uses redis-py's cache, as in docs/client-caching.md, for one key that changes now
 and then.

@@ -1,3 +1,4 @@
+# case: B617 mended
 """A subscriber that waits in a blocking command is sent only the first of a burst of large messages.
 
 The rest stay in its mailbox, though it reads all that it is sent, until something else wakes its connection.

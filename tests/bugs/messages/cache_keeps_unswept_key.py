@@ -1,3 +1,6 @@
+# case: B616 mended
+# case: B659 mended -- bcast
+# case: B659 mended -- bcast renewed
 """While a slow script has reserved every key, clients' caches keep keys that have expired.
 
 A key is invalidated when it is deleted, and such a script holds the sweep back as it does any writer. Reads on every

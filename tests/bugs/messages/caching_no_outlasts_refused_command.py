@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B305 mended
 """A client has `CLIENT TRACKING ON OPTOUT`. It sends `CLIENT CACHING NO` before a command that is refused for its arity
 (an MGET of an empty list), and then a plain GET, whose reply it caches. The key is then written.
 

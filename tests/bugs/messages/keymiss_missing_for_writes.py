@@ -1,3 +1,4 @@
+# case: B308 mended
 """Commands that read a key and may also write send no `keymiss` when it is absent.
 
 Redis 7.0 sends one for each of these. pubsub.md: "The letters and events are those of Redis 7.0", and its

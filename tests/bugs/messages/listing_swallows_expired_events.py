@@ -1,3 +1,4 @@
+# case: B306 mended
 """Keys expire with no `expired` event, if a script or a transaction that writes also lists keys.
 
 1,000 sessions expire over two seconds, and a subscriber listens for that. Meanwhile another client runs

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B272 mended
 """A node that has just started confirms SUBSCRIBE. Every message published after that must arrive, or the connection
 close (P150). usage: loading_node_loses_messages.py ABREAST [control]   (exit 1: the bug shows; `control` subscribes
 once the node serves)"""

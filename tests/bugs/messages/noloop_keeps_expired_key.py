@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B466 mended
 """A client with `CLIENT TRACKING ON BCAST NOLOOP` caches sessions that somebody else has made, with a time to live.
 Just after one has expired, the client runs a block that only looks at it: `EXISTS session; INCR visits`. It never
 writes a session.

@@ -1,3 +1,4 @@
+# case: B681 mended
 """A cache keeps an expired key whose deletion is put off, if the node has not noted the key's present deadline.
 
 With NOLOOP, an entry in the tracking table outlasts its client's own write, and keeps the deadline of the first read.

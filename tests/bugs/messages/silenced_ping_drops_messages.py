@@ -1,3 +1,4 @@
+# case: B307 mended
 """A subscriber that has turned replies off loses messages at its PINGs, on a connection that stays open.
 
 Scene: three nodes, no faults. A subscriber on the primary sends CLIENT REPLY OFF, and then keep-alive PINGs,

@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B467 mended
+# case: B467 mended -- redirect
+# case: B467 mended -- unsent
 """An application's threads share one connection to a backup, with a client-side cache, as in Lettuce, rueidis and
 node-redis. One thread sends a read-only script that takes several seconds. Meanwhile somebody changes a key that the
 application has cached, and the backup shows the new value to every other client.

@@ -1,3 +1,4 @@
+# case: B510 mended
 """A subscription gets a message that its own connection had published before it.
 
 One connection sends `PUBLISH c early`, `SUBSCRIBE c` and `PUBLISH c late` together. The first is answered with 0

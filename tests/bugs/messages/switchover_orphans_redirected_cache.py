@@ -1,3 +1,5 @@
+# case: B504 mended
+# case: B504 mended -- bcast
 """After a switchover, a cache that gets its invalidations by REDIRECT stays stale for ever.
 
 This is Redis's recipe for RESP2 and for pools: one connection subscribes to `__redis__:invalidate` and is pinged, and

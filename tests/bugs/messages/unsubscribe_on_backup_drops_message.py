@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B273 mended
 """PUBLISH is acknowledged, and only then does a backup's subscriber send UNSUBSCRIBE. It must get the message first
 (P150). usage: unsubscribe_on_backup_drops_message.py ABREAST [control]   (exit 1: the bug shows; `control` subscribes
 on the primary)"""

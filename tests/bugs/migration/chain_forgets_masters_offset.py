@@ -1,3 +1,4 @@
+# case: B693 mended
 """A cut-over from a replica of a replica is told how far its master is, forgets that, and exits with 0 short of it.
 
 usage: chain_forgets_masters_offset.py ABREAST [control|bug] [REDIS]

@@ -1,3 +1,4 @@
+# case: B454 mended
 """A followed import into a cluster that is in use cannot be resumed, though no client has touched the copy.
 
 usage: cluster_in_use_cannot_resume.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B312 mended
 """Redis is followed through a stable address, such as a DNS name or a proxy. It fails over: the replica is promoted and
 the address now leads there, while the old master still runs and keeps its open connections. The application writes
 through that address, stops, and the import is told to stop. Promise (migrating.md): at Ctrl-C "the import applies all

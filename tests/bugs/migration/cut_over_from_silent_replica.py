@@ -1,3 +1,5 @@
+# case: B605 mended
+# case: B605 mended -- hidden
 """A cut-over from a replica whose link to its master has fallen silent exits with 0, without the last writes.
 
 usage: cut_over_from_silent_replica.py ABREAST [control|hidden]

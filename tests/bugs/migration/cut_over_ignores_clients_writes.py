@@ -1,3 +1,4 @@
+# case: B448 mended
 """A cut-over exits with 0, although the cluster has recorded that a client deleted a key of the copy.
 
 usage: cut_over_ignores_clients_writes.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B568 mended
 """A cut-over lists only 1,000 of the copied keys that clients have changed, hints at no more, and exits with 0.
 
 usage: cut_over_lists_only_some_keys.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B269 mended
 """The link to a followed Redis goes silent, Redis takes more writes, and the import is told to stop.
 Should: it exits with 0 only if the cluster has those writes.
 usage: cut_over_on_dead_link.py ABREAST [control]   (exit 1: the bug shows)"""

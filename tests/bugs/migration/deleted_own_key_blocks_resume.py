@@ -1,3 +1,4 @@
+# case: B479 mended
 """A killed follower cannot go on if a client deleted one of the cluster's own keys while the import was starting.
 
 usage: deleted_own_key_blocks_resume.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B554 mended
 """A write of the key with the empty name during an import leaves a ghost key, and stops a later import.
 
 usage: empty_name_leaves_ghost_key.py ABREAST [control]

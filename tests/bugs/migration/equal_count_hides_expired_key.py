@@ -1,3 +1,4 @@
+# case: B322 mended
 """A following import is stopped in good order. Redis then makes a key last, which expires in the cluster, and somebody
 writes one new key to the cluster. The import is run again. Promise (migrating.md): "If keys have been deleted by the
 time you run it again, it names each one whose life the source extended in between, and exits with 1." usage:

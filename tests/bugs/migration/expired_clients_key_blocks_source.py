@@ -1,3 +1,4 @@
+# case: B480 mended
 """A client's key that has long expired makes a followed import leave out every write of the source to that name.
 
 usage: expired_clients_key_blocks_source.py ABREAST [control]

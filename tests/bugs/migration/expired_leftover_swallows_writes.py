@@ -1,3 +1,4 @@
+# case: B446 mended
 """Followed writes land on keys that have expired in the cluster, and are lost, with exit 0.
 
 usage: expired_leftover_swallows_writes.py ABREAST [control]

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B405 mended
 """After `accept-loss`, a hung node that was given up wakes, and takes a copy of the cluster's data. Meanwhile
 `abreast export` is run on it. Its old checkpoint has a higher position than the cluster, so it passes as fresh: the
 export exits with 0, has the abandoned history, and lacks every write since the loss.

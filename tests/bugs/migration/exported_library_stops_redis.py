@@ -1,3 +1,4 @@
+# case: B331 mended
 """The cluster has a library that calls the API by its documented second name, `server`, as Valkey's libraries do. It is
 exported, and Redis 7.0 is started on the file. Promise (contract.md): export writes "an RDB file that Redis 7.0 loads".
 usage: exported_library_stops_redis.py ABREAST [control]   (exit 1: the bug shows; the control's library says

@@ -1,3 +1,4 @@
+# case: B323 mended
 """A following import is stopped in good order. Redis then makes a key last, which expires in the cluster. The next
 run fails as it starts, since Redis is at `maxclients`. The run after that succeeds.
 Promise (migrating.md): "If keys have been deleted by the time you run it again, it names each one whose life the

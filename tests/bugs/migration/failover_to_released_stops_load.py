@@ -1,3 +1,4 @@
+# no case: it needs a released program, in RELEASED_ABREAST
 """A plain import stops for good if the cluster fails over to a node of release 0.3.0 during the load.
 
 usage: failover_to_released_stops_load.py ABREAST [control]      (needs RELEASED_ABREAST)

@@ -1,3 +1,4 @@
+# case: B447 mended
 """Without --replace, followed commands destroy keys that the cluster got after the import began, with exit 0.
 
 usage: follow_destroys_later_keys.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B314 mended
 """A cluster has keys and a library of its own. A Redis is followed into it, without --replace or --flush.
 Redis then runs a DEL that also names a key which Redis never had, makes keys with the names of two others, and
 runs FUNCTION FLUSH.

@@ -1,3 +1,4 @@
+# case: B318 mended
 """`import --follow --replace` is killed. Redis deletes keys, and its backlog runs out. The same command is run again,
 as a service manager would. Promise (migrating.md): "The source restarts, or its backlog runs out: the import stops, and
 leaves the cluster as it is." If it goes on and exits with 0, the cluster must not have keys that it copied and Redis

@@ -1,3 +1,4 @@
+# case: B328 mended
 """A followed Redis takes eight separate SETBITs, each of which starts a bitmap of 12 MB (user 100,000,000 in eight
 daily bitmaps). There is no transaction, and the cluster takes each of these commands from any client. Promise
 (migrating.md): the import follows every write, and stops only if "the cluster permanently refuses a write, such as a

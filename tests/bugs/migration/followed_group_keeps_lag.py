@@ -1,3 +1,4 @@
+# case: B326 mended
 """While Redis 7.0 is followed, a consumer group reads and acknowledges all of a stream's 1,000 new entries. Promise
 (migrating.md): an import copies "streams and their consumer groups", and exits with 0 only if all was copied. usage:
 followed_group_keeps_lag.py ABREAST [control]   (exit 1: the bug shows; in the control the reads come before the

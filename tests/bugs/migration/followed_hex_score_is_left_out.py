@@ -1,3 +1,4 @@
+# case: B602 mended
 """A followed SORT by hexadecimal weights, or a ZADD of such scores, fails in the cluster and is left out.
 
 usage: followed_hex_score_is_left_out.py ABREAST [control]

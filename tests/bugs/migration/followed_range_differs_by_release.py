@@ -1,3 +1,4 @@
+# case: B636 mended
 """A followed ZRANGESTORE with a negative offset stores nothing here, and the import exits with 0.
 
 usage: followed_range_differs_by_release.py ABREAST [control]

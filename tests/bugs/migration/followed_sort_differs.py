@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B271 mended
 """A followed Redis runs SORT ... STORE and GEOSEARCHSTORE ... ANY. If the import exits with 0, the cluster must hold
 what Redis does. Needs redis-server. usage: followed_sort_differs.py ABREAST [control]   (exit 1: the bug shows;
 `control` runs them before the import)"""

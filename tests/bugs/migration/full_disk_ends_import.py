@@ -1,3 +1,4 @@
+# case: B564 mended
 """A disk that is nearly full for a moment ends an import at once, with an error that says nothing of the disk.
 
 usage: full_disk_ends_import.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B311 mended
 """A member of cluster A is down, and its client address now belongs to the primary of cluster B, as when a machine or a
 pod's address is used again. `import --flush` is given the address of one of A's running nodes. Promise (migrating.md):
 "The cluster's address may be any node's", and exit 0 means that all was copied to it. B was never named, and must keep

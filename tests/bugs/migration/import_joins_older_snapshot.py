@@ -1,3 +1,4 @@
+# case: B690 mended
 """A plain import is given a snapshot that the source began earlier for a replica, and misses the later writes.
 
 usage: import_joins_older_snapshot.py ABREAST [control|bug] [REDIS]

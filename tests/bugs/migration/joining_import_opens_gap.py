@@ -1,3 +1,4 @@
+# case: B483 mended
 """Just after another import has run, a followed command destroys a client's key, and the cut-over exits with 0.
 
 usage: joining_import_opens_gap.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B329 mended
 """A source that takes no replicas and has no DUMP is imported. One of its keys has a name that is not UTF-8, such as a
 binary UUID. The source is Abreast 0.2 if OLD_ABREAST names it, and otherwise a Redis with those commands removed.
 Promise (migrating.md): such a server, "such as many hosted ones and Abreast 0.1 and 0.2, is read key by key". usage:

@@ -1,3 +1,4 @@
+# case: B456 mended
 """A file's import with --flush that is killed while it checks the file loses its flush, and the next run exits with 0.
 
 usage: killed_file_import_forgets_flush.py ABREAST [control]

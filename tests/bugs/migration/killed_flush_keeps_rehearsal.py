@@ -1,3 +1,4 @@
+# case: B319 mended
 """A rehearsal follows Redis and cuts over, and tests then write to the cluster. The real `import --follow --flush` is
 killed while it waits for Redis's snapshot, and is run again "without --flush", as the manual says. Promise
 (migrating.md): "--flush deletes the rehearsal's data", and the import "exits with 0 only if all of that was copied".

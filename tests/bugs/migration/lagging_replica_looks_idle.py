@@ -1,3 +1,9 @@
+# case: B664 mended -- messages
+# case: B664 mended -- stall
+# case: B664 mended -- redis6
+# case: B664 mended -- pings
+# case: B665 mended -- no-info
+# case: B668 open -- delay
 """A cut-over from a lagging replica, whose master cannot be asked, exits with 0 without the last writes.
 
 usage: lagging_replica_looks_idle.py ABREAST messages|stall|redis6|no-info|delay|pings|control [REDIS]

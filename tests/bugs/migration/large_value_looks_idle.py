@@ -1,3 +1,4 @@
+# case: B654 mended
 """A cut-over from a replica that is receiving one large value exits with 0, without that and all later writes.
 
 The import follows a Redis replica, with a user that only the replica has, so the master cannot be asked. The link

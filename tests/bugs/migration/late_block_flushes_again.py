@@ -1,3 +1,4 @@
+# case: B598 mended
 """The first block of `import --flush` arrives late, after the import has ended, and empties the cluster again.
 
 That block is `IMPORT BEGIN name 0 ""`, FLUSHALL, FUNCTION FLUSH and so on. Its connection stalls, so after 15 s the

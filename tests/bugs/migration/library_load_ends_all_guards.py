@@ -1,3 +1,5 @@
+# case: B482 mended
+# case: B482 mended -- flush
 """After a client loads a library, an import exits with 0 although a client's FLUSHDB has emptied a database.
 
 usage: library_load_ends_all_guards.py ABREAST [control | flush]

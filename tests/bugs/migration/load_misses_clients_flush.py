@@ -1,3 +1,4 @@
+# case: B448 mended
 """An import exits with 0 although a client's FLUSHDB has deleted what it had loaded so far.
 
 usage: load_misses_clients_flush.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B688 mended
 """An import that is resumed while its restarted source is loading says that it cannot go on, and advises `--flush`.
 
 usage: loading_source_is_said_to_be_lost.py ABREAST

@@ -1,3 +1,4 @@
+# case: B656 mended
 """A cut-over from the only shard of a Redis Cluster exits with 0 while a slot is half moved, without the moved keys.
 
 A reshard to a new node has begun, and is still on its first slot, or was interrupted there. The new node serves the

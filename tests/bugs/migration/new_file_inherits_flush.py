@@ -1,3 +1,4 @@
+# case: B486 mended
 """An import exits with 1 and says that a database was not copied, for a FLUSHDB that came before it began.
 
 usage: new_file_inherits_flush.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B446 mended
 """An import that starts again, as the program advised, names the keys that were deleted before it as not copied.
 
 usage: new_run_inherits_written_keys.py ABREAST [control]

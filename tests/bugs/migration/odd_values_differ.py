@@ -1,3 +1,5 @@
+# case: B674 mended -- stream
+# case: B675 mended -- bounds
 """An import differs from its source in two corners.
 
 usage: odd_values_differ.py ABREAST stream|bounds

@@ -1,3 +1,4 @@
+# case: B618 mended
 """A second run searches for the first one's leftovers before it shuts that run out, so deleted keys come back.
 
 A server's load is slow, and seems dead, as after a lost ssh session. The source deletes its sessions. The operator

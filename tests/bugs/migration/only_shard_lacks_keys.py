@@ -1,3 +1,8 @@
+# case: B666 mended -- no-nodes
+# case: B666 mended -- replica
+# case: B666 mended -- snapshot
+# case: B666 mended -- control
+# case: B667 mended -- slotless
 """An import from a node of a Redis Cluster with `cluster_size:1` exits with 0, though another node has keys.
 
 usage: only_shard_lacks_keys.py ABREAST slotless|no-nodes|replica|snapshot|control [REDIS]

@@ -1,3 +1,4 @@
+# case: B485 mended
 """A killed follower is refused after an unrelated import with --replace, though no client has written anything.
 
 usage: other_import_blocks_resume.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B563 mended
 """During an import, a write of 37 MB is refused as over 64 MiB, be it a client's or the source's.
 
 usage: owners_push_write_over_limit.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B563 mended
 """During an import, writes of nearly 64 MiB to many keys are refused, be they a client's or the source's.
 
 usage: owners_take_room_of_many_keys.py ABREAST [control]

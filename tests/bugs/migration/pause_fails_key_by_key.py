@@ -1,3 +1,4 @@
+# case: B541 mended
 """An import that reads its source key by key fails if it is stopped and continued while it waits for a reply.
 
 usage: pause_fails_key_by_key.py ABREAST [control]   (the control has no pause)

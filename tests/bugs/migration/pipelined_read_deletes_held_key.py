@@ -1,3 +1,4 @@
+# case: B477 mended
 """A client's read still deletes a key that a followed source has renewed, and the import exits with 0.
 
 usage: pipelined_read_deletes_held_key.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B458 mended
 """Two servers are imported at random among clients' writes, flushes, kills and second runs.
 
 usage: random_imports.py ABREAST [FIRST_SEED COUNT]

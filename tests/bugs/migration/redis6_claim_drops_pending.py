@@ -1,3 +1,4 @@
+# case: B606 mended
 """A followed XCLAIM of Redis 6 deletes pending entries that the source keeps, and the import exits with 0.
 
 usage: redis6_claim_drops_pending.py ABREAST [control]

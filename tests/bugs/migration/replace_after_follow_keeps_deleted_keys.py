@@ -1,3 +1,4 @@
+# case: B457 mended
 """After a followed import has died, a plain one with --replace keeps keys that the source deleted, and exits with 0.
 
 usage: replace_after_follow_keeps_deleted_keys.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B494 mended
 """After a follower has died, an import with --replace names each of the cluster's own keys as a leftover.
 
 usage: replace_names_own_keys.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B484 mended
 """With --follow --replace, the source's writes to a key that a client has made are left out, and transactions torn.
 
 usage: replace_spares_clients_key.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B569 mended
 """A key that a follower with --replace deletes gets no keyspace event.
 
 usage: replaced_key_has_no_event.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B476 mended
 """A killed import that is run again deletes keys that another import has copied since, and exits with 0.
 
 usage: rerun_deletes_other_imports_keys.py ABREAST [control]

@@ -1,3 +1,5 @@
+# case: B700 mended -- bug
+# case: B700 mended -- resumed
 """A cut-over names a writable replica's own writes, but does not record that. The next run exits with 0 without them.
 
 usage: rerun_forgets_writable_replica.py ABREAST [control|bug|resumed] [REDIS]

@@ -1,3 +1,4 @@
+# case: B449 mended
 """A followed import that is stopped with SIGTERM and run again can never exit with 0, though its copy is exact.
 
 usage: restart_names_keys_without_deadlines.py ABREAST [control]

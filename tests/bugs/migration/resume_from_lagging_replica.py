@@ -1,3 +1,5 @@
+# case: B691 mended
+# case: B691 mended -- hidden
 """A follow that is resumed from a lagging replica loses keys that were renewed while it was stopped, and exits with 0.
 
 usage: resume_from_lagging_replica.py ABREAST [control|bug|hidden] [REDIS]

@@ -1,3 +1,4 @@
+# case: B321 mended
 """A following import is stopped in good order. Redis then increments 100 counters of a rate limiter, which expire soon
 after. Redis has many other keys with deadlines, so it is slow to find and delete them. The import is run again. Promise
 (migrating.md): an import copies every database "with expiry times", and "exits with 0 only if all of that was copied".

@@ -1,3 +1,4 @@
+# case: B320 mended
 """A following import is stopped in good order. Redis then moves the contents of short-lived keys into lasting ones, and
 the short-lived keys expire on both sides. The import is run again, and goes on from its offset. Promise (migrating.md):
 "It exits with 0 only if all of that was copied, and otherwise names what was not." usage:

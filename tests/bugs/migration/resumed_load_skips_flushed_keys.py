@@ -1,3 +1,4 @@
+# case: B317 mended
 """A cluster has keys of its own in database 0. An import of a file into database 3 is interrupted with Ctrl-C.
 The operator clears the half-written database with FLUSHDB (--flush cannot be given with --database), and runs
 the same import again.

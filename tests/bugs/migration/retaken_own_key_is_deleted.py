@@ -1,3 +1,4 @@
+# case: B493 mended
 """Without --replace, a follower deletes one of the cluster's own keys that a client has just made again.
 
 usage: retaken_own_key_is_deleted.py ABREAST [control]

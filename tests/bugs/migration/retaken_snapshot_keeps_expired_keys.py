@@ -1,3 +1,4 @@
+# case: B552 mended
 """A follower that was killed during its load, and is run again, loses the source's new keys and exits with 0.
 
 usage: retaken_snapshot_keeps_expired_keys.py ABREAST [control]

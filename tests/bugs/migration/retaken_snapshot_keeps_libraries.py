@@ -1,3 +1,4 @@
+# case: B327 mended
 """An import from a running Redis into an empty cluster is killed during the load. Redis then replaces one library of
 functions and deletes another. The import is run again. Promise (migrating.md): "An unfinished snapshot of a server is
 taken again. The new one replaces it if the cluster was empty and nobody else has written to it." usage:

@@ -1,3 +1,4 @@
+# case: B676 mended
 """A follow of another server that has the same address, as `localhost:6379` on two machines, stops a running one.
 
 usage: same_address_stops_follow.py ABREAST

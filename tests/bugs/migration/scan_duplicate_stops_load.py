@@ -1,3 +1,4 @@
+# case: B495 mended
 """A key that the source's SCAN gives twice stops an import into a cluster in use, as if a client had written it.
 
 usage: scan_duplicate_stops_load.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B655 mended
 """No cut-over from a replica succeeds while Sentinels watch its master, if that master cannot be asked.
 
 The import follows a Redis replica, with a user that only the replica has. Nobody writes, and the copy is whole.

@@ -1,3 +1,4 @@
+# case: B637 mended
 """A Redis Cluster of one shard gets a second while it is followed. The cut-over exits with 0, without its keys.
 
 usage: shard_added_during_follow.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B316 mended
 """One node of a Redis Cluster of two shards is imported, as a user with just the rights that the manual lists:
 `sync`, `psync`, `replconf` and `info`.
 Promise (migrating.md): each shard's import "exits with 1, and reports the other shards' keys as not copied".

@@ -1,3 +1,4 @@
+# case: B555 mended
 """Two followed servers have the same library. One deletes it, and the other's import exits with 0 without it.
 
 usage: shared_library_goes_unnoticed.py ABREAST [control]

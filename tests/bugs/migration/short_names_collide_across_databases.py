@@ -1,3 +1,4 @@
+# case: B662 mended
 """A load that is killed and run again keeps keys that the source has deleted, and exits with 0.
 
 The second run looks for keys that only the first snapshot had. It knows the new snapshot's keys by XXH3 of the name,

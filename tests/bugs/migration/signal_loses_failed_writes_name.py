@@ -1,3 +1,4 @@
+# case: B519 mended
 """The cut-over's signal interrupts the importer's read of a reply, so a write that failed is counted but not named.
 
 usage: signal_loses_failed_writes_name.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B601 mended
 """A primary falls silent during one of the importer's pipelines. The import does not move to the new one.
 
 usage: silent_primary_stalls_import.py ABREAST [control]

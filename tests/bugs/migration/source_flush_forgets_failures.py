@@ -1,3 +1,4 @@
+# case: B599 mended
 """A followed library is refused, and the source then flushes its keys. A resumed run exits with 0.
 
 usage: source_flush_forgets_failures.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B450 mended
 """After the source has run FLUSHALL, a resumed import ignores its FUNCTION FLUSH, and exits with 0.
 
 usage: source_flush_forgets_libraries.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B553 mended
 """A client flushes a database of the copy, the source's own FLUSHDB wipes out the record of that, and the exit is 0.
 
 usage: source_flush_hides_clients_flush.py ABREAST [control]

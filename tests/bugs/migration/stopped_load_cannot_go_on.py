@@ -1,3 +1,4 @@
+# case: B573 mended
 """A server's load stops at a client's key, and says to delete that and run it again. That run is refused.
 
 usage: stopped_load_cannot_go_on.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B657 mended
 """A database that was once swapped with a dead import's counts as the copy's, even after it has been emptied.
 
 A load into database 0 is killed. A client swaps 0 with 5, and flushes 5 to be rid of its keys. The import is run

@@ -1,3 +1,4 @@
+# case: B600 mended
 """A client keeps a killed import's keys by SWAPDB. The next run, without --replace, destroys one and exits with 0.
 
 usage: swapped_keys_stay_the_imports.py ABREAST [control]

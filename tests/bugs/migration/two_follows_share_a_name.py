@@ -1,3 +1,4 @@
+# case: B458 mended
 """Two servers are followed into one cluster, neither with --replace, and both make a key of the same name.
 Should: one's DEL does not delete the other's key, or else an import exits with 1.
 usage: two_follows_share_a_name.py ABREAST [control]   (exit 1: the bug shows; in the control the names differ)"""

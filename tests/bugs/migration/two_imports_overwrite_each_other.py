@@ -1,3 +1,4 @@
+# case: B455 mended
 """Two imports at once, neither with --replace, write the same key, and both exit with 0.
 
 usage: two_imports_overwrite_each_other.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B565 mended
 """A client's FLUSHDB of a database that the source never used stops a follower, if the copy is empty just then.
 
 usage: unrelated_flush_ends_import.py ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B692 mended
 """A cut-over from a replica that takes writes of its own exits with 0 without them.
 
 usage: writable_replica_loses_own_writes.py ABREAST [control|bug] [REDIS]

@@ -1,3 +1,4 @@
+# case: B478 mended
 """Without --replace, an import overwrites keys that a client wrote while it checked for clashes, and exits with 0.
 
 usage: write_during_check_is_replaced.py ABREAST [control]

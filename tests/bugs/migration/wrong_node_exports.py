@@ -1,3 +1,4 @@
+# case: B635 mended
 """A node whose data has just gone wrong exports it with exit code 0.
 
 usage: wrong_node_exports.py ABREAST [control]

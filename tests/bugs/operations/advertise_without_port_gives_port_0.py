@@ -1,3 +1,4 @@
+# case: B400 mended
 """`advertise = "HOST"`, with no port, is taken without a word, and Sentinel clients are then sent to port 0.
 
 docs/configuration.md: `advertise` is "The address that clients are given for this node, as by `SENTINEL`."

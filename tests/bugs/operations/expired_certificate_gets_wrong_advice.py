@@ -1,3 +1,4 @@
+# case: B500 mended
 """The nodes' certificates have expired, and a backup that was paused cannot connect again. `status` says to restart it.
 
 docs/runbooks.md: put a good file in place, and "do not restart the node first". It would not start again.

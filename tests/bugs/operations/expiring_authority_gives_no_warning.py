@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B391 mended
 """The authority that signed the nodes' certificates is about to expire. --tls-ca also has its successor, as it does
 from step 1 of "Rotating the authority" until step 3.
 

@@ -1,3 +1,4 @@
+# case: B501 mended
 """`abreast up` is killed just after it has started a node. That node runs on, and holds its ports and its folder.
 
 Usage: script ABREAST [control]

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B393 mended
 """Rotates the peer secret exactly as docs/security.md says.
 
 "1. Add an empty line and the new secret to every node's file. 2. Once every node has logged `reloaded the peer

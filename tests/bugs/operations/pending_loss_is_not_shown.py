@@ -1,3 +1,4 @@
+# case: B503 mended
 """`accept-loss --yes` on the only running node fails with "see the status". It takes effect whenever a second node
 starts, which may be days later, and `status` says nothing of that.
 

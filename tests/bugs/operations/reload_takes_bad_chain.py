@@ -1,3 +1,5 @@
+# case: B639 mended
+# case: B639 mended -- host
 """A reload takes a chain of certificates with which new connections fail.
 
 security.md: a node rejects "a certificate outside its validity period", and the old settings stay in force. The new

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B410 mended
 """The first of two name servers is down, so each lookup succeeds after the resolver's usual 5 s. Nodes start and
 serve. But the operator's commands count the lookup against their time limits, so they fail every time: `recover`
 says that etcd did not answer, and `verify` that the node cannot be reached.

@@ -1,3 +1,4 @@
+# case: B372 mended
 """In a container, a node that is still starting ignores SIGTERM, and goes on to serve until it is killed.
 
 docs/operations.md, Stopping a node: on SIGTERM a node exits, and a primary first hands over.

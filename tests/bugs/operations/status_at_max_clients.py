@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B277 mended
 """`abreast status` against a node that has all its --max-clients must answer, or say that this is why not.
 
     status_at_max_clients.py ABREAST

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B390 mended
 """One backup of three nodes has been dead for 15 s, so one more failure, or one restart, stops writes.
 
 docs/monitoring.md: `status` has "a `Trouble:` line for anything that needs attention", and links to the runbooks, whose

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B411 mended
 """The nodes advertise host names, as any that listens on 0.0.0.0 does, and the name server goes silent. The operator
 starts with `abreast status`, on a numeric address. It has the node's report at once, but prints nothing until it has
 looked up every member's name, one after another: 10 s for each member and name server.

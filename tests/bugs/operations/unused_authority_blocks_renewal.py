@@ -1,3 +1,4 @@
+# case: B445 mended
 """Without TLS between peers, a `tls-ca` file that has gone or is empty now blocks renewals and starts.
 
 security.md: a node picks up a renewed certificate "within about two seconds". With `--tls=clients,http` the node makes

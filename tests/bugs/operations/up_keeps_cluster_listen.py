@@ -1,3 +1,4 @@
+# case: B399 mended
 """`abreast up` cannot start with a configuration file that has `cluster-listen`.
 
 docs/configuration.md: "One file serves every `abreast` command", and "`abreast up` passes the file on to its nodes,

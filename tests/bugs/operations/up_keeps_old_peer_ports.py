@@ -1,3 +1,4 @@
+# case: B401 mended
 """`abreast up --port` does not move a cluster's peer ports, so two clusters that began on the default port never run
 together.
 

@@ -1,6 +1,7 @@
+# no case: it needs a released program, in RELEASED_ABREAST
 """Upgrades four loaded nodes with etcd from the last release, one at a time, and rolls them back.
 
-usage: upgrade_and_roll_back.py ABREAST      (needs RELEASED_ABREAST, so it is not in cases.txt)
+usage: upgrade_and_roll_back.py ABREAST      (needs RELEASED_ABREAST)
 
 It follows docs/upgrading.md. After each restart `status` must show no trouble, and `verify` must pass. Half way in each
 direction the primary is killed too. Every acknowledged block must be there once and in order, and no refused one.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B392 mended
 """The nodes' certificates have expired, and are replaced by ones that name the wrong host.
 
 docs/security.md: a node rejects, "with TLS between peers, a certificate that no longer names the node's peer host";

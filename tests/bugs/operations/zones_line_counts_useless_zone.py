@@ -1,3 +1,4 @@
+# case: B420 mended
 """`status` has no `Zones:` line though one of three zones is full, and the loss of another then stops all writes.
 
 Three nodes run in three zones. c1's disk is nearly full, so it takes no more of the log. `status` reports that disk,

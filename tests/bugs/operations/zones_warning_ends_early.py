@@ -1,3 +1,4 @@
+# case: B389 mended
 """`status` drops its `Zones:` warning as soon as a member starts, long before that member can save a write.
 
 Three nodes run in zones a, b and c. c is down while 200 MB are written, and `status` warns. c starts again, and

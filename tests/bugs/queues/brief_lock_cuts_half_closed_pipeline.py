@@ -1,3 +1,4 @@
+# case: B574 mended
 """A half-closed pipeline is cut off at a blocking pop that need not wait, if another client writes many other keys.
 
 limits.md: "If a client closes only its sending side, the node runs all of its requests, up to a blocking command that

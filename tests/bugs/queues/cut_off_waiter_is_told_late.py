@@ -1,3 +1,4 @@
+# case: B526 mended alone
 """A client waits on a node that is then cut off. It is told after 7 s on a backup, and after 5.5 s on the primary.
 
 The promise (docs/queues.md): the wait ends once the node has been cut off for 5 s.

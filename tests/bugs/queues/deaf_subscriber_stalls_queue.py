@@ -1,3 +1,4 @@
+# case: B488 mended
 """A waiter that has not read a large message holds up every later waiter, on their other lists too.
 
 Usage: script ABREAST [control]

@@ -1,3 +1,5 @@
+# case: B609 mended
+# case: B609 mended -- large
 """A waiter that has not read a large message is overtaken by later waiters.
 
 queues.md: "Clients that wait for the same key are served in order of arrival." As in deaf_subscriber_stalls_queue.py,

@@ -1,3 +1,4 @@
+# case: B626 mended
 """On a nearly full disk, a deletion ends the waits of `XREADGROUP` and `BLMOVE`, though there is nothing to give them.
 
 Ten workers wait. The disk fills, and the operator trims their stream and flushes another database. Each worker is

@@ -1,3 +1,4 @@
+# case: B648 mended
 """A half-closed pipeline is cut off at an `XREADGROUP` that has no `BLOCK`.
 
 limits.md: if a client closes its sending side, the node runs all its requests, but for a blocking pop behind a wait

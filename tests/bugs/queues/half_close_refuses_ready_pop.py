@@ -1,3 +1,4 @@
+# case: B566 mended
 """A blocking pop that need not wait gets UNBLOCKED, if its client closes its sending side just after it.
 
 limits.md: "If a client closes only its sending side, the node runs all of its requests, up to a blocking command that

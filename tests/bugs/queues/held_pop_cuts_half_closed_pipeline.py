@@ -1,3 +1,4 @@
+# case: B614 open
 """A half-closed pipeline is cut off at a pop that need not block, if a request before it has waited for 0.5 s.
 
 limits.md: "If a client closes only its sending side, the node runs all of its requests, up to a blocking command that

@@ -1,3 +1,4 @@
+# case: B474 mended alone
 """A `BLPOP` that is held through a lapse of the lease takes a job for a worker that has long closed.
 
 Usage: script ABREAST [control]

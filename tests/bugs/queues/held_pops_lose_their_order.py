@@ -1,3 +1,4 @@
+# case: B475 mended alone
 """Blocking pops that come during a lapse of the lease join their queue in a random order.
 
 Usage: script ABREAST [control]

@@ -1,3 +1,4 @@
+# case: B537 mended
 """Blocking pops that wait behind a slow script take jobs for workers that hung up seconds before. The jobs are lost.
 
 A slow script holds the queue on its second run. Ten workers each send `BLPOP jobs 1`, get no answer by their timeout,

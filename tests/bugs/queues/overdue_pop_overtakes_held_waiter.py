@@ -1,3 +1,4 @@
+# case: B615 open
 """A pop that is 1 s past its timeout takes a job ahead of an earlier waiter, whose own list a slow script holds.
 
 queues.md: "Clients that wait for the same key are served in order of arrival." The scene is that of

@@ -1,3 +1,4 @@
+# case: B575 mended
 """Blocking pops still take jobs for workers that hung up seconds before, if a request ahead of them was held up.
 
 queues.md: "Nothing is popped for a client once the node knows that it has closed its connection". As in

@@ -1,3 +1,4 @@
+# case: B498 mended
 """An `XREAD` or `XREADGROUP` without `BLOCK` is ended like a blocked command, by a primary that has lost its backups.
 
 Usage: script ABREAST [control]

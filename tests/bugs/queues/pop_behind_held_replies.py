@@ -1,3 +1,4 @@
+# case: B640 mended alone
 """A pop that waits behind 32 KiB of replies which await their commit takes a job for a worker that has long closed.
 
 limits.md: the node "stops at a blocking pop if that, or a request before it, is held up for 0.5 s" once the client has

@@ -1,3 +1,5 @@
+# case: B603 mended
+# case: B603 mended -- at
 """A blocking pop takes a job for a worker that closed seconds before, if a `WAIT` ahead of it was what held it up.
 
 limits.md: "A blocking pop counts as waiting if it, or a request before it, is held up for 0.5 s", and B574 says that

@@ -1,3 +1,4 @@
+# case: B509 mended
 """While a slow script holds one worker's own list, other workers' pops answer nil on a queue that is full of jobs.
 
 Worker A waits in `BLMOVE jobs working:a`. A slow script (a janitor) uses `working:a`, and on its second run holds that

@@ -1,3 +1,4 @@
+# case: B487 mended
 """A switchover still destroys the replies of a worker that never stops reading, if its jobs are small.
 
 Usage: script ABREAST [control]

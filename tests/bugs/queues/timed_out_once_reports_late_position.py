@@ -1,3 +1,4 @@
+# case: B682 mended
 """A blocking pop under ONCE that times out reports a position at which its list has an element.
 
 The nil is saved by a record of its own, which does not look at the list, and that record's position is reported.

@@ -1,3 +1,4 @@
+# case: B682 mended
 """A blocking pop that times out reports a position at which its list has an element.
 
 Its first attempt came between a push and the pop of an earlier waiter, and so left the element alone. That attempt's

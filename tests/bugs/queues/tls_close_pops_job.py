@@ -1,3 +1,4 @@
+# case: B604 mended
 """With TLS, a held-up pop takes a job for a worker that has closed its side in TLS, as every asyncio client does.
 
 limits.md: a client that closes its sending side has its requests run "up to a blocking command that would have to

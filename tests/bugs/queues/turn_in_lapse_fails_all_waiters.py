@@ -1,3 +1,4 @@
+# case: B515 mended
 """One job that is offered while the primary's lease has lapsed ends every waiter of its queue with `-NOREPLICAS`.
 
 Twenty workers wait in `BLPOP jobs 0`. The backups pause for 1.2 s, and there is no failover. One push was admitted

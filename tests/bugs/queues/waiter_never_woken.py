@@ -1,3 +1,4 @@
+# case: B385 mended
 """A blocked XREADGROUP is never woken, because its group's name puts it in the queue of a BLPOP.
 
 Scene: three nodes, no faults. An old worker still waits with BLPOP for a key that has since become a stream.

@@ -1,3 +1,4 @@
+# case: B309 mended
 """At a SWAPDB, a BLPOP that has just arrived takes the element from a client that has long been waiting.
 
 Scene: three nodes, no faults. A worker waits with `BLPOP jobs 0` in database 2. Only then do others begin to poll that

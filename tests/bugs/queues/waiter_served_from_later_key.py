@@ -1,3 +1,4 @@
+# case: B310 mended
 """A waiter whose two keys are filled together is served from the second, and the first keeps its element.
 
 Scene: three nodes, no faults. One worker waits with `BLPOP urgent 0`, and a second with `BLPOP urgent bulk 0`.

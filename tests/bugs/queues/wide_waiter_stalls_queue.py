@@ -1,3 +1,4 @@
+# case: B384 mended
 """After a FLUSHDB of another database, a waiter for many keys stalls its queues: BLPOP times out on a full list.
 
 Scene: three nodes, no faults. A worker waits for 4,000 tenants' lists in database 0, which queues.md allows. A cache

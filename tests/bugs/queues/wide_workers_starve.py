@@ -1,3 +1,4 @@
+# case: B383 mended
 """Four workers that wait for the same many lists almost stop working, where one alone takes each job at once.
 
 Scene: three nodes, no faults and no flushes. Four workers loop on a BLPOP of 4,000 tenants' lists, which queues.md

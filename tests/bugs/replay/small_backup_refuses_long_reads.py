@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B262 mended
+# case: B262 mended -- longer
 """Under heavy writes, a backup of 64 MiB refuses most long reads, which outlast its checkpoints.
 Should: it refuses few, as 0.2 did.
 A read is a script of eight SDIFFs, since one seldom outlasts two checkpoints. With `longer` it is one long command.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B123 mended
 """Two of three backups are behind a link that takes 1.3 s. They are fresh and serve reads, and the third saves every write at once.
 Then a key expires. The primary logs the time every 10 ms until that key is swept, so those two always lag by 1.3 s, and admission
 control takes no write. But the sweeper waits for admission too. So no write is ever taken again, though nobody is writing anything.

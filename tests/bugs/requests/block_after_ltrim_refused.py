@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B76 mended
 """A block that trims 200 tiny elements off a list and then sets 30 MB is refused, every time. `LTRIM` chooses to write the
 40 MB that stay again, and cannot know what comes after it. `ZREMRANGEBYRANK` does so even if they fit in no record.
 Should: as in Redis, both succeed.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B76 mended
 """A block that removes a few tiny elements from several lists is refused, every time. Each command writes no more of its large
 neighbours again than a record holds, but together they do.
 Should: as in Redis, they are removed.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B104 mended
+# case: B104 mended -- replies
 """A block of eight million `RPUSH k v` is refused on a node of up to 384 MiB, though its record is under 64 MiB, as that of
 one `RPUSH` of as many is. Its queued commands and its replies take 180 MB of the budget, beside its writes and its record.
 Should: "a record may hold up to 64 MiB", says the contract, and only "a larger one gets an error".

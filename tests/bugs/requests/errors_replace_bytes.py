@@ -1,3 +1,4 @@
+# case: B595 mended
 """Errors such as `NOGROUP` replace the bytes of a name that is not UTF-8, and so name another key than the client's.
 
 With `control` the name is UTF-8.

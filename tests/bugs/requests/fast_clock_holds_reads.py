@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B382 mended
 """A backup's wall clock runs far too fast. Its reads are neither answered nor refused, for many seconds.
 Should (limits.md): a request waits for a node that may have been paused until "the next heartbeat, or the end of
 its lease or freshness", which is at most 2 s, and then it runs or gets -MASTERDOWN.

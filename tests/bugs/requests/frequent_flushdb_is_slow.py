@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B266 mended
 """A client writes a key and flushes its database, over and over, while another database has a key.
 Should: that takes at most twenty times as long as writing and deleting the key. Otherwise an import
 cannot follow a source that does it.

@@ -1,3 +1,4 @@
+# case: B422 mended alone
 """A slow script that calls a plain `INFO`, as scripts do to learn the version, holds up every other write.
 
 No fault. A script reads `redis_version` from `redis.call('INFO')`, works for some seconds, and increments a key of its

@@ -1,4 +1,7 @@
 #!/usr/bin/env python3
+# case: B119 mended alone -- wide
+# case: B119 mended alone -- widest
+# case: B119 open -- members
 """A write runs with no locks, but is installed under those of all its keys. An MSET of very many keys has every shard,
 so reads of unrelated keys on the primary may have to wait. A shard that a GET asks for is installed first.
   wide: the read is an MGET of 100 keys, and the MSET has four million.

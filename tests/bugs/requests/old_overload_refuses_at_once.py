@@ -1,3 +1,4 @@
+# case: B672 mended
 """A connection whose last write was refused for overload has its next refused at once, however much later.
 
 backpressure.md: "A write that has been held back for 3 s is refused." The disks' syncs stall under load, until some

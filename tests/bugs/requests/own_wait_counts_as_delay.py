@@ -1,3 +1,4 @@
+# case: B638 mended
 """With `CLIENT MAX-DELAY`, reads that are pipelined behind a wait of the client's own choosing are refused.
 
 clients.md: requests are refused "once the node has been behind with that connection for so long". The node is idle.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B235 mended
 """`POSITION` inside a block answers with the position from before the block, though commands of the block have run before it.
 redis-py's `pipeline()` is a block, so "pipeline POSITION after an ordinary command" (docs/clients.md) gives a position that lacks the write,
 and a backup that is asked for it shows the old value.

@@ -1,3 +1,4 @@
+# case: B643 mended alone
 """While the waiters for one key have every seat, scripts on an unrelated key are no longer served in turn, and starve.
 
 scripting.md: a slow script holds back only the writers of its own keys. One holds `report` on its second run, and eight

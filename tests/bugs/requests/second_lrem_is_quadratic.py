@@ -1,3 +1,4 @@
+# case: B387 mended
 """After one `LREM` has cut a large list in many places, a second takes quadratic time and is refused.
 
 A list has 300,000 elements of 100 bytes. One `LREM` removes every fourth, and another two thirds of the

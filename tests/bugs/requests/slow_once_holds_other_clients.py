@@ -1,3 +1,4 @@
+# case: B521 mended alone
 """A slow script under ONCE holds up other ONCE clients' writes of other keys, for as long as it runs.
 
 8,000 clients each write a key of their own under ONCE, as the Python package does for every write. Another client runs

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B381 mended
 """A read-only script of about 3 s runs on the primary, while writes cause a checkpoint every second or so. It reads
 keys that have short times to live. It is refused with "could not finish on one prefix", however often it is sent.
 Should (runbooks.md): "After two attempts a read uses the last checkpoint's files, which is slower but cannot be

@@ -1,4 +1,8 @@
 #!/usr/bin/env python3
+# case: B73 mended -- checkpoints
+# case: B92 mended -- count
+# case: B92 mended -- wipe
+# case: B92 mended -- list
 """A block that writes works for some seconds, while other clients read and write keys that it does not name.
   count:       it has a DBSIZE, which must be exact. It ran with every shard locked.
   wipe:        it begins with FLUSHALL. So did that.

@@ -1,3 +1,4 @@
+# case: B380 mended
 """A slow write is refused for the size of data that its own connection has just deleted.
 
 A list has 150 MB. One connection pipelines

@@ -1,3 +1,4 @@
+# case: B378 mended
 """A slow write in database 1 has other clients' `SET … EX` of unrelated keys refused, in any database.
 
 No fault. A script in database 1 creates 20,000 keys and works for a second. Another client creates other keys there

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# case: B92 mended
+# case: B92 mended -- lost
 """A slow write still runs under its locks in two cases (server/execute/slow.rs), and a GET of a key that it does not touch waits for it.
 1. It is a block that also needs every key, here for DBSIZE. That locks all shards.
 2. With `lost`: it has lost two runs, here to FLUSHALL. Its 20,000 keys cover nearly every shard.

@@ -1,3 +1,4 @@
+# case: B578 mended
 """Short scripts that wait for a slow script's key take every thread for writes, so large writes of other keys hang.
 
 As in waiting_writers_stop_large_writes.py (B512), a slow script holds one key on its second run. But the 20 clients

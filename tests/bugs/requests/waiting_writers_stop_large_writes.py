@@ -1,3 +1,4 @@
+# case: B512 mended
 """Writers that wait for a slow script's key take every thread for writes, so large writes of other keys hang.
 
 A slow script holds one key on its second run, and 100 clients wait to increment that key. Another client sets an

@@ -1,3 +1,4 @@
+# case: B379 mended
 """Writers that merely wait for a slow script take all the threads, so `SCAN` and large reads wait for it too.
 
 No fault. A script writes, calls `KEYS` and works for 4 s, so its second run holds back all writers. Meanwhile 80

@@ -1,3 +1,4 @@
+# case: B517 mended
 """A `GEORADIUSBYMEMBER` or `SORT` that stores nothing is refused if one of its arguments is the word "store".
 
 compatibility.md: "`SORT`, `GEORADIUS` and `GEORADIUSBYMEMBER` without `STORE` run, and are counted, as

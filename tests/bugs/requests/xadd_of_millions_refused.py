@@ -1,3 +1,4 @@
+# case: B523 mended
 """An `XADD` of eight million short words is refused on a small node, though its record has 32 MB.
 
 limits.md: "Any node accepts a full record of five million keys or nine million elements, in one command".

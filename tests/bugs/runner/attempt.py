@@ -34,7 +34,7 @@ class Outcome(enum.Enum):
 @dataclass(frozen=True)
 class Setup:
     abreast: Path
-    # The folder of cases.txt.
+    # The folder of the topics.
     folder: Path
     logs: Path
     limit_s: float

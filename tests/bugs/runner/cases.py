@@ -1,10 +1,13 @@
-"""The list of cases, and the choice among them."""
+"""The cases that the scripts declare, and the choice among them."""
 
 import re
 from dataclasses import dataclass
 from pathlib import Path
 
-LINE = re.compile(r"(B\d+|[a-z]+)\s+(open|mended)\s+(alone\s+)?(\S+\.py(?:\s.*)?)")
+LINE = re.compile(r"# case:\s+(B\d+|[a-z]+)\s+(open|mended)(\s+alone)?(?:\s+--\s(.*))?")
+MEANT_AS_CASE = re.compile(r"#\s*case\s*:", re.IGNORECASE)
+NO_CASE = "# no case: "
+NOT_TOPICS = "lib", "runner"
 
 
 class InputError(Exception):
@@ -15,7 +18,7 @@ class InputError(Exception):
 class Case:
     bug: str
     state: str
-    # The script's path, relative to cases.txt, and its arguments.
+    # The script's path, relative to tests/bugs, and its arguments.
     command: str
     # Its verdict depends on the machine's speed, so nothing may run beside it.
     is_alone: bool = False
@@ -25,24 +28,31 @@ class Case:
         return self.command.split()[0]
 
 
-def read_lines(path: Path) -> list[str]:
-    """The lines that are neither blank nor comments."""
+def read_lines(path: Path, comments: bool = False) -> list[str]:
+    """The lines that are neither blank nor comments, or else only the comments."""
     lines = (line.strip() for line in path.read_text(encoding="utf-8-sig").splitlines())
-    return [line for line in lines if line and not line.startswith("#")]
+    return [line for line in lines if line and line.startswith("#") == comments]
 
 
-def read_cases(path: Path) -> list[Case]:
-    cases = []
-    for line in read_lines(path):
+def cases_of(script: Path, folder: Path) -> list[Case]:
+    cases, name = [], script.relative_to(folder)
+    lines = read_lines(script, comments=True)
+    for line in filter(MEANT_AS_CASE.match, lines):
         match = LINE.fullmatch(line)
         if not match:
-            raise InputError(f"{path.name}: expected `BUG open|mended [alone] SCRIPT [ARGUMENTS]`, not `{line}`")
-        bug, state, alone, command = match.groups()
-        case = Case(bug, state, " ".join(command.split()), bool(alone))
-        if not (path.parent / case.script).is_file():
-            raise InputError(f"{path.name}: there is no script {case.script}")
-        cases.append(case)
+            raise InputError(f"{name}: expected `# case: BUG open|mended [alone] [-- ARGUMENTS]`, not `{line}`")
+        bug, state, alone, arguments = match.groups(default="")
+        cases.append(Case(bug, state, " ".join([str(name), *arguments.split()]), bool(alone)))
+    if not cases and not any(line.startswith(NO_CASE) for line in lines):
+        raise InputError(f"{name} would never run: give it a line `# case: ...`, or `{NO_CASE}REASON`")
     return cases
+
+
+def read_cases(folder: Path) -> list[Case]:
+    """The cases of all scripts in the folder's topics, by the number of their bug."""
+    scripts = sorted(path for path in folder.glob("*/*.py") if path.parent.name not in NOT_TOPICS)
+    cases = (case for script in scripts for case in cases_of(script, folder))
+    return sorted(cases, key=lambda case: (len(case.bug), case.bug))
 
 
 def is_wanted(case: Case, word: str) -> bool:
@@ -65,4 +75,4 @@ def check_known_issues(cases: list[Case], readme: str) -> None:
     section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
     differing = set(re.findall(r"\bB\d+\b", section)) ^ {case.bug for case in cases if case.state == "open"}
     if differing:
-        raise InputError(f"cases.txt and the README's known issues disagree about {' '.join(sorted(differing))}")
+        raise InputError(f"the cases and the README's known issues disagree about {' '.join(sorted(differing))}")

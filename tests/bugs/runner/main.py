@@ -1,4 +1,4 @@
-"""Runs the cases of cases.txt against a build. Fails unless every mended case shows that its bug is gone."""
+"""Runs the scripts' cases against a build. Fails unless every mended case shows that its bug is gone."""
 
 import argparse
 import dataclasses
@@ -69,20 +69,25 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("-j", "--jobs", type=positive, help="the most cases at a time; by default as many as fit")
     parser.add_argument("--repeat", type=positive, default=1, help="run each case this many times; all must pass")
     parser.add_argument("--measure", action="store_true", help="write what the cases took to costs.txt")
-    parser.add_argument("--check", action="store_true", help="run nothing, but check the lists and the known issues")
-    parser.add_argument("--cases", type=Path, default=ROOT / "tests/bugs/cases.txt", help="another list of cases")
+    parser.add_argument("--check", action="store_true", help="run nothing, but check the cases and the known issues")
+    parser.add_argument("--list", action="store_true", help="run nothing, but print the cases")
+    parser.add_argument("--cases", type=Path, default=ROOT / "tests/bugs", help="another folder of topics")
     parser.add_argument("--limit", type=positive, default=600, help="seconds after which a case has timed out")
     options = parser.parse_intermixed_args()
-    if not options.check and not (options.abreast and options.abreast.is_file()):
+    if not (options.check or options.list) and not (options.abreast and options.abreast.is_file()):
         parser.error("the first argument must be the path of the program, such as target/release/abreast")
     return options
 
 
 def run(options: argparse.Namespace) -> int:
-    cases, costs_path = read_cases(options.cases), options.cases.with_name("costs.txt")
+    cases, costs_path = read_cases(options.cases), options.cases / "costs.txt"
     costs = read_costs(costs_path)
     if options.check:
         check_known_issues(cases, (ROOT / "README.md").read_text())
+        return 0
+    if options.list:
+        for case in cases:
+            print(f"{case.bug:7}{case.state:8}{'alone ' * case.is_alone}{case.command}")
         return 0
     chosen = (choose(cases, options.wanted) if options.wanted else cases) * options.repeat
     if not chosen:
@@ -91,7 +96,7 @@ def run(options: argparse.Namespace) -> int:
         raise InputError("no case can run: each needs a network namespace, which takes unshare, ip and root")
 
     logs = Path(tempfile.mkdtemp(prefix="abreast-bugs-"))
-    setup = Setup(options.abreast.resolve(), options.cases.resolve().parent, logs, options.limit, options.measure)
+    setup = Setup(options.abreast.resolve(), options.cases.resolve(), logs, options.limit, options.measure)
     report, capacity = Report(), Capacity.of_this_machine(options.jobs)
     run_all(chosen, setup, costs, capacity, report.note_first)
     run_all(report.unstaged, setup, costs, dataclasses.replace(capacity, jobs=1), report.note_last)

@@ -26,21 +26,24 @@ class Runs(unittest.TestCase):
     def setUp(self) -> None:
         folder = tempfile.TemporaryDirectory()
         self.addCleanup(folder.cleanup)
-        self.folder = Path(folder.name)
+        self.root = Path(folder.name)
+        self.folder = self.root / "topic"
+        self.folder.mkdir()
 
     def run_list(self, cases: str, *options: str, path: str = os.environ["PATH"]) -> tuple[int, str]:
-        (self.folder / "cases.txt").write_bytes(cases.encode())
-        words = [sys.executable, f"{ROOT}/tests/bugs/run", "/bin/true", f"--cases={self.folder}/cases.txt", *options]
+        script = self.folder / "case.py"
+        script.write_bytes(f"{cases}\n{PRELUDE}{self.body}".encode())
+        words = [sys.executable, f"{ROOT}/tests/bugs/run", "/bin/true", f"--cases={self.root}", *options]
         environment = {**os.environ, "TMPDIR": str(self.folder), "PATH": path}
         done = subprocess.run(words, capture_output=True, text=True, env=environment, check=False)
         return done.returncode, done.stdout + done.stderr
 
-    def write(self, body: str, name: str = "case.py") -> None:
-        (self.folder / name).write_text(PRELUDE + body)
+    def write(self, body: str) -> None:
+        self.body = body
 
     def check(self, state: str, body: str, *options: str, status: int, verdict: str, runs: int) -> None:
         self.write(body)
-        actual, output = self.run_list(f"B1 {state} case.py", *options)
+        actual, output = self.run_list(f"# case: B1 {state}", *options)
         self.assertEqual(actual, status, output)
         self.assertIn(f"B1     {verdict}  ", output)
         self.assertEqual((self.folder / "case.py.runs").read_text(), "x" * runs)
@@ -88,25 +91,27 @@ class Runs(unittest.TestCase):
     def test_cases_that_cannot_run_fail(self) -> None:
         self.write("")
         (self.folder / "unshare").symlink_to("/bin/false")
-        status, output = self.run_list("B1 mended case.py", path=str(self.folder))
+        status, output = self.run_list("# case: B1 mended", path=str(self.folder))
         self.assertEqual(status, 2)
         self.assertIn("no case can run", output)
 
     def test_mistakes_fail(self) -> None:
         self.write("")
         for cases, words, message in [
-            ("B1 mended missing.py", [], "there is no script missing.py"),
-            ("B1 fixed case.py", [], "expected"),
-            ("# nothing", [], "has no cases"),
-            ("B1 mended case.py", ["B1", "B2"], "no case matches `B2`"),
+            ("# Case: B1 mended", [], "expected"),
+            ("# case: B1 mended mode", [], "expected"),
+            ("# case: B1 fixed", [], "expected"),
+            ("# nothing", [], "would never run"),
+            ("# no case: others import it", [], "has no cases"),
+            ("# case: B1 mended", ["B1", "B2"], "no case matches `B2`"),
         ]:
             status, output = self.run_list(cases, *words)
             self.assertEqual(status, 2)
             self.assertIn(message, output)
 
-    def test_a_list_may_have_a_bom_and_crlf(self) -> None:
+    def test_a_script_may_have_a_bom_and_crlf(self) -> None:
         self.write("assert sys.argv[1:] == [os.path.realpath('/bin/true'), 'mode']")
-        self.assertEqual(self.run_list("\ufeff# note\r\n\r\nB1 mended alone case.py mode\r\n")[0], 0)
+        self.assertEqual(self.run_list("\ufeff# note\r\n\r\n# case: B1 mended alone -- mode\r\n")[0], 0)
 
     def test_nothing_outlives_a_case(self) -> None:
         self.write(
@@ -114,7 +119,7 @@ class Runs(unittest.TestCase):
             "open(os.environ['ABREAST_SCRATCH'] + '/data', 'w')\n"
             "open(__file__ + '.left', 'w').write(f\"{child.pid} {os.environ['ABREAST_SCRATCH']}\")"
         )
-        self.assertEqual(self.run_list("B1 mended case.py")[0], 0)
+        self.assertEqual(self.run_list("# case: B1 mended")[0], 0)
         pid, scratch = (self.folder / "case.py.left").read_text().split()
         self.assertFalse(Path(scratch).exists())
         deadline = time.monotonic() + 60
@@ -125,11 +130,11 @@ class Runs(unittest.TestCase):
 
     def test_measuring_keeps_the_costs_of_other_listed_cases(self) -> None:
         self.write("")
-        (self.folder / "costs.txt").write_text("999 9 9 case.py a\n7 8 9 case.py b\n1 1 1 gone.py\n")
-        self.assertEqual(self.run_list("B1 mended case.py a\nB2 mended case.py b", "--measure", "B1")[0], 0)
-        costs = read_costs(self.folder / "costs.txt")
-        self.assertEqual(sorted(costs), ["case.py a", "case.py b"])
-        self.assertEqual((costs["case.py a"].gib, costs["case.py b"]), (1, Cost(7, 8, 9)))
+        (self.root / "costs.txt").write_text("999 9 9 topic/case.py a\n7 8 9 topic/case.py b\n1 1 1 gone.py\n")
+        self.assertEqual(self.run_list("# case: B1 mended -- a\n# case: B2 mended -- b", "--measure", "B1")[0], 0)
+        costs = read_costs(self.root / "costs.txt")
+        self.assertEqual(sorted(costs), ["topic/case.py a", "topic/case.py b"])
+        self.assertEqual((costs["topic/case.py a"].gib, costs["topic/case.py b"]), (1, Cost(7, 8, 9)))
 
 
 class Order(unittest.TestCase):

@@ -1,3 +1,4 @@
+# case: B298 mended
 """`cjson.encode` fails on a table whose keys are integers of 2^31 or more, such as times in ms.
 
 Redis 7.0.15, Redis 8 and Valkey write such a table as an object. Here the script stops with

@@ -1,3 +1,4 @@
+# case: B516 mended
 """`SCRIPT KILL` answers OK, and the script goes on and commits its writes.
 
 scripting.md: "`SCRIPT KILL` and `FUNCTION KILL` stop the script that has run longest on that node,

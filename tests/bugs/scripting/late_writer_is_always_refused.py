@@ -1,3 +1,4 @@
+# case: B671 mended
 """A script that works for over half of `--max-cpu-ms` before its first write is refused every time.
 
 limits.md: only "a script that the node has not yet seen write first runs as a read". But a request that is refused

@@ -1,3 +1,4 @@
+# case: B388 mended
 """Each `FUNCTION LOAD` takes time in proportion to the libraries that are loaded already.
 
 Of 8,000 one-line libraries, the last 500 take dozens of times as long as the first 500. In Redis each

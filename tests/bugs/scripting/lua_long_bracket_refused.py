@@ -1,3 +1,4 @@
+# case: B299 mended
 """A script or library with `[[` inside a long comment or a long string does not compile.
 
 Redis 7.0, Redis 8 and Valkey run these. scripting.md: "Abreast runs Redis 7.0's Lua scripts ... and

@@ -1,3 +1,4 @@
+# case: B300 mended
 """Small things that Redis 7.0 takes in a script or a library, and Abreast refuses.
 
 They are a digit after a fixed-size letter in `struct.size`, a library's name in single quotes, and the

@@ -1,3 +1,4 @@
+# case: B522 mended
 """Some scripts give other results than in Redis 7.0, and scripting.md lists none of these differences.
 
 A status or an error of over 64 KiB is silently cut short. `LASTSAVE`, `SLOWLOG` and `MEMORY STATS` are

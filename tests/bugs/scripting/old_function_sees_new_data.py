@@ -1,3 +1,4 @@
+# case: B294 mended
 """A function call sees half of a transaction: the library from before it, and the keys from after it.
 
 Scene: three nodes, no faults. A deployment changes the unit in which a balance is stored, and replaces the library

@@ -1,3 +1,4 @@
+# case: B651 mended alone
 """A write is refused as "overloaded" at once, and not after 3 s, because a script on its connection was once held back.
 
 A get-or-set script has written once, and now only reads. The disks' syncs stall for a moment under load. The script is

@@ -1,3 +1,4 @@
+# case: B434 mended
 """One `SCRIPT FLUSH` takes effect twice, so a script that is sent again after its `NOSCRIPT` is lost again.
 
 The flush empties the primary's cache as it is logged, and ends the cache's generation when it commits. In between, a

@@ -1,3 +1,4 @@
+# case: B677 mended
 """A script that writes, and is pipelined behind another write, gets twice `--max-cpu-ms`.
 
 Its first run cannot see the write before it. So when that run passes the limit, it runs again after that write,

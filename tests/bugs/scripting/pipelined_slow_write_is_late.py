@@ -1,3 +1,4 @@
+# case: B706 mended alone
 """With a maximum delay, an idle node refuses a large, slow write that is pipelined behind another write.
 
 The write's first run is given up at a thirty-second of the CPU limit (0.94 s by default, B677). The session then

@@ -1,3 +1,4 @@
+# case: B627 mended
 """A get-or-set script has written once, and from then on finds its key and only reads. The disks' syncs stall under
 load, so writes are held back. GET is answered at once. The script waits 3 s, and is refused as a write.
 Should: it is answered like any other read. With `control` the key is set by SET, so the script has never written.

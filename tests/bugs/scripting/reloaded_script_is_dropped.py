@@ -1,3 +1,4 @@
+# case: B297 mended
 """A script that has just been loaded again is gone after a failover, since it kept its first place in the queue.
 
 Scene: three nodes. An application loads its script. Over time almost 8 MiB of other scripts are loaded. The application

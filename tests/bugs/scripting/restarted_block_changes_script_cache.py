@@ -1,3 +1,4 @@
+# case: B278 mended
 """A block that is started again sees what its first attempt did to the node's cache of scripts."""
 
 import hashlib

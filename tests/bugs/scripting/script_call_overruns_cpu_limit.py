@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B275 mended
 """A script passes one long string thousands of times to one command. With a CPU limit of 0.7 s it must be answered
 within 12 s. usage: script_call_overruns_cpu_limit.py ABREAST [control]   (exit 1: the bug shows; `control` passes it
 once)"""

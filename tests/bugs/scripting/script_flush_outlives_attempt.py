@@ -1,3 +1,4 @@
+# case: B295 mended
 """`SCRIPT FLUSH` in a block empties the cache of scripts during an attempt that is then abandoned.
 
 1. `MULTI, EVALSHA s, SCRIPT FLUSH, KEYS *, EXEC`: the block runs again for `KEYS`, and the `EVALSHA`, which comes

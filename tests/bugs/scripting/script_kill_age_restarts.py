@@ -1,3 +1,4 @@
+# case: B611 mended alone
 """`SCRIPT KILL` still kills a young script and spares the oldest, if the oldest has paused between its runs.
 
 scripting.md: it stops "the script that has run longest on that node". B577's fix keeps a script's age only while it

@@ -1,3 +1,4 @@
+# case: B577 mended
 """`SCRIPT KILL` kills a young script, and spares the one that has run longest, which then commits.
 
 scripting.md: it stops "the script that has run longest on that node". A slow script runs again if its key is written

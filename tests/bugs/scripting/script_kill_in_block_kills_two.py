@@ -1,3 +1,4 @@
+# case: B612 mended
 """One `SCRIPT KILL` in a transaction kills two scripts.
 
 scripting.md: it stops "the script that has run longest on that node". A block may run more than once, and every run

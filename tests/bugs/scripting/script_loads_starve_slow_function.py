@@ -1,3 +1,4 @@
+# case: B433 mended
 """While other clients load scripts, a slow function that writes is run eight times and then refused, on every try.
 
 No fault. Workers connect ten times a second, and each loads the application's 200 scripts, which the node already

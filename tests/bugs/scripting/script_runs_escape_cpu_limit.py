@@ -1,3 +1,4 @@
+# case: B520 mended
 """A script that reads for long before it writes gets over twice `--max-cpu-ms`.
 
 scripting.md says that the limit is "for all its runs together", and limits.md that "every run counts".

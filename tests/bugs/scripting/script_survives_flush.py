@@ -1,3 +1,4 @@
+# case: B296 mended
 """A script that is in use survives `SCRIPT FLUSH` on the primary itself.
 
 No fault. Two clients keep sending `EVALSHA` of a loaded script. An admin sends `SCRIPT FLUSH` and gets OK. Nobody loads

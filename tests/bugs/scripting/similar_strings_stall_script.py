@@ -1,3 +1,4 @@
+# case: B386 mended
 """A script that reads many long strings which are alike takes quadratic time, and is refused.
 
 A list has 100,000 JSON jobs of 447 bytes that differ in their ids. The script only counts the reply of

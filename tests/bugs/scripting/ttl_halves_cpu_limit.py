@@ -1,3 +1,4 @@
+# case: B572 mended
 """A script that sets a time to live gets only half of `--max-cpu-ms`, though nothing is in its way.
 
 limits.md counts every run, but says that the first "is repeated if one of its keys was written or expired meanwhile,

@@ -1,3 +1,4 @@
+# case: B365 mended
 """A bad stretch of 1 MiB in one node's old log keeps a restarted cluster down for minutes.
 
 Three nodes hold 20 MB, all of it checkpointed, and are killed. On one backup, 1 MiB of the log behind

@@ -1,3 +1,4 @@
+# case: B551 mended
 """One bad sector inside an overwritten value costs a node its whole store, though zeros there are simply mended.
 
 A backup's pool has a value of 100 KB that has been overwritten. One sector near the start of that old value gives EIO.

@@ -1,3 +1,4 @@
+# case: B694 mended
 """With the reserve gone from a full disk, a deleted log is not written again, and a clean stop loses its writes.
 
 To make room, the operator deletes each `reserve`, whose room another program takes, and then every `*.log`.

@@ -1,3 +1,4 @@
+# case: B439 mended
 """Nodes whose `pool` has been deleted restart themselves, which destroys the only copies of the data.
 
 integrity.md: "If a file has rotted or been deleted while the node still has it in memory, the node rewrites it from

@@ -1,3 +1,4 @@
+# case: B470 mended
 """If a deleted `pool` has no room for its copy, the node fills its disk over and over, and no archive can be made.
 
 Two nodes have 900 MiB of data on disks that are 70% full. A clean-up job deletes each one's `store/pool`. Both still

@@ -1,3 +1,4 @@
+# case: B649 mended
 """Deleted runs that have no room to be written again can no longer be rescued by an archive.
 
 A cluster of two is restored from an archive, so its data lies in `.run` files. Each disk has 160 MB of data and

@@ -1,3 +1,4 @@
+# case: B452 mended
 """Once a running node's empty `scratch/` folder has been removed, every copy to it fails until it is restarted.
 
 The promise (runbooks.md): a rebuild finishes, or `status` says why not. Here `status` names no file.

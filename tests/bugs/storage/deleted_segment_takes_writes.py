@@ -1,3 +1,4 @@
+# case: B440 mended
 """Nodes go on acknowledging writes into a log segment that has been deleted, and `verify` passes.
 
 The promise: a write "is acknowledged only after its log record is durable on the primary and at least one backup".

@@ -1,3 +1,4 @@
+# case: B472 mended
 """Nodes whose `store` folder has been deleted exit, which destroys the only copies of the data.
 
 integrity.md: "If a file has rotted or been deleted while the node still has it in memory, the node rewrites it from

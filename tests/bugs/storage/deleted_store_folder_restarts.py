@@ -1,3 +1,4 @@
+# case: B695 mended
 """A node whose `store/` folder is deleted restarts itself, though that destroys what only the process still has.
 
 The disks have no room to write the pools again. A clean-up job removes `store/` on every node, 30 times.

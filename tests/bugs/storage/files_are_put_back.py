@@ -1,3 +1,11 @@
+# case: B587 mended -- manifest
+# case: B587 mended -- manifest stop
+# case: B587 mended -- emptied
+# case: B587 mended -- emptied stop
+# case: B587 mended -- rotated
+# case: B587 mended -- truncated
+# case: B587 mended -- moved
+# case: B670 mended -- manifest slow
 """Another program deletes, renames or truncates files of all the running nodes, and a restart finds data missing.
 
 Promise (integrity.md): each is noticed, and made good. One node has been rebuilt, so its runs are files of their own.

@@ -1,3 +1,4 @@
+# case: B355 mended
 """One flipped bit in one backup's `store/digests.json` stops the two sound nodes.
 
 Three nodes hold 50 MB. A backup is killed, and one bit of that file is flipped: the number of the last

@@ -1,3 +1,5 @@
+# case: B532 mended
+# case: B532 mended -- idle
 """On a full disk a deleted log is not written again, `verify` passes, and a clean restart then needs `accept-loss`.
 
 Another program has filled the disks. To make room, the operator deletes every `*.log`. That frees nothing, since the

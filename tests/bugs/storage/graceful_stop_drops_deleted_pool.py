@@ -1,3 +1,4 @@
+# case: B471 mended
 """A graceful stop throws away a deleted `pool` that the node still has open, and exits with 0.
 
 integrity.md: "If a file has rotted or been deleted while the node still has it in memory, the node rewrites it from

@@ -1,3 +1,4 @@
+# case: B699 mended
 """A node restarts when a lagging backup asks for a truncated segment, and so drops writes that only its memory has.
 
 A backup has been away. A job truncates the logs of the others, whose checkpoints past the holes take 6 s.

@@ -1,3 +1,4 @@
+# case: B663 mended
 """A segment that is truncated while a deleted pool is being copied back loses the writes since the last checkpoint.
 
 A job that frees space deletes `store/pool`, and a moment later empties the `.log` files, on both nodes. A node looks

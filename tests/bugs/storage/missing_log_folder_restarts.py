@@ -1,3 +1,4 @@
+# case: B703 mended
 """A node that begins a segment while `log/` is missing restarts, and so drops writes that only its memory has.
 
 A job truncates the logs of both nodes, and removes their folders. A client's next write begins a segment.

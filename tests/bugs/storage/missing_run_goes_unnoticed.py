@@ -1,3 +1,4 @@
+# case: B367 mended
 """A run file that goes missing under a running node passes `verify`, and later ends the process.
 
 A backup has been rebuilt, so its runs are files of their own. It is made the primary, and one of those

@@ -1,3 +1,4 @@
+# case: B663 mended
 """A guard for B663's fix, by which a store goes on in the copy of a deleted pool.
 
 No write of a checkpoint or a merge may miss the copy. Every node's pool is deleted eight times while a client writes,

@@ -1,3 +1,4 @@
+# case: B453 mended
 """An archive fails if its node is rebuilt meanwhile, since runs that are not kept open are then looked for by name.
 
 archives.md: "Until it ends, the node keeps the files that it is sending".

@@ -1,3 +1,4 @@
+# case: B370 mended
 """A rebuild needs more open files than the node keeps back from its clients.
 
 The nodes may open 1,024 files, so each admits 256 clients. A backup has 250 idle ones. The store is

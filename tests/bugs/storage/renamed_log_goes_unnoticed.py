@@ -1,3 +1,4 @@
+# case: B531 mended
 """A log file that is renamed, as logrotate does to `*.log`, goes unnoticed, and a restart loses acknowledged writes.
 
 A node writes a deleted segment again at once, but it looks only at the open file's count of links. So it misses a

@@ -1,3 +1,4 @@
+# case: B587 mended
 """A `pool` that is deleted while a hard link to it exists, or renamed, goes unnoticed, and a restart finds no data.
 
 The log's segments are now checked by name, but the pool still only by its count of links, until the next checkpoint.

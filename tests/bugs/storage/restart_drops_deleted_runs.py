@@ -1,3 +1,4 @@
+# case: B642 mended
 """A node whose deleted store has no room to be written again restarts all the same, and so destroys it.
 
 A cluster of two is restored from an archive, so its data lies in `.run` files, and its pools are almost empty.

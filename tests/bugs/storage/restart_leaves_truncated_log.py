@@ -1,3 +1,4 @@
+# case: B650 mended
 """A node restarts for its deleted pool without waiting for the checkpoint past a truncated segment.
 
 A job that frees space empties every `.log` file and deletes the large `pool`, on both nodes. Either alone is made

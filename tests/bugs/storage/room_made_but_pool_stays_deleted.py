@@ -1,3 +1,4 @@
+# case: B530 mended
 """An operator makes room for a deleted pool before stopping the nodes, as told, and all the data is lost anyway.
 
 Each node's `store/pool` is deleted while its disk has less room than the pool takes. The nodes say so, and `verify`

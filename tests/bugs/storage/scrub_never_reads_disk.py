@@ -1,3 +1,4 @@
+# case: B332 mended
 """The scrub and `verify` read the page cache, so they miss bit rot on the disk.
 
 Each of three nodes has its own ext4 disk on a loop device (this needs root). One after another, each

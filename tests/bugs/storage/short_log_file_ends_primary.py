@@ -1,3 +1,4 @@
+# case: B368 mended
 """A truncated old log segment makes the primary's process exit.
 
 A backup is down while 100 MB are written. The primary's first segment, which its store has long had,

@@ -1,3 +1,4 @@
+# case: B371 mended
 """A paused `abreast export` keeps its node from ever being rebuilt.
 
 An export from a backup is paused part of the way (Ctrl-Z, or a destination that hangs). The backup is

@@ -1,3 +1,8 @@
+# case: B669 mended -- slow
+# case: B669 mended -- alone
+# case: B669 mended -- pool
+# case: B669 mended -- full
+# case: B663 mended -- copying
 """A clean stop gives up on what only the process still has, and exits with 0. Acknowledged writes are lost.
 
 Promise (formats.md): a node makes lost files good, and looks once more before it stops.

@@ -1,3 +1,6 @@
+# case: B696 mended
+# case: B696 mended -- pool
+# case: B709 mended -- hung
 """A stop that fails to put deleted files back, other than for want of room, exits with 0.
 
 A backup's log is deleted, or with `pool` its pool, and it gets SIGTERM. Each write to the copy fails with `EIO`.

@@ -1,3 +1,5 @@
+# case: B707 mended
+# case: B707 mended -- cut
 """A primary with a truncated segment takes no write for ever, though a healthy backup has the whole log.
 
 Zones: a and b in one, c in the other. c loses its disk. While it is away, a's log is truncated. c starts again, empty.

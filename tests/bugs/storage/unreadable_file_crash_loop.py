@@ -1,3 +1,4 @@
+# case: B369 mended
 """A bad stretch of disk that covers one small run file stops the node at every start.
 
 A backup has been rebuilt, so its runs are files of their own. Every read of one of them, of a few

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B281 mended
 """A read-only user sends `AT min timeout ONCE client number GET key` to a backup, with the position of a write that
 has just been acknowledged. The backup does not wait, and answers from before that write.
 Should (contract.md): AT "runs the command on a prefix of at least `min`", or refuses. clients.md says that ONCE

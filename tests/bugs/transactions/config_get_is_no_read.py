@@ -1,3 +1,4 @@
+# case: B518 mended
 """`CONFIG GET notify-keyspace-events` shows a write that a failover then undoes, and misses its own block's write.
 
 The setting is replicated as a write. A primary is cut off, and logs a `CONFIG SET` of it that never commits. Another

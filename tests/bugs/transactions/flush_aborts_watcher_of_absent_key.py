@@ -1,3 +1,4 @@
+# case: B594 mended
 """Once two databases have been swapped, one flush aborts the watcher of a key that was absent throughout.
 
 Each row below is run after `SWAPDB 0 1`, while a client watches the absent `job` of database 0. Its verdict is Redis's.

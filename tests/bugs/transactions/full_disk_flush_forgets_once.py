@@ -1,3 +1,4 @@
+# case: B284 mended
 """On a nearly full disk, `FLUSHALL` makes `ONCE` forget numbers that the contract says are remembered.
 
 A client makes 100 writes under `ONCE`, whose replies take 400 KB together. The disk gets nearly full, and an admin

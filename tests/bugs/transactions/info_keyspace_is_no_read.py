@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B287 mended
 """`INFO keyspace` does not count at its transaction's position. With keys only in database 0, it misses the writes of
 its own pipeline, block or script, and in a read-only block on a backup it disagrees with DBSIZE.
 Should (contract.md): a connection "reads its own writes", and a transaction that only reads runs "on one prefix".

@@ -1,3 +1,5 @@
+# case: B610 mended alone
+# case: B661 open -- swapped
 """A cursor that release 0.3 gave out starts its scan again, though its database has never been swapped or flushed.
 
 commands.md: a cursor "is valid on any node, and never expires". Those of 0.3 have no mark of their space in their low

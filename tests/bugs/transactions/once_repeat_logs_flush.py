@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B288 mended
 """FLUSHALL is sent under ONCE, a key is written, and the FLUSHALL is repeated, which rightly deletes nothing.
 
 docs/monitoring.md: the node's log says "who emptied a database", with a line "when it runs" FLUSHALL.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B270 mended
 """A block with SELECT is sent again under ONCE on a new connection. SELECT is answered OK, so the next write must go to
 that database. usage: once_repeat_skips_select.py ABREAST [control]   (exit 1: the bug shows; `control` sends the block
 only once)"""

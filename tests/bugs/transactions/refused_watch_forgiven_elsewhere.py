@@ -1,3 +1,4 @@
+# case: B593 mended
 """A refused `WATCH` is forgiven by a `WATCH` of the same name in another database, so a block runs unwatched.
 
 A client watches `seat` in databases 0 and 1. The first `WATCH` is refused, since its node is stale just then. Another

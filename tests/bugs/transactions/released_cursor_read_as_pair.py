@@ -1,3 +1,4 @@
+# case: B549 mended
 """A cursor of 0.3.0 is read as one that keeps two places, and its scan skips nearly all keys.
 
 That release's cursor is only a place, and its low bits are random. This one is in the first hundredth of the keys. As a

@@ -1,3 +1,5 @@
+# case: B629 mended
+# case: B629 mended -- script
 """A page of `SCAN` that follows its database's first move in the same block or script skips keys.
 
 Databases 0 and 1 have the same 2,000 names, as in a reload by swapping. A client scans half of database 0. Its next

@@ -1,3 +1,4 @@
+# case: B546 mended
 """A scan skips keys if its database is flushed and refilled hundreds of times between two of its pages.
 
 No fault. Each block flushes database 1 and puts the same 40 names back. Once 240 flushed spaces await deletion, a flush

@@ -1,3 +1,5 @@
+# case: B423 mended
+# case: B492 mended -- large
 """A `SCAN` of a database that is reloaded more often than a scan takes never ends.
 
 No fault. Database 0 has 2,000 keys, and a job rebuilds them in database 1 and swaps them in. A whole scan takes about

@@ -1,3 +1,4 @@
+# case: B511 mended alone
 """A SCAN that goes from a node after a database's first swap to a backup just before it skips keys.
 
 Databases 0 and 1 have the same 2,000 names, as when a fresh copy is built beside the live one. They are swapped, while

@@ -1,3 +1,4 @@
+# case: B462 mended
 """After one `SWAPDB` or flush, `SCAN cursor COUNT 100` returns the whole database, and a batch script fails for good.
 
 No fault. A job walks database 0 with a script: `SCAN` 100 keys, then one command on `unpack(keys)`. The database

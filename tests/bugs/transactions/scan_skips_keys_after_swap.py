@@ -1,3 +1,4 @@
+# case: B283 mended
 """A `SCAN` that spans an atomic reload of its database skips about a quarter of the keys that were there all along.
 
 No fault. Databases 0 and 1 have the same 2,000 names, as when a data set is rebuilt in a spare database. Half way

@@ -1,3 +1,4 @@
+# case: B492 open
 """A scan of 300,000 keys that takes each page in a script never ends, if the database is swapped after every tenth.
 
 Promise: Redis's guarantee that a scan of a bounded set of keys ends.

@@ -1,3 +1,4 @@
+# case: B286 mended
 """After a sorted set was renamed or copied, a `ZADD` that leaves a score as it is counts as a write.
 
 It answers 0 with `CH`, yet subscribers get a `zadd` event, and another client's `EXEC` returns nil.

@@ -1,3 +1,4 @@
+# case: B282 mended
 """`WAIT` after the `ONCE` repeat of a script counts a backup that lacks the write.
 
 One of two backups is frozen. A client sends `ONCE c 1 EVAL <INCR>` and loses its connection. As clients.md

@@ -1,3 +1,4 @@
+# case: B280 mended
 """`WATCH` misses a key that `SWAPDB` brings in and another client then deletes, so two clients take one token.
 
 No fault. Database 1 has the key `token`, and database 0 has not.

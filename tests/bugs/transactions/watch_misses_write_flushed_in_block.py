@@ -1,3 +1,4 @@
+# case: B491 mended
 """`EXEC` runs although another client's block wrote the watched key and then flushed it.
 
 No fault. A client watches an absent key. Another sends `MULTI, SET key, FLUSHALL, EXEC`. The watcher's `EXEC` runs. In

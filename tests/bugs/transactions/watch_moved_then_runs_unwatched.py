@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# case: B285 mended
 """On the cluster port, a backup refuses a WATCH with MOVED. The watched key is changed, the backup is promoted, and the
 connection's transaction follows.
 
