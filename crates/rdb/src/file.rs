@@ -91,6 +91,8 @@ pub struct FileReader<R> {
     database: u64,
     /// The type of the last key, until its value has been read.
     value_code: Option<u8>,
+    /// That of the next key. Any other records may come between the two.
+    deadline_ms: Option<u64>,
     key_has_metadata: bool,
     /// None until the end.
     checksum: Option<u64>,
@@ -113,6 +115,7 @@ impl<R: Read> FileReader<R> {
             fact,
             database: 0,
             value_code: None,
+            deadline_ms: None,
             key_has_metadata: false,
             checksum: None,
         })
@@ -135,15 +138,16 @@ impl<R: Read> FileReader<R> {
     /// If the last key's value has not been read.
     pub fn next_item(&mut self) -> Result<Option<Item<'_>>> {
         assert!(self.value_code.is_none(), "a key's value is read before the next item");
-        let (mut deadline_ms, is_valkey) = (None, self.decoder.version.is_valkey());
+        let is_valkey = self.decoder.version.is_valkey();
         loop {
             let input = &mut self.decoder.input;
             match input.byte()? {
                 codes::END => return self.check_sum().and(Ok(None)),
                 codes::SELECT_DB => self.database = input.length()?,
-                codes::DEADLINE_MS => deadline_ms = Some(input.time()?.max(0) as u64),
+                codes::DEADLINE_MS => self.deadline_ms = deadline(input.time()?),
                 codes::DEADLINE_SECONDS => {
-                    deadline_ms = Some(1000 * u64::from(u32::from_le_bytes(input.array()?)));
+                    let seconds = i32::from_le_bytes(input.array()?);
+                    self.deadline_ms = deadline(1000 * i64::from(seconds));
                 }
                 codes::LIBRARY => return Ok(Some(Item::Library(input.name(&mut self.name)?))),
                 codes::AUX => {
@@ -176,6 +180,7 @@ impl<R: Read> FileReader<R> {
                 code => {
                     self.value_code = Some(code);
                     let (database, name) = (self.database, input.name(&mut self.name)?);
+                    let deadline_ms = self.deadline_ms.take();
                     return Ok(Some(Item::Key(KeyInfo { database, name, deadline_ms })));
                 }
             }
@@ -206,6 +211,11 @@ impl<R: Read> FileReader<R> {
         // A server with `rdbchecksum no` writes zero.
         ensure(stated == found || stated == 0, "its checksum is wrong")
     }
+}
+
+/// Redis takes -1 for no deadline, and any other time before 1970 for one that has passed.
+fn deadline(time_ms: i64) -> Option<u64> {
+    (time_ms != -1).then_some(time_ms.max(0) as u64)
 }
 
 /// Writes a file. After [`begin_key`](Self::begin_key), write the value to it as an [`Output`].
@@ -304,5 +314,58 @@ impl<W: Write> Output for FileWriter<W> {
                 self.flush();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The deadlines of two keys, of which the first comes after `records`.
+    fn deadlines(header: &str, records: &[&[u8]]) -> Vec<Option<u64>> {
+        let keys = b"\x00\x01a\x01v\x00\x01b\x01v\xff";
+        let bytes = [header.as_bytes(), &records.concat(), keys, &[0; 8]].concat();
+        let (mut reader, mut found) = (FileReader::new(&bytes[..]).unwrap(), Vec::new());
+        while let Some(item) = reader.next_item().unwrap() {
+            if let Item::Key(key) = item {
+                found.push(key.deadline_ms);
+                reader.read_value(|_| Ok::<_, Error>(())).unwrap();
+            }
+        }
+        found
+    }
+
+    #[test]
+    fn a_deadline_belongs_to_the_next_key_whatever_comes_between() {
+        let others: [(&str, &[u8]); 12] = [
+            ("REDIS0009", &[codes::AUX, 1, b'n', 1, b'v']),
+            ("REDIS0009", &[codes::MODULE_AUX, 1, 2, 2, 0]),
+            ("REDIS0009", &[codes::IDLE_TIME, 9]),
+            ("REDIS0009", &[codes::FREQUENCY, 9]),
+            ("REDIS0009", &[codes::SELECT_DB, 1]),
+            ("REDIS0009", &[codes::RESIZE_DB, 2, 1]),
+            ("REDIS0010", &[codes::LIBRARY, 1, b'#']),
+            ("REDIS0012", &[codes::SLOT_INFO, 0, 2, 1]),
+            ("REDIS0017", &[codes::KEY_METADATA, 1, 0, 0, 0, 0, 0]),
+            ("REDIS0017", &[codes::TEMPLATE, 0, 1, 1, b'f']),
+            ("REDIS0017", &[codes::NO_EVICT]),
+            ("VALKEY080", &[codes::VALKEY_SLOT_IMPORT, 1, b'j', 1, 0, 9]),
+        ];
+        let in_ms = [codes::DEADLINE_MS, 0xe8, 3, 0, 0, 0, 0, 0, 0];
+        for deadline in [&in_ms[..], &[codes::DEADLINE_SECONDS, 1, 0, 0, 0]] {
+            for (header, other) in others {
+                let records = [other, deadline, other];
+                assert_eq!(deadlines(header, &records[1..]), [Some(1000), None], "{other:?}");
+                assert_eq!(deadlines(header, &records[..2]), [Some(1000), None], "{other:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn of_the_times_before_1970_only_minus_one_is_no_deadline() {
+        let first = |code, time: &[u8]| deadlines("REDIS0009", &[&[code], time])[0];
+        assert_eq!(first(codes::DEADLINE_MS, &(-1_i64).to_le_bytes()), None);
+        assert_eq!(first(codes::DEADLINE_MS, &(-2_i64).to_le_bytes()), Some(0));
+        assert_eq!(first(codes::DEADLINE_SECONDS, &(-1_i32).to_le_bytes()), Some(0));
     }
 }

@@ -136,7 +136,7 @@ impl Survey {
         omissions: &Omissions,
     ) -> Result<(), abreast_rdb::Error> {
         let number = |text: &[u8]| str::from_utf8(text).ok()?.parse().ok();
-        let mut name = Vec::new();
+        let (mut name, mut last) = (Vec::new(), None);
         while let Some(item) = reader.next_item()? {
             match item {
                 Item::Key(key) => {
@@ -144,6 +144,7 @@ impl Survey {
                     let (mut obstacles, mut has_value) = (BTreeSet::new(), false);
                     let mut is_disputed = false;
                     key.name.clone_into(&mut name);
+                    last = matches!(place, Ok(Some(_))).then_some(database);
                     reader.read_value::<abreast_rdb::Error>(|part| {
                         if let Part::Stream(StreamPart::Entry(_, words)) = part {
                             is_disputed |=
@@ -178,6 +179,13 @@ impl Survey {
                 }
                 Item::Fact(b"redis-ver", [b'0'..=b'6', b'.', ..]) => self.is_redis_6 = true,
                 Item::Fact(b"abreast-position", value) => self.position = number(value),
+                // KeyDB puts one after a key for each member that has a deadline.
+                Item::Fact(b"keydb-subexpire-when", _) => {
+                    let why = obstacle(Part::Omitted(Omission::MemberDeadlines));
+                    if let Some((database, why)) = last.take().zip(why) {
+                        omissions.add(key_in(database, &name), why);
+                    }
+                }
                 Item::Fact(..) => {}
             }
         }

@@ -109,3 +109,26 @@ fn damage_to_any_file_is_an_error_and_never_a_panic() {
         }
     }
 }
+
+/// KeyDB writes a note between each deadline and its key, and others after a key for its members' deadlines.
+#[test]
+fn notes_around_a_key_cost_no_deadline_unnamed() {
+    let cluster = Cluster::start(2);
+    let key = |name: u8, deadline_ms: u64| {
+        let rest = b"\xfa\x0bmvcc-tstamp\x011\x02\x01";
+        [b"\xfc", &deadline_ms.to_le_bytes()[..], rest, &[name], b"\x01\x01m"].concat()
+    };
+    let of_member = b"\xfa\x13keydb-subexpire-key\x01m\xfa\x14keydb-subexpire-when\x019";
+    let (live, ended) = (key(b'a', 4_000_000_000_123), key(b'b', 1000));
+    for (after_live, is_whole) in [(&b""[..], true), (of_member, false)] {
+        let file = cluster.dir().join("keydb.rdb");
+        let records = [b"REDIS0009", &live[..], after_live, &ended, of_member, b"\xff", &[0; 8]];
+        fs::write(&file, records.concat()).unwrap();
+        let finished = import(&file, &cluster, &["--flush"]);
+        assert_eq!(finished.status.success(), is_whole, "{finished:?}");
+        let is_named = finished.stderr.contains("\"a\" in database 0: deadlines on single");
+        assert_eq!(is_named, !is_whole, "{finished:?}");
+        let found = cluster.connect_primary().pipeline(&["KEYS *", "PEXPIRETIME a"]);
+        assert_eq!(found, "[[a] 4000000000123]");
+    }
+}
