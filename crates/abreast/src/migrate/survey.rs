@@ -107,6 +107,10 @@ pub(super) struct Survey {
     pub(super) disputed_keys: Vec<String>,
     /// Its position, if Abreast wrote it.
     pub(super) position: Option<u64>,
+    /// Whether it says that it is the start of an append-only file or folder.
+    pub(super) is_append_only: bool,
+    /// How many bytes of the file follow it.
+    pub(super) later_bytes: u64,
 }
 
 impl Survey {
@@ -122,10 +126,7 @@ impl Survey {
         read.map_err(|error| anyhow::anyhow!("{error} (found at byte {})", survey.bytes))?;
         // `redis-cli --rdb -` leaves the mark that ended the transfer.
         let rest = file.metadata()?.len().saturating_sub(survey.bytes);
-        ensure!(
-            rest == 0 || rest == EOF_MARK_BYTES as u64,
-            "{rest} bytes follow its end, as in an append-only file: have Redis load it and SAVE"
-        );
+        survey.later_bytes = if rest == EOF_MARK_BYTES as u64 { 0 } else { rest };
         Ok(survey)
     }
 
@@ -179,6 +180,9 @@ impl Survey {
                 }
                 Item::Fact(b"redis-ver", [b'0'..=b'6', b'.', ..]) => self.is_redis_6 = true,
                 Item::Fact(b"abreast-position", value) => self.position = number(value),
+                Item::Fact(b"aof-base" | b"aof-preamble", value) => {
+                    self.is_append_only |= number(value) != Some(0)
+                }
                 // KeyDB puts one after a key for each member that has a deadline.
                 Item::Fact(b"keydb-subexpire-when", _) => {
                     let why = obstacle(Part::Omitted(Omission::MemberDeadlines));

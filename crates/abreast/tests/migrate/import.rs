@@ -128,6 +128,39 @@ fn a_damaged_file_gets_a_clear_error_before_anything_is_written() {
     assert_has(&complaint, &["cannot take an import"]);
 }
 
+#[test]
+fn the_start_of_an_append_only_log_is_refused_unless_it_is_all_that_is_wanted() {
+    let cluster = Cluster::start(2);
+    let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());
+    write(&mut redis.connect(), ["SET key old"]);
+    let plain = redis.save();
+    write(&mut redis.connect(), ["CONFIG SET appendonly yes"]);
+    let base = plain.with_file_name("appendonlydir/appendonly.aof.1.base.rdb");
+    crate::common::wait_until("Redis has written its base", || base.exists());
+    // As Redis 6 writes it.
+    let preamble = b"REDIS0009\xfa\x0caof-preamble\xc0\x01\x00\x03key\x03old\xff\0\0\0\0\0\0\0\0";
+    for (name, bytes) in [
+        ("renamed.rdb", fs::read(&base).unwrap()),
+        ("reused.aof.2.base.rdb", fs::read(&plain).unwrap()),
+        ("rewritten.aof", preamble.to_vec()),
+        ("grown.aof", [&preamble[..], b"*1\r\n$8\r\nFLUSHALL\r\n"].concat()),
+    ] {
+        let file = cluster.dir().join(name);
+        fs::write(&file, bytes).unwrap();
+        write(&mut primary, ["SET key ours"]);
+        let complaint = import(&file, &cluster, &["--flush"]).failure();
+        assert_has(&complaint, &["append-only", "SAVE", "--snapshot-only"]);
+        assert_eq!(primary.ask("GET key"), "ours");
+        import(&file, &cluster, &["--flush", "--snapshot-only"]).success();
+        assert_eq!(primary.ask("GET key"), "old");
+    }
+    write(&mut redis.connect(), ["SET key new"]);
+    for whole in [redis.save(), redis.url().into()] {
+        import(whole, &cluster, &["--flush"]).success();
+        assert_eq!(primary.ask("GET key"), "new");
+    }
+}
+
 /// Lists, which show any element that is written twice, among many other keys.
 pub(crate) fn large_source(cluster: &Cluster) -> Redis {
     let redis = source(cluster, &[]);

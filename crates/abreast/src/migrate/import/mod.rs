@@ -4,6 +4,7 @@ mod begin;
 mod resume;
 
 use std::fs::File;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -52,6 +53,12 @@ pub(crate) struct Args {
     /// Copy only the source's database FROM, into TO or else the one of that number.
     #[arg(long, value_name = "FROM[:TO]", conflicts_with = "follow")]
     database: Option<OnlyDatabase>,
+    // Off by default, since it leaves out every write since Redis last rewrote that file. It saves loading
+    // the file into a Redis, so turn it on if that older state is what you want.
+    // See journal/bugs/716-append-only-base.md.
+    /// Copy the snapshot at the start of an append-only file or folder, without the writes that follow it.
+    #[arg(long, conflicts_with = "follow")]
+    snapshot_only: bool,
 }
 
 /// Whether a signal should now end the import in good order, and whether one has come.
@@ -78,7 +85,10 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
             let import = &format!("file of {} bytes", file.metadata()?.len());
             let unread = Destination { cluster, import, omissions };
             remember_flush(unread, args.flush)?;
-            let snapshot = Snapshot::check(file, args, cluster, omissions);
+            let snapshot = Snapshot::check(file, args, cluster, omissions).and_then(|it| {
+                ensure!(args.snapshot_only || !it.has_later_writes(&path), APPEND_ONLY);
+                Ok(it)
+            });
             if snapshot.is_err() && args.flush {
                 forget_flush(unread)?;
             }
@@ -128,6 +138,9 @@ const WRITABLE: &str =
 const UNUSABLE: &str = "cannot use the source";
 const WAITING: &str = "waiting for the source, {elapsed}";
 const UNREADABLE: &str = "nothing was imported from the source's snapshot";
+const APPEND_ONLY: &str = "it is the start of an append-only file or folder, or other bytes follow its \
+    end, so it may lack later writes. Have Redis load all of it, and import from that server or from the \
+    file of its SAVE. To copy this snapshot without those writes, give --snapshot-only";
 
 /// An RDB file that has been found sound.
 struct Snapshot {
@@ -148,6 +161,13 @@ impl Snapshot {
         let now_ms = if args.follow { 0 } else { cluster.primary().now_ms()? };
         let (wanted, began) = (Selection { only: args.database, now_ms }, Instant::now());
         Ok(Self { survey: Survey::of(&file, &wanted, omissions)?, file, wanted, began })
+    }
+
+    /// Whether a log of commands follows it, in its file at `path` or beside that.
+    fn has_later_writes(&self, path: &Path) -> bool {
+        // A server that reuses an ordinary snapshot as its base marks it only by this name.
+        let is_base = path.to_string_lossy().ends_with(".base.rdb");
+        is_base || self.survey.is_append_only || self.survey.later_bytes > 0
     }
 
     fn key_set(&self) -> anyhow::Result<KeySet> {
