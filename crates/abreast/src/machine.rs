@@ -3,8 +3,9 @@
 use std::net::ToSocketAddrs;
 
 use anyhow::Context;
+use rustix::fs::Mode;
 use rustix::process::{
-    Resource, Signal, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
+    Resource, Signal, getppid, getrlimit, set_parent_process_death_signal, setrlimit, umask,
 };
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -36,6 +37,11 @@ pub(crate) fn is_loopback(address: &str) -> anyhow::Result<bool> {
 pub(crate) fn exit_at_once(status: i32) -> ! {
     // SAFETY: it has no preconditions. To the data it is a kill, which a node survives at any moment.
     unsafe { libc::_exit(status) }
+}
+
+/// Gives whatever this process and its children create to their user alone, whatever the umask was.
+pub(crate) fn keep_new_files_private() {
+    umask(Mode::RWXG | Mode::RWXO);
 }
 
 /// Takes all the descriptors that are allowed: the usual 1,024 is too few for clients and files.

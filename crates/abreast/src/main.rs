@@ -105,6 +105,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
+    machine::keep_new_files_private();
     machine::raise_file_limit();
     let words: Vec<_> = std::env::args_os().collect();
     config::parse(&words).and_then(run).unwrap_or_else(|error| {

@@ -108,6 +108,7 @@ impl Folder {
         if expected == Version::ABSENT {
             self.vfs.ensure_dir(&self.dir)?;
         }
+        self.make_versions_private(expected);
         let draft = self.dir.join(format!(".tmp{:016x}", self.vfs.nonce()));
         let version = Version(expected.0 + 1);
         let published = self.publish(&draft, value, version);
@@ -119,6 +120,17 @@ impl Folder {
                 self.load().map(Swap::Conflict)
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// Each has the hash secret, and an earlier release let other users read them. If the newest is
+    /// private, so are those before it. A file that is another user's stays as it is.
+    fn make_versions_private(&self, newest: Version) {
+        let paths = (1..=newest.0).rev().map(|number| self.path_of(Version(number)));
+        for path in paths {
+            if !self.vfs.make_private(&path).unwrap_or(false) {
+                break;
+            }
         }
     }
 

@@ -4,9 +4,8 @@
 //! the nodes need not keep their log for as long as a large copy takes. The copy comes from
 //! whichever node is giving the log, and is begun anew if that node fails.
 
-use std::fs::{self, Permissions};
+use std::fs;
 use std::io;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
@@ -65,7 +64,7 @@ pub(super) fn run(node: &Target, folder: &Path, rate: ByteSize) -> anyhow::Resul
         });
     };
     if follower.writer.copy().is_none() {
-        fs::set_permissions(folder, Permissions::from_mode(0o700)).with_context(in_folder)?;
+        storage.vfs.make_private(folder).with_context(in_folder)?;
         while follower.writer.end().is_none() {
             anyhow::ensure!(events.try_recv().is_err(), NO_COPY);
             follower.catch_up()?;

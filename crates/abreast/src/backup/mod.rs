@@ -6,7 +6,6 @@ mod restore;
 mod sources;
 
 use std::fs;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -55,9 +54,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
                 return follow::run(&node, &folder, rate);
             }
             let access = node.access()?;
-            fs::DirBuilder::new()
-                .mode(0o700)
-                .create(&folder)
+            fs::create_dir(&folder)
                 .with_context(|| format!("cannot create {}", folder.display()))?;
             let (manifest, found) =
                 back_up(&access, &node.address, &folder, rate).inspect_err(|_| {

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod configuration;
+mod files;
 mod fuzz;
 mod migration;
 mod peers;

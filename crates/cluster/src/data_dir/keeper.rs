@@ -124,6 +124,10 @@ impl Vfs for Keeper {
         self.inner.size(path)
     }
 
+    fn make_private(&self, path: &Path) -> io::Result<bool> {
+        self.inner.make_private(path)
+    }
+
     fn has_holes(&self, path: &Path) -> bool {
         self.inner.has_holes(path)
     }

@@ -26,6 +26,7 @@ pub(crate) use self::keeper::Keeper;
 use self::label::Label;
 pub(crate) use self::log_loss::{Extent, Loss, Restoration, WayBack};
 use self::recognize::{strange_entry, was_used};
+use crate::space::ballast;
 use crate::{Error, clock};
 
 const OWNER: &str = "node.json";
@@ -130,7 +131,25 @@ impl DataDir {
             self.finish_swap()?;
         }
         self.vfs.ensure_dir(&self.log())?;
-        Ok(self.vfs.ensure_dir(&self.store())?)
+        self.vfs.ensure_dir(&self.store())?;
+        Ok(self.make_entries_private()?)
+    }
+
+    /// Closes what an earlier release or a copy has left open to other users. The folder itself may be a
+    /// mount point or a home, so its mode is the operator's to choose.
+    fn make_entries_private(&self) -> io::Result<()> {
+        let own = [OWNER, SEEN, CONFIG_COPY, LOSS, RESTORED, LOG, STORE, KEPT, LOCK, ballast::FILE];
+        // Drafts and damaged copies differ from these only in their extensions.
+        let stems = own.map(|name| Path::new(name).file_stem());
+        for name in self.vfs.list(&self.dir)? {
+            let path = self.dir.join(name);
+            if stems.contains(&path.file_stem())
+                && let Err(error) = self.vfs.make_private(&path)
+            {
+                tracing::warn!(path = %path.display(), "other users may be able to read this: {error}");
+            }
+        }
+        Ok(())
     }
 
     /// Data with no owner may be another cluster's, whose epochs and positions would pass for ours.

@@ -68,6 +68,10 @@ impl Vfs for Retrying<Arc<dyn Vfs>> {
         self.inner.size(path)
     }
 
+    fn make_private(&self, path: &Path) -> io::Result<bool> {
+        self.inner.make_private(path)
+    }
+
     fn has_holes(&self, path: &Path) -> bool {
         self.inner.has_holes(path)
     }
