@@ -1,6 +1,6 @@
 # B614: a half-closed pipeline is cut off at a pop that need not block
 
-Found by a review of the edits to tests and promises. It is open, and is the price of the fixes of [B537](537-locked-pop-serves-closed-worker.md) and [B603](603-pop-behind-wait.md).
+Found by a review of the edits to tests and promises. It is mended. It was the price of the fixes of [B537](537-locked-pop-serves-closed-worker.md) and [B603](603-pop-behind-wait.md).
 
 ## How it showed
 
@@ -12,7 +12,15 @@ P172 promises that a client which has closed takes nothing. Both clients send th
 
 ## Fix
 
-None is possible that keeps both promises. Only a byte that is sent tells the two apart, by drawing a reset from a closed socket. These were worked out, and not built:
+The pop gets `-UNBLOCKED` and takes nothing, and the requests behind it run. So no job is lost, and a client that is still there has a reply to every request.
+A pop that was held through a lapse of the lease follows the same rule, where it used to close the connection.
+
+The pop now runs first, and is refused only if it has found an element. One that finds none has to wait, and that still ends the pipeline, as it does in Redis.
+Going on there too would be one rule fewer, but a worker that was killed in `BLPOP go 0` would then run whatever it had sent behind that.
+
+The price is that a request which counts on the pop runs without it, as it does behind any other refusal.
+
+No fix lets the pop succeed and keeps both promises. Only a byte that is sent tells the two apart, by drawing a reset from a closed socket. These were worked out, and not built:
 
 | probe | why not |
 | --- | --- |
@@ -25,4 +33,4 @@ Ten workers then sent a write, `WAIT` and `BLPOP`, and closed. Connected directl
 
 ## Test
 
-`tests/bugs/queues/held_pop_cuts_half_closed_pipeline.py`, which is expected to fail.
+`tests/bugs/queues/held_pop_cuts_half_closed_pipeline.py`, which fails on the build before.

@@ -1,6 +1,6 @@
 # B615: a pop that is 1 s past its timeout overtakes a waiter that is held up
 
-Found by a review of the edits to tests and promises. It is open, and is the price of [B509](509-reserved-destination-stalls-queue.md)'s fix.
+Found by a review of the edits to tests and promises. It is mended. It was the price of [B509](509-reserved-destination-stalls-queue.md)'s fix.
 
 ## How it showed
 
@@ -12,7 +12,10 @@ The earlier waiter cannot write until the script ends. The later one has to be a
 
 ## Fix
 
-Each other answer breaks another promise, and does more harm. These were worked out, and not built:
+The later pop gets `-TRYAGAIN`, and takes nothing. Its last look keeps its place in the order of arrival, so it still takes an element that no earlier waiter is owed, and still answers nil if there is none.
+The price is an error where there was an element. That takes a waiter which has been held up for over 1 s, and a full disk already gives a pop the same code.
+
+Each other answer breaks a promise, and does more harm. These were worked out, and not built:
 
 | the node could | but then |
 | --- | --- |
@@ -26,4 +29,4 @@ Letting waiters spoil only one run would only put the overtaking off to the next
 
 ## Test
 
-`tests/bugs/queues/overdue_pop_overtakes_held_waiter.py`, which is expected to fail.
+`tests/bugs/queues/overdue_pop_overtakes_held_waiter.py`, which fails on the build before.

@@ -12,6 +12,7 @@ pub(crate) const NOT_REACHED: &str = "TRYAGAIN this node has not reached that po
 pub(crate) const INTERRUPTED: &str = "TRYAGAIN the command could not finish on one prefix";
 pub(crate) const ROLE_CHANGED: &str = "TRYAGAIN this node's role has changed";
 pub(crate) const OVERLOADED: &str = "TRYAGAIN the primary is overloaded";
+pub(crate) const QUEUE_HELD_UP: &str = "TRYAGAIN an earlier waiter for this key is held up";
 pub(crate) const LATE: &str = "TRYAGAIN this node has fallen behind with this connection";
 pub(crate) const UNCERTAIN: &str =
     "UNCERTAIN this node lost its role or its backups before the write was confirmed";
@@ -45,7 +46,7 @@ pub(crate) fn over_budget(why: OverBudget) -> &'static str {
 
 pub(crate) fn aborted(why: Abort) -> &'static str {
     match why {
-        Abort::ClientGone => "UNBLOCKED the client has closed its connection",
+        Abort::ClientGone => "UNBLOCKED the client has closed its side, so nothing was popped",
         Abort::Killed => "ERR Script killed by user with SCRIPT KILL or FUNCTION KILL",
         Abort::OutOfTurn => "TRYAGAIN this is not the import's next block",
         Abort::NotSoleWriter => "ERR the cluster has keys of its own, or others have written to it",

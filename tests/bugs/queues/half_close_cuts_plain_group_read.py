@@ -1,9 +1,9 @@
 # case: B648 mended
 """A half-closed pipeline is cut off at an `XREADGROUP` that has no `BLOCK`.
 
-limits.md: if a client closes its sending side, the node runs all its requests, but for a blocking pop behind a wait
-(B614). This client sends a `WAIT` of 0.8 s, reads its own pending entries with no `BLOCK`, and sends a `SET`. That read
-can neither block nor take a job, yet the connection ends there, and the `SET` is never run.
+limits.md: if a client closes its sending side, the node runs all its requests, but for a blocking pop behind a wait,
+which it refuses. This client sends a `WAIT` of 0.8 s, reads its own pending entries with no `BLOCK`, and sends a `SET`.
+That read can neither block nor take a job, yet the connection ends there, and the `SET` is never run.
 
 With `control` the client closes its side only after the last reply.
 

@@ -1,8 +1,8 @@
-# case: B615 open
+# case: B615 mended
 """A pop that is 1 s past its timeout takes a job ahead of an earlier waiter, whose own list a slow script holds.
 
 queues.md: "Clients that wait for the same key are served in order of arrival." The scene is that of
-reserved_destination_stalls_queue.py (B509), which requires the later pop to get a job before the script ends.
+reserved_destination_stalls_queue.py (B509), which forbids nil and a wait for the script. So the later pop is refused.
 
 With `control` the script holds another key.
 
@@ -11,7 +11,7 @@ usage: overdue_pop_overtakes_held_waiter.py ABREAST [control]
 
 import time
 
-from cluster import Cluster, enc
+from cluster import Cluster, Err, enc
 from scenes import main
 
 SECONDS = 4
@@ -35,7 +35,8 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     time.sleep(SECONDS)
     client("RPUSH", "jobs", 1, 2)
     later, earlier = client("BLPOP", "jobs", 0.1), first.read()
-    return earlier != b"1", f"the earlier waiter got {earlier}, and the later {later}"
+    is_right = later == [b"jobs", b"2"] if is_control else isinstance(later, Err) and "TRYAGAIN" in str(later)
+    return earlier != b"1" or not is_right, f"the earlier waiter got {earlier}, and the later {later}"
 
 
 main(scene)

@@ -80,11 +80,12 @@ impl Job for BlockingJob<'_> {
         view: &mut dyn Versioned,
         reply: &mut Reply<'_>,
     ) -> Result<Self::Effect, Interrupted> {
-        let has_hung_up = self.1.has_hung_up.load(Relaxed);
+        let wait = self.0.command.run_or_wait(view, &self.0.args, reply)?;
+        // Its client may have gone, and the item would be lost.
+        let has_hung_up = wait.is_none() && self.1.has_hung_up.load(Relaxed);
         if has_hung_up && self.writes() && self.0.command.would_wait(&self.0.args) {
             return Err(Interrupted::Aborted(Abort::ClientGone));
         }
-        let wait = self.0.command.run_or_wait(view, &self.0.args, reply)?;
         Ok(wait.inspect(|_| reply.null_array()))
     }
 }

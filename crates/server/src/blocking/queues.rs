@@ -277,6 +277,11 @@ impl Queues {
         waiter.keys.iter().map(|(key, _)| &self.by_key[key][&waiter.group])
     }
 
+    /// A client's next attempt, which leaves items to all who came before it.
+    pub(crate) fn attempt_of(&self, id: u64) -> Attempt {
+        Attempt::Again(self.waiters[&id].ticket)
+    }
+
     /// Whether one of a client's keys has been written, and it is not yet known whether it gets anything.
     pub(crate) fn may_soon_serve(&self, id: u64) -> bool {
         self.waiters.get(&id).is_some_and(|waiter| self.queues_of(waiter).any(Queue::is_due))

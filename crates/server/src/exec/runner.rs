@@ -161,6 +161,8 @@ pub(crate) struct HeldBack {
     paused_at: Option<Instant>,
     /// The CPU time of the next request's slow attempts so far.
     cpu: Duration,
+    /// There has been one, even if its time does not count.
+    has_run_slowly: bool,
     /// One has found that it writes. Its job is made anew after each pause, and would have to find that again.
     must_write: bool,
     /// It has been held back for overload. A script may end as a read all the same.
@@ -258,6 +260,7 @@ impl HeldBack {
     #[inline]
     pub(crate) fn end_request(&mut self) {
         (self.spent, self.lock, self.cpu, self.must_write, self.was_write) = Default::default();
+        self.has_run_slowly = false;
     }
 
     /// Has the next attempt find out again whether the request writes.
@@ -282,6 +285,7 @@ impl HeldBack {
     ) -> Outcome<E> {
         let (before, left) = (thread_cpu_time(), max_cpu.map(|it| it.saturating_sub(self.cpu)));
         let outcome = attempt(IoMode::Blocking, left);
+        self.has_run_slowly = true;
         self.cpu = match outcome {
             // It is run again only on other data, after a blocking wait.
             Outcome::Read(..) | Outcome::Tentative(..) => Duration::ZERO,
@@ -551,7 +555,7 @@ impl Runner<'_> {
         }
         let ended = || errors::unavailable(Unavailable::Ended, writes);
         // One that has had a slow run was begun in time.
-        let is_late = how.late && self.held_back.cpu.is_zero();
+        let is_late = how.late && !self.held_back.has_run_slowly;
         match how.misplaced.then(ended).or(is_late.then_some(errors::LATE)) {
             None if self.account.must_wait() => Err(Pause::Memory),
             refusal => Ok(refusal),

@@ -1,6 +1,7 @@
 //! A connection's side of a [blocking command](crate::blocking).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use abreast_budget::FREE_BYTES;
@@ -76,7 +77,7 @@ impl Session {
                 return Err(Pause::Output);
             }
             if command.would_wait(words) {
-                self.outlast_lapse(command)?;
+                self.outlast_lapse()?;
             }
             // The next in line goes on once this one has been answered or has joined its queues.
             let _place = self.lapse_place.take();
@@ -95,13 +96,13 @@ impl Session {
 
     /// Holds a new command through a lapse of the lease, and then ends it as it would one that was waiting.
     /// A worker's next pop may come at any moment.
-    fn outlast_lapse(&mut self, command: &Command) -> Handled {
+    fn outlast_lapse(&mut self) -> Handled {
         let Some(service) = self.service.as_deref().filter(|it| it.sequencer.is_some()) else {
             return Ok(());
         };
         let has_waited = self.waiting_since.is_some();
-        if has_waited && command.access != Access::Read && self.has_gone(service) {
-            return Err(Pause::Close);
+        if has_waited && self.has_gone(service) {
+            self.client.entry.mailbox.has_hung_up.store(true, Relaxed);
         }
         let (server, is_lapse) = (&self.client.server, has_lapsed(service));
         if is_lapse {
@@ -172,7 +173,10 @@ impl Session {
     /// Ends the command with the reply at `offset`. But one that has waited is not refused for want of a lease:
     /// it goes on waiting through a lapse, and is then sent elsewhere.
     fn end_attempt(&mut self, offset: usize, done: Option<Done>) -> Handled {
-        if self.output.take_back_refusal(offset, &[errors::aborted(Abort::ClientGone)]) {
+        // As in Redis, a client's requests end with a command that was waiting when the client closed.
+        if self.parked.is_some()
+            && self.output.take_back_refusal(offset, &[errors::aborted(Abort::ClientGone)])
+        {
             self.parked = None;
             return Err(Pause::Close);
         }
@@ -334,17 +338,22 @@ impl Session {
         Ok(())
     }
 
-    /// Makes an attempt that overtakes all other waiters. They are stuck, and nil would be a wrong answer.
+    /// Makes a last attempt. If there is an item, nil would be a wrong answer. If an earlier waiter is owed
+    /// that item, so would the item be, and the command is refused.
     fn take_last_look(
         &mut self,
         request: &BlockedRequest,
         load: Load,
         flags: RequestFlags,
     ) -> Handled {
-        let context = Context { attempt: Attempt::Again(0), ..self.client.context() };
-        if let Some((position, _)) =
+        let attempt = self.client.server.blocked.lock().attempt_of(self.client.entry.id);
+        let context = Context { attempt, ..self.client.context() };
+        if let Some((position, wait)) =
             request.with_job(context, |job| self.attempt(job, load, flags))?
         {
+            if wait.behind.is_some() {
+                return self.answer_parked(Ending::Failed(errors::QUEUE_HELD_UP));
+            }
             let parked = self.parked.as_mut().expect("it has not been answered");
             (parked.position, parked.may_have_item) = (position, false);
         }
