@@ -72,6 +72,17 @@ pub(crate) enum Command {
         /// A member whose data is right.
         name: String,
     },
+    /// Goes on when the cluster waits only because it cannot rule out a rollback. It loses nothing.
+    Resume {
+        #[command(flatten)]
+        node: Target,
+        // Off by default, since only a person can know it, and a wrong word can lose saved writes. It
+        // ends a wait for members that are away. Give it when `status` asks, unless something was
+        // restored from a snapshot. See journal/decisions/fault-model.md.
+        /// Confirm that no node's disk was put back to an earlier state, nor etcd behind the cluster's back.
+        #[arg(long)]
+        nothing_was_put_back: bool,
+    },
     /// Goes on without nodes that will not come back, though they may hold acknowledged writes.
     AcceptLoss {
         #[command(flatten)]
@@ -197,6 +208,19 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             }
             println!("Any member that is down will be compared before it serves again.");
             println!("So will any that has not lately matched {name} on all keys.");
+        }
+        Command::Resume { node, nothing_was_put_back: false } => {
+            print_report(&node.current_report()?);
+            bail!(
+                "nothing was done; if neither etcd nor any node's disk was put back to an earlier \
+                 state unnoticed, add --nothing-was-put-back"
+            );
+        }
+        Command::Resume { node, nothing_was_put_back: true } => {
+            match node.ask(&["RESUME", "NOTHING-WAS-PUT-BACK"], Some(ORDER_LIMIT))? {
+                true => println!("Resumed. Nothing was lost."),
+                false => println!("Nothing was done: the cluster has a primary."),
+            }
         }
         Command::AcceptLoss { node, yes, after, keep, unchecked } => {
             accept_loss(&node, yes, after, keep, unchecked.as_deref())?

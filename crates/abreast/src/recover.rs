@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use abreast_cluster::{RecoverOutcome, Storage};
+use abreast_cluster::{RecoverOptions, RecoverOutcome, Storage};
 use anstream::println;
 
 use crate::security::Coordinator;
@@ -25,12 +25,19 @@ pub(crate) struct Args {
     /// Recover even if the value shows no sign of being out of date, or under another cluster name. Every node restarts.
     #[arg(long)]
     force: bool,
+    // Off by default, since only a person can know it: the lost value held the record that would have
+    // shown old disks. It saves running `abreast resume` once every member has started. Give it unless
+    // a disk was restored from a snapshot. See journal/decisions/fault-model.md.
+    /// Confirm that no node's disk was put back to an earlier state, so that the members elect a primary without asking.
+    #[arg(long)]
+    nothing_was_put_back: bool,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
-    let Args { dir, coordinator, members, force } = args;
+    let Args { dir, coordinator, members, force, nothing_was_put_back } = args;
+    let options = RecoverOptions { members, force, is_confirmed: nothing_was_put_back };
     let url = coordinator.url()?;
-    let members = match abreast_cluster::recover(&Storage::default(), &dir, &url, members, force)? {
+    let members = match abreast_cluster::recover(&Storage::default(), &dir, &url, &options)? {
         RecoverOutcome::NotNeeded => {
             println!(
                 "Nothing was changed: the coordinator's value is no older than this folder's copy. \
@@ -40,6 +47,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         }
         RecoverOutcome::UnderWay(members) => {
             println!("Nothing was changed: the coordinator's value has already been recovered.");
+            members
+        }
+        RecoverOutcome::Confirmed(members) => {
+            println!(
+                "Added your confirmation: the coordinator's value has already been recovered."
+            );
             members
         }
         RecoverOutcome::Recovered(members) => {
@@ -53,5 +66,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
          There is no primary until all have started. `abreast status` shows who is missing.",
         members.join(", ")
     );
+    if !nothing_was_put_back {
+        println!(
+            "Then, if no node's disk was put back to an earlier state, run `abreast resume ADDRESS \
+             --nothing-was-put-back`."
+        );
+    }
     Ok(())
 }

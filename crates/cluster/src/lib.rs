@@ -77,7 +77,7 @@ pub use admin::status::{Holding, MemberStatus, Status};
 pub use admin::verify::{MemberDigest, Verification};
 pub use balancer::wait_for_balancers;
 pub use clock::{ClockDoubt, ClockTrust, ClusterClock, LogStop, Moment, wall_ms};
-pub use coordinator::recover::{RecoverOutcome, recover};
+pub use coordinator::recover::{RecoverOptions, RecoverOutcome, recover};
 pub use coordinator::{init, members, move_members};
 pub use digests::{DigestCheck, Pass, ScrubProgress};
 pub use error::{Error, RequestError};

@@ -91,6 +91,7 @@ pub struct Service {
     is_outvoted: Arc<AtomicBool>,
     ended: AtomicBool,
     read_only: AtomicBool,
+    lacks_witness: AtomicBool,
     /// The gate of admission control: it is open while [`Sequencer::filled_bytes`] is below this.
     admit_below: AtomicU64,
     /// What is left of the [allowance](crate::space::accounting::DiskSpace::allowance) on a nearly full disk.
@@ -283,6 +284,7 @@ impl Service {
             _ if self.read_only.load(SeqCst) => Err(Unavailable::ReadOnly),
             Err(why @ (Unavailable::Waking | Unavailable::Outvoted)) => Err(why),
             Err(_) => Err(Unavailable::NoReplicas),
+            _ if self.lacks_witness() => Err(Unavailable::NoReplicas),
             _ if self.allowance.load(SeqCst) < needed => Err(Unavailable::Full),
             _ if !self.is_gate_open() || self.store.is_congested() => Err(Unavailable::Overloaded),
             Ok(()) => Ok(()),
@@ -307,6 +309,15 @@ impl Service {
     pub(crate) fn renew(&self, until: Time) {
         self.valid_until.fetch_max(until.as_nanos() as u64, SeqCst);
         self.is_void.store(false, SeqCst);
+    }
+
+    /// Whether this is a primary that has no place for the third record of a write.
+    pub fn lacks_witness(&self) -> bool {
+        self.lacks_witness.load(SeqCst)
+    }
+
+    pub(crate) fn set_lacks_witness(&self, lacks: bool) {
+        self.lacks_witness.store(lacks, SeqCst);
     }
 
     pub(crate) fn refuse_writes(&self) {
@@ -464,6 +475,7 @@ impl Services {
             clock: Arc::clone(clock),
             began_at: progress.readable,
             read_only: sequencer.is_none().into(),
+            lacks_witness: false.into(),
             sequencer,
             valid_until: (until.as_nanos() as u64).into(),
             is_void: false.into(),

@@ -13,7 +13,7 @@ pub enum Command {
         /// The successor. By default, the fittest backup that proves able to take over.
         to: Option<Name>,
     },
-    /// To any node: let a new one join.
+    /// To any node: let a new one join. Ends when it may start.
     AddMember {
         /// Its name.
         name: Name,
@@ -56,6 +56,10 @@ pub enum Command {
         /// After [`CommandError::Unchecked`]: the member whose data is known to be this cluster's.
         unchecked: Option<Name>,
     },
+    /// To any node: neither the coordinator nor a disk was put back to an earlier state, so the cluster
+    /// need not [wait](crate::Trouble::awaits_confirmation) to rule that out. An election still needs its
+    /// quorum of the sync set, so nothing is lost. Ends when there is a primary.
+    Resume,
 }
 
 /// Why a [`Command`] was not carried out.
@@ -118,4 +122,17 @@ pub enum CommandError {
          has turned up with other writes. Bring back any node that has gone, or ask again without --yes"
     )]
     WorseOutlook,
+    /// There is nothing to resume.
+    #[error("the cluster has a primary")]
+    HasPrimary,
+    /// A confirmation was not enough, and has been withdrawn.
+    #[error("the cluster waits for more than a confirmation, so none was taken: see the status")]
+    StillBlocked,
+    /// The addition would not have three records.
+    #[error(
+        "a new member can be added only while two nodes with data run: start another member, if need \
+         be with an empty folder. If all others are gone for good, restart this node and run `abreast \
+         accept-loss` on it first"
+    )]
+    TooFewToAdd,
 }

@@ -51,6 +51,9 @@ pub struct Member {
     /// The zone that it named at its last start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<Zone>,
+    /// It may not start yet, since fewer than two nodes with data know that it was added.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_pending: bool,
 }
 
 impl Member {
@@ -65,6 +68,7 @@ impl Member {
             start_id: None,
             newest_level: FormatLevel::default(),
             zone: None,
+            is_pending: false,
         }
     }
 }
@@ -95,6 +99,10 @@ pub struct Config {
     pub cluster: u64,
     /// Goes up with every swap, so of two copies the higher is the newer.
     pub version: u64,
+    /// The version that last changed the sync set or the members. Starts raise the version of an old
+    /// value too, and leave this alone. An earlier release drops it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub changed_at: Option<u64>,
     /// Never goes down.
     pub epoch: Epoch,
     /// The ids of the latest epochs and offices, which tell this cluster's history from any other.
@@ -107,8 +115,7 @@ pub struct Config {
     /// The latest floors before it, oldest first and with none left out.
     #[serde(default)]
     pub earlier_floors: Vec<LogId>,
-    /// A committed record after the floor, which had no other witness when the sync set last changed.
-    /// It counts as the watermark does.
+    /// A committed record after the floor, which counts as the watermark does. Only earlier releases set it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub saved: Option<LogId>,
     /// The last that an operator has accepted.
@@ -173,6 +180,7 @@ impl Config {
         Self {
             cluster: 0,
             version: 0,
+            changed_at: None,
             epoch: Epoch::default(),
             epoch_ids: BTreeMap::new(),
             leader: None,
@@ -203,6 +211,25 @@ impl Config {
     /// Where this value stands among the cluster's others.
     pub fn edition(&self) -> Edition {
         Edition { epoch: self.epoch, version: self.version }
+    }
+
+    /// Sets [`Self::changed_at`], if this is about to be swapped for `before` and differs from it so.
+    pub(crate) fn note_change_from(&mut self, before: &Self) {
+        if (self.floor, &self.sync_set, self.members.len())
+            != (before.floor, &before.sync_set, before.members.len())
+        {
+            self.changed_at = Some(before.version + 1);
+        }
+    }
+
+    /// Whether this value lacks a change of the sync set or the members that `other` has.
+    pub(crate) fn lacks_change_of(&self, other: &Self) -> bool {
+        let office = |it: &Self| (it.cluster, it.floor, it.epoch_ids.get(&it.floor.epoch).copied());
+        office(self) == office(other)
+            && !self.is_blank()
+            && self.loss_since(other.epoch).is_none()
+            && self.changed_at.is_some()
+            && self.changed_at < other.changed_at
     }
 
     /// The loss that an operator has accepted since `epoch`, if any.
@@ -338,6 +365,11 @@ impl Config {
     /// Whether nobody has taken office on this value: the cluster is new, or the value was made anew.
     pub(crate) fn is_blank(&self) -> bool {
         self.floor == LogId::default()
+    }
+
+    /// Whether the cluster has yet to have its first primary. Only then has the sync set one node.
+    pub(crate) fn is_new(&self) -> bool {
+        self.sync_set.len() < 2
     }
 
     /// The last position before leaders of later epochs than `epoch` wrote, as far as is on record.

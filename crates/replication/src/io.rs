@@ -180,6 +180,8 @@ pub enum Input {
     /// The coordinator's watermark is at least this. Give it for each [`Output::RaiseWatermark`]
     /// that lands. Also read it **after this process's first swap, and before that is answered**.
     Watermark(LogId),
+    /// The [`Output::Configured`] with this version has reached the disk.
+    ConfigNoted(u64),
 
     /// This leader sealed batches through this record. Give it **before** they are written or
     /// shipped. Only between [`Output::Lead`] and `Closed`.
@@ -260,7 +262,7 @@ pub enum Output {
         config: Config,
     },
     /// The config has changed, perhaps in its members or their addresses. Keep it on disk for
-    /// [`Start::config_copy`], soon. Nothing waits for that.
+    /// [`Start::config_copy`], soon, and give [`Input::ConfigNoted`]. Only a new member waits for that.
     Configured(Config),
     /// Raise the coordinator's watermark to this, unless it is higher. It holds up no read or swap,
     /// and a failure needs no answer. Writes may be waiting for it. A later one makes it needless.
@@ -370,6 +372,12 @@ pub enum Halt {
     /// It was removed, or never added.
     #[error("this node is not a member of the cluster")]
     NotMember,
+    /// See [`Member::is_pending`](crate::Member::is_pending).
+    #[error(
+        "this node's addition is not yet on the disks of two members: start it once `abreast member \
+         add` has succeeded"
+    )]
+    Pending,
     /// The name may be meant for another machine now.
     #[error(
         "this node was removed, and its name has been added again: start it, if it is to be that member"

@@ -184,6 +184,7 @@ pub enum Mutation {
     /// Take a node's word that the value is the latest, however long it has been out of touch.
     BelieveSleeper,
     /// Doubt the value after any outage of the coordinator, though the nodes have run all along.
+    #[cfg(feature = "weakenings")]
     DoubtAfterOutage,
     /// Count a node as a check on the value, though it reports a later one.
     HearNodeAhead,
@@ -194,8 +195,10 @@ pub enum Mutation {
     /// Take any news of an election for proof that the value is the latest, however late it is read.
     BelieveOldNews,
     /// Fail over after an outage, though the members that answer show signs of a rollback.
+    #[cfg(feature = "weakenings")]
     OverruleSigns,
     /// Fail over after an outage, before the other members have had time to connect.
+    #[cfg(feature = "weakenings")]
     GuessAtOnce,
     /// Give way to a node of the same zone as soon as to any other.
     GiveWayInOwnZone,
@@ -209,6 +212,24 @@ pub enum Mutation {
     DropLastWitness,
     /// Believe a value from which a build that knows no zones has dropped them.
     ForgetZones,
+    /// Commit without a witness, once there has been none for the length of a lease.
+    OutwaitWitness,
+    /// Let trusted nodes go on whenever they could save writes, though none has been in touch.
+    GuessAfterOutage,
+    /// Let restarted nodes go on without the members of one domain.
+    SkipRollCall,
+    /// Elect a new cluster's first primary though members are away.
+    FoundWithoutAll,
+    /// Let a leader that has been out of touch go on with whichever nodes it hears.
+    TakeOnOutOfTouch,
+    /// Take a value whose version has risen for one that has every change of the members.
+    CompareOnlyVersions,
+    /// Let a new member start as soon as the coordinator lists it.
+    AdmitAtOnce,
+    /// Let it start once two nodes know of it, though their disks may not.
+    AdmitBeforeDisk,
+    /// Elect on a recovered value without asking whether disks were put back.
+    ElectUnconfirmed,
 }
 
 #[cfg(feature = "weakenings")]
@@ -314,5 +335,14 @@ impl Mutation {
         Self::WitnessOnlyOnBackups,
         Self::DropLastWitness,
         Self::ForgetZones,
+        Self::OutwaitWitness,
+        Self::GuessAfterOutage,
+        Self::SkipRollCall,
+        Self::FoundWithoutAll,
+        Self::TakeOnOutOfTouch,
+        Self::CompareOnlyVersions,
+        Self::AdmitAtOnce,
+        Self::AdmitBeforeDisk,
+        Self::ElectUnconfirmed,
     ];
 }

@@ -28,6 +28,10 @@ pub struct Recovery {
     /// The highest edition to which refusals and starts have raised an [outdated](Config::outdated_at) copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub raised_to: Option<Edition>,
+    /// An operator has said that no disk was put back. A rollback to this value gains nothing by
+    /// that, since it waits for every member.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_confirmed: bool,
 }
 
 impl Recovery {
@@ -64,6 +68,12 @@ impl Config {
         }
     }
 
+    /// The next version of a recovered value, with an operator's word that no disk was put back.
+    pub fn confirmed(mut self) -> Self {
+        self.recovery.iter_mut().for_each(|it| it.is_confirmed = true);
+        Self { version: self.version + 1, ..self }
+    }
+
     /// The members are those of `newest`, which is one of the two.
     fn recovered_with(&self, other: &Self, newest: &Self) -> Self {
         let (basis, bases) = (newest.origin().basis, [self, other].map(|it| it.origin().basis));
@@ -92,7 +102,7 @@ impl Config {
             inherited: Vec::new(),
             outdated_by: Default::default(),
             outdated_at: None,
-            recovery: Some(Recovery { basis, floor, raised_to }),
+            recovery: Some(Recovery { basis, floor, raised_to, is_confirmed: false }),
             vouched_epochs: self.vouched_beside(other),
             bystanders: newest.uninvolved(),
             level: self.level.max(other.level),
@@ -133,6 +143,7 @@ impl Config {
                     || copy.edition() > self.edition())
         };
         let mut amended = recovered(Some(copy.filter(is_newer)?));
+        amended.recovery.iter_mut().for_each(|it| it.is_confirmed = recovery.is_confirmed);
         // Those that have started since the recovery need not do so again.
         for started in
             self.members.iter().filter(|it| it.incarnation > Some(Incarnation::DISMISSED))
@@ -183,6 +194,6 @@ impl Config {
         let floor = self.floor.max(self.saved.unwrap_or_default());
         let basis = self.outdated_at.unwrap_or(self.edition());
         let raised_to = self.outdated_at.map(|_| self.edition());
-        self.recovery.unwrap_or(Recovery { basis, floor, raised_to })
+        self.recovery.unwrap_or(Recovery { basis, floor, raised_to, is_confirmed: false })
     }
 }

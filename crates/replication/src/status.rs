@@ -106,11 +106,10 @@ pub enum Reach {
 pub enum Contact {
     /// Nothing: it has heard the coordinator all along.
     Kept,
-    /// The coordinator was down or out of its reach for a while, or it has stalled for a moment.
-    /// A node of release 0.3, which does not tell, counts as this.
+    /// It has started, or has been paused or without the coordinator for long. Earlier releases tell
+    /// those apart, or tell nothing.
     #[default]
-    Broken,
-    /// It has started, or paused for long.
+    #[serde(alias = "Broken")]
     Lost,
 }
 
@@ -201,12 +200,18 @@ pub struct Report {
     /// Its log may lack records that were committed over a second ago.
     #[serde(default)]
     pub trails: bool,
-    /// It is the primary, and commits writes of which there is no third record.
+    /// It is the primary, and has no place for the third record of a write.
     #[serde(default)]
     pub unwitnessed: bool,
     /// Whether the coordinator can have had later values, and have gone back, behind its back.
     #[serde(default)]
     pub contact: Contact,
+    /// An operator has told it that nothing was put back: see [`Command::Resume`](crate::Command::Resume).
+    #[serde(default)]
+    pub confirmed: bool,
+    /// The [`Config::version`] of which this process has put a copy on disk. Earlier releases do not tell.
+    #[serde(default)]
+    pub noted: Option<u64>,
     /// The end of the log that survives a power cut.
     pub durable: LogId,
     /// What it knows to be committed, and holds.
@@ -252,6 +257,8 @@ pub struct Status {
     /// What goes with [`Trouble::loss_after`], if the troubles offer to accept a loss.
     pub outlook: Outlook,
 }
+
+const RESUME: &str = "`abreast resume ADDRESS --nothing-was-put-back`";
 
 /// Something that an operator should know. Its `Display` says why it matters and what to do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -312,10 +319,11 @@ pub enum Trouble {
     },
     /// Nobody can show that the coordinator has not gone back.
     #[error(
-        "there is no primary: {unheard:?} are away or have lost data, and only they would know if \
-         the coordinator has been rolled back: start those nodes on the disks that they had. If \
-         they are gone for good, accept the loss. That is nothing if the coordinator was not rolled \
-         back or restored, and otherwise may be any write after position 0"
+        "there is no primary: {unheard:?} are away, empty or have lost data, and only they would \
+         know if the coordinator has been rolled back: start those nodes on the disks that they had. \
+         To go on without them, if neither etcd nor any node's disk was put back to an earlier \
+         state, run {RESUME}, which loses nothing. Otherwise accept the loss, which may be any write \
+         after position 0"
     )]
     CoordinatorUnproven {
         /// The members that may have gone on without the others.
@@ -445,8 +453,8 @@ pub enum Trouble {
     Uncounted(Name),
     /// See [`Report::unwitnessed`].
     #[error(
-        "neither a second backup nor the coordinator keeps up with the primary, so two old disks \
-         could lose the newest writes without a word: bring either back"
+        "neither a second backup nor the coordinator keeps up with the primary, so writes are \
+         refused: bring either back"
     )]
     NoWitness,
     /// The value was made anew, a disk is lost, and no other log bears the best one out.
@@ -461,9 +469,42 @@ pub enum Trouble {
         /// See [`Trouble::loss_after`].
         after: Position,
     },
+    /// Some writes may have had their third record only in the coordinator, so two old disks would not show.
+    #[error(
+        "there is no primary: the coordinator's value was restored or recovered, and has lost its \
+         record of the newest writes. If no node's disk was put back to an earlier state, run \
+         {RESUME}, which loses nothing. Otherwise restart the nodes on the disks that they had, or \
+         accept the loss, which may be any write after position 0"
+    )]
+    RecoveryUnconfirmed,
+    /// The value may be a snapshot from before the first election.
+    #[error(
+        "a new cluster elects its first primary once every member has started: start {away:?}. To \
+         begin without them, run {RESUME}"
+    )]
+    Founding {
+        /// The members that do not answer.
+        away: Vec<Name>,
+    },
 }
 
 impl Trouble {
+    /// Whether [`Command::Resume`](crate::Command::Resume) ends this.
+    pub fn awaits_confirmation(&self) -> bool {
+        matches!(
+            self,
+            Self::CoordinatorUnproven { .. } | Self::RecoveryUnconfirmed | Self::Founding { .. }
+        )
+    }
+
+    /// The members whose word would make a confirmation needless.
+    pub fn unheard(&self) -> &[Name] {
+        match self {
+            Self::CoordinatorUnproven { unheard } | Self::Founding { away: unheard } => unheard,
+            _ => &[],
+        }
+    }
+
     /// If this offers to accept a loss: the position through which the best log that can be
     /// reached is known to have every acknowledged write.
     pub fn loss_after(&self) -> Option<Position> {
@@ -474,7 +515,7 @@ impl Trouble {
             | Self::Unchecked { after, .. }
             | Self::Forked { after, .. } => Some(*after),
             Self::CoordinatorOld { after, .. } => *after,
-            Self::CoordinatorUnproven { .. } => Some(Position::ZERO),
+            Self::CoordinatorUnproven { .. } | Self::RecoveryUnconfirmed => Some(Position::ZERO),
             _ => None,
         }
     }

@@ -40,11 +40,6 @@ impl Timing {
         self.patience / 2
     }
 
-    /// How long a running peer may take to be heard, once the network is back. TCP repeats a call after a second.
-    pub(crate) fn reconnection(&self) -> Duration {
-        self.poll * 3 / 2
-    }
-
     /// How long a node that has found the coordinator restored leaves that to a primary that it does not hear.
     pub fn restore_grace(&self) -> Duration {
         self.poll * 4

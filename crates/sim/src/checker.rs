@@ -13,7 +13,7 @@ pub enum Promise {
     Saved,
     /// Once zones are in force, it was durable in two of them.
     TwoZones,
-    /// A third node or the coordinator had a record of it, unless the status said that none does.
+    /// A third node or the coordinator had a record of it.
     Witnessed,
     /// A position means the same state on every node, for ever.
     Identical,

@@ -27,7 +27,8 @@ impl World {
     }
 
     pub(crate) fn serve_write(&mut self, machine: usize) {
-        let is_refused = self.machines[machine].defect == Some(Defect::HungStore);
+        let is_refused = self.machines[machine].defect == Some(Defect::HungStore)
+            || self.process(machine).node.refuses_writes();
         if self.has_lease(machine) && !self.idle && !is_refused {
             self.append(machine);
         }

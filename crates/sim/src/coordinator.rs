@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use abreast_log::Epoch;
-use abreast_replication::{Config, Incarnation, Input, LogId, Member, Trouble};
+use abreast_replication::{Config, Incarnation, Input, LogId, Member};
 use rand::Rng;
 
 use crate::disk::Record;
@@ -138,14 +138,13 @@ impl World {
         }
     }
 
-    /// The `primary` acknowledges `record`. A weakened rule is left to show what it costs.
-    pub(crate) fn require_witness(&mut self, primary: usize, record: Record) {
+    /// A primary acknowledges `record`. A weakened rule is left to show what it costs.
+    pub(crate) fn require_witness(&mut self, record: Record) {
         let is_excused = self.checker.copies[record.write].count_ones() >= 3
             || self.coordinator.highest_watermark >= record.id
             || self.settings.weakening.is_some()
-            || self.settings.is_unwitnessed
-            || self.status(primary).is_some_and(|it| it.troubles.contains(&Trouble::NoWitness));
-        let how = || format!("{:?} has no third record, and nobody says so", record.id);
+            || self.settings.is_unwitnessed;
+        let how = || format!("{:?} has no third record", record.id);
         self.checker.require(is_excused, Promise::Witnessed, how);
     }
 

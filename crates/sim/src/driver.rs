@@ -75,6 +75,8 @@ pub(crate) enum Step {
     DiskDone,
     Installed,
     Remember(Seen),
+    /// A disk that was stuck takes the copy of the config.
+    NoteConfig,
     Replay,
     Search(Search),
     GoBack,
@@ -165,6 +167,7 @@ impl World {
             self.watch_for_pauses(machine);
         }
         let sealing = self.machines[machine].seals_held_until.saturating_sub(self.now);
+        let stuck = self.machines[machine].disk_stuck_until.saturating_sub(self.now);
         let process = self.process(machine);
         match step {
             Step::Tick => {
@@ -197,6 +200,10 @@ impl World {
                 let state = process.installing.take().expect("an install was under way");
                 self.install(machine, state, Install::KeepLog);
             }
+            Step::Remember(_) if !stuck.is_zero() => {
+                self.after(stuck, self.for_process(machine, step))
+            }
+            Step::NoteConfig => self.note_config(machine),
             Step::Remember(seen) => self.machines[machine].disk.seen = seen,
             Step::Replay => {
                 process.replay_due = false;
@@ -214,6 +221,16 @@ impl World {
             Step::Write => self.serve_write(machine),
         }
         self.carry_out(machine);
+    }
+
+    fn note_config(&mut self, machine: usize) {
+        let stuck = self.machines[machine].disk_stuck_until.saturating_sub(self.now);
+        if !stuck.is_zero() {
+            return self.after(stuck, self.for_process(machine, Step::NoteConfig));
+        }
+        let config = self.process(machine).node.config().clone();
+        self.tell(machine, Input::ConfigNoted(config.version));
+        self.machines[machine].disk.config = Some(config);
     }
 
     /// A real driver hears from the leader where its log starts and where its checkpoint is.
@@ -292,7 +309,7 @@ impl World {
                     Some(Swap { expected, config, is_replacement: true }),
                 );
             }
-            Output::Configured(config) => self.machines[machine].disk.config = Some(config),
+            Output::Configured(_) => self.note_config(machine),
             Output::RaiseWatermark(to) => self.send_watermark(machine, to),
             Output::Remember(seen) => {
                 self.after(self.settings.sync, self.for_process(machine, Step::Remember(seen)));
@@ -497,7 +514,7 @@ impl World {
         for record in answered {
             self.checker.acknowledge(self.now, machine, record.write, record.id.position);
             self.require_two_zones(machine, record);
-            self.require_witness(machine, record);
+            self.require_witness(record);
             self.machines[machine].shown = record.id.position;
             self.counts.writes += 1;
         }

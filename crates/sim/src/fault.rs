@@ -105,6 +105,8 @@ pub enum Fault {
     RemakeValue,
     /// An operator runs `abreast recover --force` on this machine, while the coordinator has a value.
     ForceRecovery(usize),
+    /// The operator of such a recovery has added `--nothing-was-put-back`.
+    ConfirmRecovery,
     /// The stopped machine is given another coordinator, on which `abreast recover` is run from its
     /// disk. Or it gets the right one back.
     Misdirect(usize, bool),
@@ -272,6 +274,7 @@ impl World {
             }
             Fault::Recover(machine) => self.recover_value(machine),
             Fault::ForceRecovery(machine) => self.coordinator.force(&self.machines[machine]),
+            Fault::ConfirmRecovery => self.coordinator.config = self.config().clone().confirmed(),
             Fault::RemakeValue => self.coordinator.remake(),
             Fault::Misdirect(machine, is_wrong) => self.misdirect(machine, is_wrong),
             Fault::EraseZones(machine) => self.coordinator.erase_zones(machine),

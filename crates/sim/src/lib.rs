@@ -27,7 +27,9 @@ mod coordinator;
 mod disk;
 mod driver;
 mod fault;
+mod forgetful;
 mod network;
+mod operator;
 mod restoring;
 mod run;
 mod schedule;
@@ -38,6 +40,6 @@ mod zones;
 
 pub use checker::{Promise, Violation};
 pub use fault::{Defect, Fault, Loss};
-pub use run::{Failure, ZONED_SEEDS, run_seed, run_seed_with, run_seeds};
+pub use run::{FORGETFUL_SEEDS, Failure, ZONED_SEEDS, run_seed, run_seed_with, run_seeds};
 pub use settings::Settings;
 pub use world::{Counts, World, name_of};

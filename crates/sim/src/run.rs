@@ -15,6 +15,9 @@ use crate::{Counts, Promise, Settings, Violation, World};
 /// Seeds from this one on have zones, and faults that strike whole zones.
 pub const ZONED_SEEDS: u64 = 1_000_000_000;
 
+/// Seeds from this one on put up to two memories back, and let the cluster stop for that.
+pub const FORGETFUL_SEEDS: u64 = 2_000_000_000;
+
 /// A seed that breaks a promise.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("seed {seed}: {violation}")]
@@ -38,6 +41,12 @@ pub fn run_seed_with(
     tracing: bool,
 ) -> Result<Counts, Failure> {
     let rng = &mut SmallRng::seed_from_u64(!seed);
+    if seed >= FORGETFUL_SEEDS {
+        let mut world = World::new(seed, change(Settings::draw_forgetful(rng)));
+        world.tracing = tracing;
+        run(&mut world, World::forget).map_err(|violation| Failure { seed, violation })?;
+        return Ok(world.counts);
+    }
     let settings = change(Settings::draw(rng));
     let settings = if seed >= ZONED_SEEDS { settings.draw_zones(rng) } else { settings };
     let new_world = |has_holes| {
@@ -46,26 +55,27 @@ pub fn run_seed_with(
         world
     };
     let (mut world, failure) = (new_world(false), |violation| Failure { seed, violation });
-    run(&mut world).map_err(failure)?;
+    run(&mut world, outlast_faults).map_err(failure)?;
     if world.has_damaged_a_log {
-        run(&mut new_world(true)).map_err(failure)?;
+        run(&mut new_world(true), outlast_faults).map_err(failure)?;
     }
     Ok(world.counts)
 }
 
-fn run(world: &mut World) -> Result<(), Violation> {
+fn outlast_faults(world: &mut World) -> Result<(), Violation> {
+    let calm = world.up_to(ms(1500));
+    world.run_for(calm)?;
+    world.begin_faults();
+    world.run_for(ms(10_000))?;
+    world.mend()?;
+    world.outlast_a_defect()?;
+    world.outlast_a_slow_link()?;
+    world.outlast_a_hung_backup()
+}
+
+fn run(world: &mut World, plot: fn(&mut World) -> Result<(), Violation>) -> Result<(), Violation> {
     trace!(world, "{:?}", world.settings);
-    let outcome = catch_unwind(AssertUnwindSafe(|| {
-        let calm = world.up_to(ms(1500));
-        world.run_for(calm)?;
-        world.begin_faults();
-        world.run_for(ms(10_000))?;
-        world.end_faults();
-        world.run_until_whole()?;
-        world.outlast_a_defect()?;
-        world.outlast_a_slow_link()?;
-        world.outlast_a_hung_backup()
-    }));
+    let outcome = catch_unwind(AssertUnwindSafe(|| plot(world)));
     let outcome = outcome.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
         let how = text.or_else(|| panic.downcast_ref::<String>().cloned()).unwrap_or_default();

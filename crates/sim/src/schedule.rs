@@ -137,8 +137,7 @@ impl World {
         }
         self.inject(CoordinatorFull(false));
         (0..self.machines.len()).for_each(|machine| self.inject(Impair(machine, None)));
-        self.end_faults();
-        self.run_until_whole().map(drop)
+        self.mend()
     }
 
     /// The same for one node's link, which becomes slow at once or by degrees. Another node may die
@@ -173,8 +172,7 @@ impl World {
         self.begin_faults();
         self.run_for(ms(8000))?;
         self.inject(Fault::SlowLink(slow, Duration::ZERO, Duration::ZERO));
-        self.end_faults();
-        self.run_until_whole().map(drop)
+        self.mend()
     }
 
     /// A backup's disk hangs, and the primary is lost before it can drop that node, which may or may
@@ -207,8 +205,7 @@ impl World {
 
         self.begin_faults();
         self.run_for(ms(5000))?;
-        self.end_faults();
-        self.run_until_whole().map(drop)
+        self.mend()
     }
 
     /// The machines of the members.
@@ -220,7 +217,7 @@ impl World {
         (0..self.machines.len()).filter(is_member).collect()
     }
 
-    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+    pub(crate) fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         *choices.choose(&mut self.rng).expect("there is a choice")
     }
 

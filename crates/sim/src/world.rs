@@ -110,6 +110,8 @@ pub struct Counts {
     pub unknown_swaps: u64,
     /// Writes of the coordinator's watermark.
     pub watermarks: u64,
+    /// Stops that an operator ended, by confirming that nothing had been put back.
+    pub confirmations: u64,
 }
 
 impl std::ops::AddAssign for Counts {
@@ -126,6 +128,7 @@ impl std::ops::AddAssign for Counts {
         self.logs_begun_anew += other.logs_begun_anew;
         self.unknown_swaps += other.unknown_swaps;
         self.watermarks += other.watermarks;
+        self.confirmations += other.confirmations;
     }
 }
 

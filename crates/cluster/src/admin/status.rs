@@ -46,6 +46,12 @@ pub struct Status {
     /// Why the loss of a zone would not be survived. None if it would, or if no zone is named.
     #[serde(default)]
     pub zone_risk: Option<String>,
+    /// The cluster would go on if an operator confirmed that nothing was put back.
+    #[serde(default)]
+    pub awaits_confirmation: bool,
+    /// The members whose word would make that needless.
+    #[serde(default)]
+    pub unheard: Vec<String>,
     /// If the troubles offer to accept a loss: the position after which writes may be lost.
     pub loss_after: Option<Position>,
     /// What else that offer rests on. Release 0.3 leaves it out.
@@ -228,10 +234,7 @@ impl Status {
             // Those members may be serving, and no loss is accepted while they run.
             if !driver.peers.incompatible().is_empty() {
                 seen.troubles.retain(|trouble| {
-                    !matches!(
-                        trouble,
-                        Trouble::Waiting { .. } | Trouble::CoordinatorUnproven { .. }
-                    )
+                    !matches!(trouble, Trouble::Waiting { .. }) && !trouble.awaits_confirmation()
                 });
             }
             let members = seen.config.iter().flat_map(|config| &config.members);
@@ -263,6 +266,10 @@ impl Status {
                 failovers: driver.failovers.recent.iter().cloned().collect(),
                 troubles,
                 zone_risk: driver.machine.zone_risk(has_room).map(|risk| risk.to_string()),
+                awaits_confirmation: seen.troubles.iter().any(Trouble::awaits_confirmation),
+                unheard: (seen.troubles.iter().flat_map(Trouble::unheard))
+                    .map(ToString::to_string)
+                    .collect(),
                 loss_after,
                 loss_outlook: loss_after.and(Some(seen.outlook)),
                 loss_restarts: (seen.members.iter())

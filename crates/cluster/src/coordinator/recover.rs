@@ -18,27 +18,38 @@ use crate::{Error, Storage, Url};
 pub enum RecoverOutcome {
     /// It wrote a value with these members, all of whom must now start.
     Recovered(Vec<String>),
+    /// It added the operator's confirmation to an earlier recovery, which has these members.
+    Confirmed(Vec<String>),
     /// Nothing, since an earlier recovery is waiting for some of these members.
     UnderWay(Vec<String>),
     /// Nothing, since the value shows no sign of being out of date.
     NotNeeded,
 }
 
-/// Rebuilds the value at `url`, if it is missing or out of date or `force` is set, from the data
-/// folder `dir`. That is only read, and its node may be running. `members` is used only if neither
-/// the folder nor the coordinator lists them. Blocks, as [`init`](super::init) does.
+/// What an operator tells [`recover`].
+#[derive(Clone, Debug, Default)]
+pub struct RecoverOptions {
+    /// Used only if neither the folder nor the coordinator lists them.
+    pub members: Vec<(String, String)>,
+    /// Recover even a value that shows no sign of being out of date.
+    pub force: bool,
+    /// No node's disk was put back, so the members need not ask before they elect.
+    pub is_confirmed: bool,
+}
+
+/// Rebuilds the value at `url`, if it is missing or out of date, from the data folder `dir`. That is
+/// only read, and its node may be running. Blocks, as [`init`](super::init) does.
 pub fn recover(
     storage: &Storage,
     dir: &Path,
     url: &Url,
-    members: Vec<(String, String)>,
-    force: bool,
+    options: &RecoverOptions,
 ) -> Result<RecoverOutcome, Error> {
     let remains = Remains::read(&storage.vfs, dir)?;
     block_on(async {
         // Nodes that are starting swap the value too.
         loop {
-            if let Some(outcome) = attempt(&remains, dir, url, &members, force).await? {
+            if let Some(outcome) = attempt(&remains, dir, url, options).await? {
                 return Ok(outcome);
             }
         }
@@ -50,8 +61,7 @@ async fn attempt(
     remains: &Remains,
     dir: &Path,
     url: &Url,
-    members: &[(String, String)],
-    force: bool,
+    &RecoverOptions { ref members, force, is_confirmed }: &RecoverOptions,
 ) -> Result<Option<RecoverOutcome>, Error> {
     let found = match Client::new(url).read().await {
         Err(Error::NoCluster(_)) => None,
@@ -71,7 +81,11 @@ async fn attempt(
     {
         return Err(Error::OtherName { dir: dir.to_owned(), name, given: url.cluster_name() });
     }
-    let config = match own.first() {
+    let recovered = |config: Config| {
+        let config = config.recovered_from(remains.name, &remains.seen, remains.config.as_ref());
+        (RecoverOutcome::Recovered(names(&config)), config)
+    };
+    let (outcome, config) = match own.first() {
         Some(found) => {
             let config = &found.stored.config;
             let is_current = !found.inspection.is_restored
@@ -79,19 +93,24 @@ async fn attempt(
                 && config.outdated_by.is_empty()
                 && !remains.seen.outdates(config, remains.name);
             match (is_current && !force, config.recovery) {
+                (true, Some(recovery)) if is_confirmed && !recovery.is_confirmed => {
+                    (RecoverOutcome::Confirmed(names(config)), config.clone())
+                }
                 (true, Some(_)) => return Ok(Some(RecoverOutcome::UnderWay(names(config)))),
                 (true, None) => return Ok(Some(RecoverOutcome::NotNeeded)),
-                (false, _) => config.clone(),
+                (false, _) => recovered(config.clone()),
             }
         }
-        None => remains.config.clone().map_or_else(|| listed(remains, dir, members), Ok)?,
+        None => {
+            recovered(remains.config.clone().map_or_else(|| listed(remains, dir, members), Ok)?)
+        }
     };
-    let config = config.recovered_from(remains.name, &remains.seen, remains.config.as_ref());
-    let (coordinator, names) = (Coordinator::new(url.clone()), names(&config));
+    let config = if is_confirmed { config.confirmed() } else { config };
+    let coordinator = Coordinator::new(url.clone());
     let stamp = coordinator.inspect(None).await?.stamp;
     let stored = Stored { format: FORMAT, hash_secret: remains.hash_secret, stamp, config };
     Ok(match coordinator.swap(expected, stored.encode()).await? {
-        Swap::Done(_) => Some(RecoverOutcome::Recovered(names)),
+        Swap::Done(_) => Some(outcome),
         Swap::Conflict(_) => None,
     })
 }

@@ -47,14 +47,18 @@ pub(crate) async fn keep_remembering(shared: &Arc<Shared>) {
     while wanted.changed().await.is_ok() {
         let Some(seen) = wanted.borrow_and_update().clone() else { continue };
         let saved = remember(shared, seen);
-        if let Err(error) = &saved {
-            if !failing {
+        match &saved {
+            Ok(version) => shared.handle(Input::ConfigNoted(*version)),
+            Err(error) if !failing => {
                 tracing::warn!("what this node has seen could not be saved: {error}");
             }
+            Err(_) => {}
+        }
+        failing = saved.is_err();
+        if failing {
             tokio::time::sleep(RETRY_INTERVAL).await;
             wanted.mark_changed();
         }
-        failing = saved.is_err();
     }
 }
 
@@ -82,15 +86,17 @@ async fn raise_watermark(
     coordinator.raise_watermark(shared.identity.cluster, Watermark(to.epoch.0, to.position.0)).await
 }
 
-fn remember(shared: &Shared, seen: Seen) -> std::io::Result<()> {
+/// Gives the version of the copy that is on disk. That goes first, so that a folder never knows of a
+/// later value than the one whose members `recover` would take from it.
+fn remember(shared: &Shared, seen: Seen) -> std::io::Result<u64> {
     let vfs = &shared.options.storage.vfs;
     shared.folder.check_in_place()?;
-    shared.folder.set_seen(vfs, shared.identity.cluster, seen)?;
     let config = shared.evidence.config.lock().clone();
     let mut saved = shared.evidence.saved_config.lock();
     if let Some(config) = config.filter(|config| saved.as_ref() != Some(config)) {
         shared.folder.set_config_copy(vfs, &config, &shared.options.coordinator)?;
         *saved = Some(config);
     }
-    Ok(())
+    shared.folder.set_seen(vfs, shared.identity.cluster, seen)?;
+    Ok(saved.as_ref().map_or(0, |config| config.version))
 }

@@ -256,6 +256,7 @@ impl Driver {
     fn renew_lease(&mut self, shared: &Shared, until: Time) {
         let leadership = self.leadership.as_ref().expect("only a leader has a lease");
         if let Some(service) = &leadership.service {
+            service.set_lacks_witness(self.machine.refuses_writes());
             return service.renew(until);
         }
         assert_eq!(self.store.readable(), self.end, "transactions must see the whole log");

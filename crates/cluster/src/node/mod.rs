@@ -358,6 +358,16 @@ impl Node {
         requests::ask(&self.shared, self.shared.name, request).await.map(drop)
     }
 
+    /// Takes an operator's word that neither the coordinator nor a disk was put back, when the status
+    /// [awaits](Status::awaits_confirmation) that. False if there is a primary already.
+    pub async fn resume(&self) -> Result<bool, RequestError> {
+        let request = Request::Command(Command::Resume);
+        match requests::ask(&self.shared, self.shared.name, request).await {
+            Err(RequestError::Refused(CommandError::HasPrimary)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
     /// Notes that an operator has been shown this `offer`. [`Self::accept_loss`] keeps to it, until
     /// they are shown another or a leader takes office.
     pub fn note_loss_shown(&self, offer: Offer) {

@@ -88,6 +88,7 @@ impl Node {
             let mut config = self.config.clone();
             change(&mut config);
             config.update_bystanders();
+            config.note_change_from(&self.config);
             self.request_swap(config);
         }
         possible
@@ -170,6 +171,7 @@ impl Node {
         let ids = [own, config].map(|it| it.epoch_ids.get(&own.epoch));
         let has_parted = matches!(ids, [Some(one), Some(other)] if one != other)
             || (config.epoch == own.epoch && config.floor.epoch < own.floor.epoch)
+            || self.lacks_change(config, own)
             || (config.version == own.version && config.sync_set != own.sync_set)
             || (self.process_in(config))
                 .is_some_and(|it| Incarnation::DISMISSED < it && it < self.incarnation);
@@ -199,7 +201,8 @@ impl Node {
             self.announce_start(restored, true);
         } else if vouches && restored.edition() <= self.config.edition() {
             // The versions that follow its own may have been used, by swaps that are lost.
-            let config = Config { version: self.config.version + GAP, ..self.config.clone() };
+            let version = self.config.version + GAP;
+            let config = Config { version, changed_at: Some(version), ..self.config.clone() };
             self.request_replacement(restored.version, config);
             // The watermark has gone back too, and may have been the only witness of a write.
             self.outbox.push_back(Output::RaiseWatermark(self.evidence.watermark));
@@ -291,6 +294,9 @@ impl Node {
         let Some(member) = config.members.iter_mut().find(|member| member.name == self.name) else {
             return self.halt(Halt::NotMember);
         };
+        if member.is_pending {
+            return self.halt(Halt::Pending);
+        }
         if !self.judged {
             // The value was replaced while the data was being opened.
             return self.halt(Halt::Recovered);

@@ -282,7 +282,7 @@ impl Node {
 
     /// The placement by which every committed record is known to be in two domains. A recovered
     /// value may have an old one.
-    fn proven_placement(&self) -> Placement {
+    pub(super) fn proven_placement(&self) -> Placement {
         if self.is_weakened(Mutation::ElectByNamedZones) {
             self.config.named_placement(None)
         } else if self.config.is_blank() && !self.is_weakened(Mutation::ElectByRecoveredZones)
@@ -296,22 +296,12 @@ impl Node {
 
     /// The best log among `voices` and who has it, if it is sure to hold every committed record.
     pub(super) fn quorum(&self, voices: &[Voice]) -> Result<(Name, LogId), Trouble> {
-        let unheard = self.unheard(voices);
-        let best = self.quorum_by_config(voices, &unheard)?;
-        match self.proven_placement().domains(unheard.iter().copied()) {
-            0 | 1 => Ok(best),
-            _ if !self.is_plain_failover(voices) => Err(Trouble::CoordinatorUnproven { unheard }),
-            _ if self.may_yet_hear_signs() => Err(Trouble::Electing),
-            _ => Ok(best),
-        }
+        let best = self.quorum_by_config(voices)?;
+        self.rule_out_rollback(voices).map(|()| best)
     }
 
-    /// The same, if the `unheard` members have not gone on by themselves.
-    fn quorum_by_config(
-        &self,
-        voices: &[Voice],
-        unheard: &[Name],
-    ) -> Result<(Name, LogId), Trouble> {
+    /// The same, if the config is the latest.
+    fn quorum_by_config(&self, voices: &[Voice]) -> Result<(Name, LogId), Trouble> {
         let (stuck, voices): (Vec<_>, Vec<_>) = voices.iter().partition(|(_, it)| it.stalled);
         let voices = voices.as_slice();
         let holders = self.holders(voices);
@@ -323,7 +313,7 @@ impl Node {
         let trust_all = self.is_weakened(Mutation::TrustRestarted);
         let trusted = || present().filter(|(_, report)| report.trusted || trust_all);
         let may_miss = if self.is_weakened(Mutation::ElectWithTwoMissing) { 2 } else { 1 };
-        let best = self.continued(self.best(trusted()), voices, unheard);
+        let best = self.continued(self.best(trusted()), voices);
         let matched = stuck.iter().filter(|voice| self.adds_promise(voice, best.1));
         let promised = trusted().chain(matched).map(|(name, _)| *name).collect();
         if trusted().next().is_some()
@@ -342,7 +332,7 @@ impl Node {
             return Err(Trouble::Waiting { away, after });
         }
         // Every disk has been seen, so what is committed is here unless two of them lost it.
-        let best = self.continued(self.best(present()), voices, unheard);
+        let best = self.continued(self.best(present()), voices);
         let lost = present().filter(|(name, report)| self.has_lost_data(*name, report));
         let mut lost: Vec<Name> = lost.map(|(name, _)| *name).collect();
         let is_bystander = |name: &Name| self.config.bystanders.contains(name);

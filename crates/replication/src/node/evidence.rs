@@ -37,6 +37,8 @@ pub(super) struct Evidence {
     seen: Seen,
     /// It is not given another before this, unless the config changes.
     remember_at: Time,
+    /// See [`Report::noted`].
+    pub(super) noted: u64,
 }
 
 impl Evidence {
@@ -228,11 +230,18 @@ impl Node {
         self.evidence.seen.edition > edition
     }
 
+    /// See [`Config::changed_at`].
+    pub(super) fn lacks_change(&self, config: &Config, known: &Config) -> bool {
+        config.lacks_change_of(known) && !self.is_weakened(Mutation::CompareOnlyVersions)
+    }
+
     /// The edition that this disk has seen, if `config` is older.
     pub(super) fn later_edition_than(&self, config: &Config) -> Option<Edition> {
         let seen = &self.evidence.seen;
         let written = Edition { epoch: self.log.end().epoch, version: 0 };
-        if seen.outdates(config, self.name) && !self.is_weakened(Mutation::CompareOnlyEpochs) {
+        let is_old = seen.outdates(config, self.name)
+            || self.config_copy.as_ref().is_some_and(|copy| self.lacks_change(config, copy));
+        if is_old && !self.is_weakened(Mutation::CompareOnlyEpochs) {
             return Some(seen.edition.max(written));
         }
         let has_said_so = config.outdated_by.get(&self.name) == Some(&written);

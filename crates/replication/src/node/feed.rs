@@ -100,7 +100,10 @@ impl Node {
 
     fn plan_for(&self, peer: &Peer, request: &Request) -> Option<Plan> {
         let may_feed = match request.want {
-            Want::Log | Want::Rebuild => self.leader().is_some(),
+            Want::Log | Want::Rebuild => {
+                let is_trusted = peer.report.is_some_and(|report| report.trusted);
+                self.leader().is_some() && (is_trusted || self.may_take_on_backups())
+            }
             // The candidate will cut its own log to match, so this must still be the best.
             Want::Best(end) => {
                 self.config.leader == Some(peer.name)

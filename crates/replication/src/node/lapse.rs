@@ -1,7 +1,8 @@
 //! A leader that does not serve is replaced, whatever the cause.
 //!
 //! A leader that has had no lasting lease for a while says that it has *lapsed*, and the backups that
-//! hear it pass that on. Such nodes count towards an election as if they had no leader. But since they
+//! hear it pass that on. So does one that refuses writes because it does not reach the coordinator.
+//! Such nodes count towards an election as if they had no leader. But since they
 //! have one, which may yet recover, a node stands only once it has seen for a while that it could serve.
 //!
 //! Only the leader's own word begins this, so no other node's fault can unseat one that serves. The
@@ -19,7 +20,7 @@ const MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(super) struct Lapse {
-    /// When this node last had no lease.
+    /// When this node last had no lease, or one that was of no use.
     unleased: Time,
     /// For how long it has led since it last had a lease that had lasted.
     unserved: Duration,
@@ -69,7 +70,8 @@ impl Node {
 
     /// The process has run for `step` since the last call.
     pub(super) fn judge_lapse(&mut self, step: Duration) {
-        if !self.has_lease() {
+        // Another node may reach the coordinator, and so have a witness.
+        if !self.has_lease() || self.refuses_writes() && self.coordinator.failing {
             self.lapse.unleased = self.now;
         }
         let has_lasted = !self.is_within(self.timing.lease, self.lapse.unleased);

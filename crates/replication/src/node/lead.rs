@@ -88,6 +88,7 @@ impl Node {
             handover: None,
             witnesses: Witnesses::default(),
         }));
+        self.note_config_was_latest(self.watch.entered);
         self.open();
     }
 
@@ -134,7 +135,7 @@ impl Node {
         self.decide_who_counts();
         self.advance_lease(opened);
         self.advance_commit();
-        if !is_leaving {
+        if !is_leaving && self.may_take_on_backups() {
             self.advance_sync_set();
         }
     }

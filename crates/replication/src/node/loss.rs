@@ -28,7 +28,7 @@ pub(super) struct Acceptance {
     /// How things stood when the command came.
     outlook: Outlook,
     /// Nobody else answered, so it outlasts its command.
-    alone: bool,
+    pub(super) alone: bool,
     /// The member whose data the operator has vouched for.
     named: Option<Name>,
 }

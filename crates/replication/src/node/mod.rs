@@ -26,8 +26,10 @@
 //! | `copy` | a new store, which travels beside the log |
 //! | `anew` | a new log, for a node that is needed before its checkpoint has come |
 //! | `fresh` | when reads may be served |
+//! | `admission` | when a new member may start |
 //! | `operate` | commands and status |
 
+mod admission;
 mod anew;
 mod coordinator;
 mod copy;
@@ -266,6 +268,7 @@ impl Node {
         let routine = match &input {
             Input::Appended(_) | Input::Synced(_) | Input::Readable(_) => true,
             Input::Watermark(_) | Input::StorePace(_) | Input::Readings(_) => true,
+            Input::ConfigNoted(_) => true,
             Input::Message(envelope) => {
                 matches!(envelope.message, Message::Ack { .. } | Message::Commit { .. })
             }
@@ -288,6 +291,7 @@ impl Node {
                 self.note_watermark(watermark);
                 self.advance_commit();
             }
+            Input::ConfigNoted(version) => self.evidence.noted = version,
             Input::Appended(end) => self.log.append(self.now, end),
             Input::Closed => self.log.closed(),
             Input::Synced(through) => self.on_synced(through),
@@ -326,12 +330,14 @@ impl Node {
             self.advance_search();
             self.advance_election();
             self.advance_acceptance();
+            self.advance_touch();
             self.advance_leader();
             self.advance_progress();
             self.advance_handover();
             self.advance_follow();
             self.advance_copies();
             self.advance_freshness();
+            self.advance_admission();
             self.advance_operation();
             self.announce();
         }
@@ -350,7 +356,6 @@ impl Node {
         self.now += gap;
         if gap > self.timing.silence {
             self.stirred = self.now;
-            self.lose_touch(gap);
         }
     }
 
@@ -361,7 +366,7 @@ impl Node {
                 self.lapse.first_jump = self.now;
             }
             self.woke = self.now;
-            self.lose_touch(Time::MAX);
+            self.lose_touch();
         }
     }
 

@@ -25,6 +25,7 @@ enum Goal {
     Add(Member),
     Remove(Name),
     AcceptLoss,
+    Resume,
     /// With the version of the config at first. Doubts that are no later do not count.
     Doubt(Vec<Name>, u64),
     Settle(u64),
@@ -71,8 +72,8 @@ impl Node {
                 Ok(Goal::Switchover(to))
             }
             Command::AddMember { name, peer_address } => match self.config.member(name) {
-                Some(_) => Err(CommandError::AlreadyMember(name)),
-                None => Ok(Goal::Add(Member::new(name, peer_address))),
+                Some(member) if !member.is_pending => Err(CommandError::AlreadyMember(name)),
+                _ => Ok(Goal::Add(Member::new(name, peer_address))),
             },
             Command::RemoveMember { name } if name == self.name => {
                 Err(CommandError::IsPrimary(name))
@@ -86,6 +87,11 @@ impl Node {
             }
             Command::AcceptOffer { offer, unchecked } => {
                 self.accept_loss(offer, unchecked).map(|()| Goal::AcceptLoss)
+            }
+            Command::Resume if self.primary().is_some() => Err(CommandError::HasPrimary),
+            Command::Resume => {
+                self.confirm();
+                Ok(Goal::Resume)
             }
             Command::Doubt { names } => Ok(Goal::Doubt(names, self.config.version)),
             Command::Settle { doubt } => Ok(Goal::Settle(doubt)),
@@ -123,11 +129,12 @@ impl Node {
     pub(super) fn advance_operation(&mut self) {
         let Some(Operation { goal, began, epoch, .. }) = &self.operation else { return };
         let (goal, began, same_epoch) = (goal.clone(), *began, *epoch == self.config.epoch);
-        let outcome = match goal {
+        let outcome = match goal.clone() {
             Goal::Switchover(to) => self.advance_switchover(to, same_epoch),
             Goal::Add(member) => self.advance_add(member),
             Goal::Remove(name) => self.advance_remove(name),
             Goal::AcceptLoss => self.advance_accept_loss(same_epoch),
+            Goal::Resume => self.advance_resume(),
             Goal::Doubt(names, known) => self.advance_doubt(&names, known),
             Goal::Settle(doubt) => self.advance_settle(doubt),
             Goal::FinishUpgrade(known) => self.advance_upgrade(known),
@@ -136,11 +143,26 @@ impl Node {
         match outcome {
             Some(outcome) => self.finish_operation(outcome),
             None if self.is_within(self.timing.patience, began) => {}
-            None if self.is_accepting_loss() && same_epoch && self.is_search_awaited() => {
-                self.finish_operation(Err(CommandError::Searching));
+            None => {
+                let error = self.give_up(&goal, same_epoch);
+                self.finish_operation(Err(error));
             }
-            None if self.is_switching_over() => self.finish_operation(Err(self.switchover_error())),
-            None => self.abandon_operation(),
+        }
+    }
+
+    /// Why the `goal` was not reached in time.
+    fn give_up(&mut self, goal: &Goal, same_epoch: bool) -> CommandError {
+        match goal {
+            Goal::AcceptLoss if same_epoch && self.is_search_awaited() => CommandError::Searching,
+            Goal::Switchover(_) => self.switchover_error(),
+            Goal::Add(_) if !self.could_admit() => CommandError::TooFewToAdd,
+            Goal::Resume
+                if self.blockage().is_some() || !self.can_save_writes(&self.live_reports()) =>
+            {
+                self.withdraw_confirmation();
+                CommandError::StillBlocked
+            }
+            _ => CommandError::Unfinished,
         }
     }
 
@@ -171,15 +193,8 @@ impl Node {
         }
     }
 
-    fn advance_add(&mut self, member: Member) -> Option<Outcome> {
-        match self.config.member(member.name) {
-            Some(added) if added.peer_address == member.peer_address => Some(Ok(())),
-            Some(_) => Some(Err(CommandError::AlreadyMember(member.name))),
-            None => {
-                self.swap(|config| config.members.push(member));
-                None
-            }
-        }
+    fn advance_resume(&self) -> Option<Outcome> {
+        self.primary().map(|_| Ok(()))
     }
 
     /// The member counts as unhealthy meanwhile, so it leaves the sync set in the usual way.
@@ -381,7 +396,7 @@ impl Node {
         }
         troubles.extend(live.iter().any(|(_, it)| it.unwitnessed).then_some(Trouble::NoWitness));
         troubles.extend(self.is_watermark_refused().then_some(Trouble::NoWatermark));
-        if !matches!(troubles.first(), Some(Trouble::Waiting { .. })) {
+        if !matches!(troubles.first(), Some(Trouble::Waiting { .. } | Trouble::Founding { .. })) {
             let away = self.peers.iter().filter(|peer| self.live_report(peer).is_none());
             troubles.extend(away.map(|peer| Trouble::Away(peer.name)));
         }

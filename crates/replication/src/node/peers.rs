@@ -264,6 +264,8 @@ impl Node {
             shaky: self.is_shaky(),
             trails: !self.trail.is_close(self.now),
             contact: self.contact(),
+            confirmed: self.is_confirmed(),
+            noted: Some(self.evidence.noted),
             unwitnessed: self.lacks_witness() && self.has_lease(),
             durable: self.log.durable_id(),
             committed: self.log.committed,
@@ -290,6 +292,7 @@ impl Node {
                 trails,
                 unwitnessed,
                 contact,
+                noted,
                 ..
             } = report;
             report
@@ -304,6 +307,7 @@ impl Node {
                     trails,
                     unwitnessed,
                     contact,
+                    noted,
                     ..last
                 }
         };

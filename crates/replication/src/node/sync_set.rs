@@ -200,8 +200,7 @@ impl Node {
             name != self.name && !(next.contains(&name) && placement.are_apart(self.name, name))
         });
         let doubts = &leaving - &leader.doubted;
-        let saved = self.left_to_config();
-        if self.swap(|it| (it.sync_set, it.placement, it.saved) = (next, placement, saved)) {
+        if self.swap(|it| (it.sync_set, it.placement) = (next, placement)) {
             self.coordinator.doubts = match self.is_weakened(Mutation::ForgetEarlierDoubts) {
                 false => doubts,
                 true => leaving.clone(),

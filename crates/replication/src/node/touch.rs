@@ -1,19 +1,21 @@
 //! Whether the config is the latest, or the coordinator may have gone back with no sign of it.
 //!
-//! Any later history has saved its writes in two failure domains, and the nodes that took part
-//! [object](super::evidence) to the older config. So an election may go on if either of these holds:
+//! Only a running process is sure to remember, since any disk may be an old one. So the nodes go on in
+//! just these cases, whether by an election or under a leader that has been out of touch:
 //!
-//! - The members that could not object, being away or having lost data, are all in one domain.
-//! - Some node has been *in touch*: since a primary last showed it a lease, it has heard the coordinator
-//!   without a break. It would have seen any later config.
-//!
-//! Nodes that have run all along cannot tell a coordinator that was down from one that went back while
-//! they were cut off. They go on if they could save writes by themselves, since that is a plain failover.
+//! - A trusted one has been *in touch*: since a primary last showed it a lease, it has heard the
+//!   coordinator without a break. It would have seen any later config.
+//! - Trusted nodes stand for all members but one failure domain. Any later history had two.
+//! - Every member is there, so that whichever took part in a later history can
+//!   [object](super::evidence), and at most one domain is empty or has lost data. That is not enough
+//!   for a value that was recovered, which has lost the third records that the coordinator held.
+//! - An operator has confirmed that nothing was put back. That word lasts only while its node stays in
+//!   touch. It is not stored, since a rollback could bring it back.
 
 use super::Node;
 use super::elect::Voice;
 use crate::mutation::Mutation;
-use crate::{Contact, LogId, Name, Report, Time};
+use crate::{Contact, LogId, Name, Report, Time, Trouble};
 
 #[derive(Debug, Default)]
 pub(super) struct Touch {
@@ -23,8 +25,10 @@ pub(super) struct Touch {
     since: Time,
     /// A leader has shown since then that the config was the latest.
     is_shown: bool,
-    /// One has since the last long pause.
-    is_awake: bool,
+    /// An operator has said so since then, and there has been no primary.
+    is_confirmed: bool,
+    /// Since when this node has led, and could not go on with the nodes that it hears.
+    held_up: Option<Time>,
 }
 
 impl Node {
@@ -33,27 +37,20 @@ impl Node {
     }
 
     pub(super) fn contact(&self) -> Contact {
-        if self.touch.is_shown && self.has_lately_heard()
+        let is_kept = self.touch.is_shown && self.has_lately_heard()
             || self.is_weakened(Mutation::BelieveSleeper)
-            || self.is_weakened(Mutation::VouchForRestoredValue)
-        {
-            Contact::Kept
-        } else if self.touch.is_awake && !self.is_weakened(Mutation::DoubtAfterOutage) {
-            Contact::Broken
-        } else {
-            Contact::Lost
-        }
+            || self.is_weakened(Mutation::VouchForRestoredValue);
+        if is_kept { Contact::Kept } else { Contact::Lost }
     }
 
-    /// The process has not been running, for up to `pause`.
-    pub(super) fn lose_touch(&mut self, pause: Time) {
-        (self.touch.since, self.touch.is_shown) = (self.now, false);
-        self.touch.is_awake &= pause < self.timing.absence();
+    /// The process may have missed anything.
+    pub(super) fn lose_touch(&mut self) {
+        (self.touch.since, self.touch.is_shown, self.touch.is_confirmed) = (self.now, false, false);
     }
 
     pub(super) fn keep_in_touch(&mut self) {
         if !self.has_lately_heard() {
-            (self.touch.since, self.touch.is_shown) = (self.now, false);
+            self.lose_touch();
         }
         self.touch.heard = self.now;
     }
@@ -62,7 +59,43 @@ impl Node {
     pub(super) fn note_config_was_latest(&mut self, then: Time) {
         self.keep_in_touch();
         self.touch.is_shown |= then > self.touch.since;
-        self.touch.is_awake |= self.touch.is_shown;
+    }
+
+    /// Takes an operator's word that nothing was put back.
+    pub(super) fn confirm(&mut self) {
+        self.touch.is_confirmed = true;
+    }
+
+    pub(super) fn withdraw_confirmation(&mut self) {
+        self.touch.is_confirmed = false;
+    }
+
+    /// See [`Report::confirmed`].
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.touch.is_confirmed && self.has_lately_heard()
+    }
+
+    /// A leader that is held up for long steps down. An election then says who is missing.
+    pub(super) fn advance_touch(&mut self) {
+        if self.primary().is_some() {
+            self.withdraw_confirmation();
+        }
+        let is_held_up = self.leader().is_some()
+            && !self.has_lease()
+            && !self.may_take_on_backups()
+            && self.peers.iter().any(|peer| self.live_report(peer).is_some());
+        self.touch.held_up = is_held_up.then(|| self.touch.held_up.unwrap_or(self.now));
+        if self.touch.held_up.is_some_and(|since| !self.is_within(self.timing.absence(), since)) {
+            self.step_down();
+        }
+    }
+
+    /// Whether this leader may trust a restarted node, or change its sync set. One that was replaced
+    /// while it was cut off would otherwise go on with nodes that know no better.
+    pub(super) fn may_take_on_backups(&self) -> bool {
+        self.contact() == Contact::Kept
+            || self.rule_out_rollback(&self.live_reports()).is_ok()
+            || self.is_weakened(Mutation::TakeOnOutOfTouch)
     }
 
     /// Such a node may have yet to read the coordinator, and find that it has gone back.
@@ -71,62 +104,75 @@ impl Node {
             && !self.is_weakened(Mutation::HearNodeAhead)
     }
 
-    /// Whether `voices` go on whoever is unheard. That is a guess, so any sign of a rollback forbids it.
-    pub(super) fn is_plain_failover(&self, voices: &[Voice]) -> bool {
-        let mut trusted = voices.to_vec();
-        trusted.retain(|(_, report)| report.trusted);
-        let mut signs = self.live_reports();
-        signs.retain(|voice| !self.agrees(voice) && !self.is_weakened(Mutation::OverruleSigns));
-        trusted.iter().any(|(_, report)| report.contact != Contact::Lost)
-            && self.can_save_writes(&trusted)
-            && !signs.iter().any(|(_, report)| self.is_ahead(report))
-            && self.config.placement.domains(signs.iter().map(|(name, _)| *name)) < 2
+    fn is_vouched_for_by(&self, voices: &[Voice]) -> bool {
+        voices.iter().any(|(_, it)| it.trusted && it.contact == Contact::Kept && !self.is_ahead(it))
     }
 
-    /// Whether a member that could show such a sign may have yet to connect, since this node's last break.
-    pub(super) fn may_yet_hear_signs(&self) -> bool {
-        self.is_within(self.timing.reconnection(), self.touch.since)
-            && self.peers.iter().any(|peer| self.live_report(peer).is_none())
-            && !self.is_weakened(Mutation::GuessAtOnce)
+    /// An operator's word does not count against a node that knows better.
+    fn is_confirmed_to(&self, voices: &[Voice]) -> bool {
+        let mut reports = self.peers.iter().filter_map(|peer| self.live_report(peer));
+        (self.config.recovery.is_some_and(|it| it.is_confirmed)
+            || voices.iter().any(|(_, report)| report.confirmed))
+            && !reports.any(|report| self.is_ahead(report))
     }
 
-    /// The members that may have seen a later config, and could not tell `voices`. There are none if
-    /// one of those would have seen it too.
-    pub(super) fn unheard(&self, voices: &[Voice]) -> Vec<Name> {
-        let vouches = |it: &Report| it.trusted && it.contact == Contact::Kept && !self.is_ahead(it);
-        if voices.iter().any(|(_, report)| vouches(report))
-            // Nobody has taken office yet, and the members need not all be there for that.
-            || self.config.sync_set.len() < 2
+    /// Says what is awaited, unless `voices` may take it that there has been no later history.
+    pub(super) fn rule_out_rollback(&self, voices: &[Voice]) -> Result<(), Trouble> {
+        if self.is_vouched_for_by(voices)
+            || self.is_confirmed_to(voices)
             || self.is_weakened(Mutation::ElectWithoutWitnesses)
         {
-            return Vec::new();
+            return Ok(());
         }
-        let names = self.config.members.iter().map(|member| member.name);
-        names.filter(|name| !voices.iter().any(|it| it.0 == *name && self.agrees(it))).collect()
+        let all_but = |is_heard: &dyn Fn(&Voice) -> bool| {
+            let heard = voices.iter().filter(|it| !self.is_ahead(&it.1) && is_heard(it));
+            let names = self.config.members.iter().map(|member| member.name);
+            Vec::from_iter(names.filter(|name| heard.clone().all(|it| it.0 != *name)))
+        };
+        let away = all_but(&|_| true);
+        if self.config.is_new() {
+            // Every disk is empty then, so only an objection could tell.
+            let may_begin = away.is_empty() || self.is_weakened(Mutation::FoundWithoutAll);
+            return if may_begin { Ok(()) } else { Err(Trouble::Founding { away }) };
+        }
+        let is_one_domain = |names: &[Name]| self.proven_placement().domains(names.to_vec()) <= 1;
+        if is_one_domain(&all_but(&|(_, report)| report.trusted)) || self.guesses(voices) {
+            return Ok(());
+        }
+        let unheard = all_but(&|voice| self.is_intact(voice));
+        let are_all_there = away.is_empty() || self.is_weakened(Mutation::SkipRollCall);
+        if self.config.is_blank() && !self.is_weakened(Mutation::ElectUnconfirmed) {
+            Err(Trouble::RecoveryUnconfirmed)
+        } else if are_all_there && is_one_domain(&unheard) {
+            Ok(())
+        } else {
+            Err(Trouble::CoordinatorUnproven { unheard })
+        }
     }
 
-    /// Whether the node knows of no later config, and has forgotten none.
-    fn agrees(&self, (name, report): &Voice) -> bool {
+    /// See [`Mutation::GuessAfterOutage`].
+    fn guesses(&self, voices: &[Voice]) -> bool {
+        let trusted = || Vec::from_iter(voices.iter().copied().filter(|(_, it)| it.trusted));
+        self.is_weakened(Mutation::GuessAfterOutage) && self.can_save_writes(&trusted())
+    }
+
+    /// Whether nothing shows that the node's disk has forgotten anything. An empty one may have.
+    fn is_intact(&self, (name, report): &Voice) -> bool {
         // Outside the sync set a log may be too old to be of use, on a disk that is sound.
         let own_words = self.peer(*name).and_then(|it| it.report).unwrap_or_else(|| self.report());
         let is_in = self.config.sync_set.contains(name);
         let has_lost_data = self.has_lost_data(*name, if is_in { report } else { &own_words })
             && (is_in || !self.is_weakened(Mutation::HearOldCopy));
-        !self.is_ahead(report) && (!has_lost_data || self.config.bystanders.contains(name))
+        !has_lost_data && own_words.durable != LogId::default()
     }
 
-    /// The `best` log of the sync set, or one outside it that goes on in the same epoch. An `unheard`
-    /// primary may have saved writes on that node before its disk had noted the later config.
-    pub(super) fn continued(
-        &self,
-        best: (Name, LogId),
-        voices: &[Voice],
-        unheard: &[Name],
-    ) -> (Name, LogId) {
-        let is_in = |name: &Name| self.config.sync_set.contains(name);
-        if !unheard.iter().any(is_in) || self.is_weakened(Mutation::IgnoreOutsidersLog) {
+    /// The `best` log of the sync set, or one outside it that goes on in the same epoch. The primary
+    /// may have saved writes on that node under a later config.
+    pub(super) fn continued(&self, best: (Name, LogId), voices: &[Voice]) -> (Name, LogId) {
+        if self.is_vouched_for_by(voices) || self.is_weakened(Mutation::IgnoreOutsidersLog) {
             return best;
         }
+        let is_in = |name: &Name| self.config.sync_set.contains(name);
         let ends = voices.iter().map(|(name, report)| (*name, report.durable));
         ends.filter(|(name, end)| !is_in(name) && end.epoch == best.1.epoch && *end > best.1)
             .max_by_key(|(_, end)| *end)

@@ -6,8 +6,7 @@
 //! coordinator, whose [watermark](super::evidence) is then raised to it at once. Restarted nodes elect
 //! nobody without hearing both.
 //!
-//! Two nodes must be able to go on without the coordinator. So a primary that has had no witness for
-//! the length of a lease commits without one until one has caught up, and says so.
+//! A primary that has had no witness for the length of a lease refuses writes until one has caught up.
 
 use abreast_log::Position;
 
@@ -19,10 +18,6 @@ use crate::{LogId, Output, Time};
 
 /// A second backup whose trail is longer than this holds writes up, so the coordinator is asked too.
 const SLOW: Time = Time::from_millis(15);
-
-/// Witnesses that fall behind again so soon after catching up must keep up for as long, before writes
-/// wait for them. Or each of their rare answers would stop writes anew.
-const PROBATION: Time = Time::from_secs(5);
 
 /// How long a witness has lately taken over a paired record.
 #[derive(Clone, Copy, Debug, Default)]
@@ -70,10 +65,6 @@ pub(super) struct Witnesses {
     looked: Time,
     /// They were a lease behind then.
     are_behind: bool,
-    /// When one last caught up after that.
-    caught_up: Option<Time>,
-    /// They last fell behind within the [`PROBATION`].
-    are_fitful: bool,
 }
 
 impl Witnesses {
@@ -84,20 +75,7 @@ impl Witnesses {
             self.any = Trail::default();
         }
         self.any.note(now, witnessed, self.paired);
-        let are_behind = self.any.is_longer_than(lease, now);
-        match (std::mem::replace(&mut self.are_behind, are_behind), are_behind) {
-            (false, true) => self.are_fitful = self.are_on_probation(now),
-            (true, false) => self.caught_up = Some(now),
-            _ => {}
-        }
-    }
-
-    fn are_on_probation(&self, now: Time) -> bool {
-        self.caught_up.is_some_and(|then| now < then + PROBATION)
-    }
-
-    fn are_lacking(&self, lease: Time, now: Time) -> bool {
-        self.any.is_longer_than(lease, now) || self.are_fitful && self.are_on_probation(now)
+        self.are_behind = self.any.is_longer_than(lease, now);
     }
 }
 
@@ -120,26 +98,27 @@ impl Node {
         noted.filter(|it| it.epoch == self.config.epoch).unwrap_or_default().position
     }
 
-    /// Whether this node leads, and has stopped waiting for witnesses.
+    /// Whether this node leads, and has had no witness for the length of a lease.
     pub(super) fn lacks_witness(&self) -> bool {
-        self.leader().is_some_and(|it| it.witnesses.are_lacking(self.timing.lease, self.now))
+        self.leader().is_some_and(|it| it.witnesses.are_behind)
     }
 
-    /// What a swap of the sync set must leave as [`Config::saved`](crate::Config::saved). A backup that
-    /// it drops may be the only witness of the writes from before this leader stopped waiting for one.
-    pub(super) fn left_to_config(&self) -> Option<LogId> {
-        let committed = LogId { epoch: self.config.epoch, position: self.log.committed };
-        let is_needed = self.witnessed() < committed.position && !self.drops_witnesses();
-        is_needed.then_some(committed).or(self.config.saved)
+    /// Whether the driver should refuse new writes in spite of a lease, since none could commit. Ask
+    /// with each [`Output::Lease`].
+    pub fn refuses_writes(&self) -> bool {
+        self.lacks_witness() && !self.gives_up_on_witnesses()
     }
 
-    fn drops_witnesses(&self) -> bool {
-        self.is_weakened(Mutation::DropLastWitness) || self.is_weakened(Mutation::CommitUnwitnessed)
+    fn gives_up_on_witnesses(&self) -> bool {
+        self.is_weakened(Mutation::CommitUnwitnessed)
+            || self.is_weakened(Mutation::OutwaitWitness) && self.lacks_witness()
     }
 
     /// Whether the backups that are leaving the sync set have stopped being the only witnesses of a write.
     pub(super) fn can_spare_witnesses(&self) -> bool {
-        self.witnessed() >= self.log.committed || self.lacks_witness() || self.drops_witnesses()
+        self.witnessed() >= self.log.committed
+            || self.is_weakened(Mutation::DropLastWitness)
+            || self.gives_up_on_witnesses()
     }
 
     /// Seeks a witness for the records that are `paired`, and gives how far they may commit.
@@ -167,7 +146,7 @@ impl Node {
             return paired;
         }
         self.ask_coordinator_to_witness(witnessed);
-        if self.lacks_witness() { paired } else { paired.min(witnessed) }
+        if self.gives_up_on_witnesses() { paired } else { paired.min(witnessed) }
     }
 
     fn ask_coordinator_to_witness(&mut self, witnessed: Position) {

@@ -19,10 +19,11 @@ use crate::stats::quote::{Clip, quoted, shown};
 
 const USAGE: &str = "ERR ABREAST takes STATUS, VERIFY, SWITCHOVER [name], MEMBER-ADD name address, \
     MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS [position [name]], RESET-CLOCK, \
-    LOSS-SHOWN position, FINISH-UPGRADE, BACKUP, BACKUP-READ file offset or BACKUP-LOG [mark]";
+    LOSS-SHOWN position, RESUME NOTHING-WAS-PUT-BACK, FINISH-UPGRADE, BACKUP, \
+    BACKUP-READ file offset or BACKUP-LOG [mark]";
 
 /// The subcommands that leave a line in the node's log.
-const LOGGED: [&str; 10] = [
+const LOGGED: [&str; 11] = [
     "verify",
     "switchover",
     "member-add",
@@ -30,6 +31,7 @@ const LOGGED: [&str; 10] = [
     "rebuild",
     "trust",
     "accept-loss",
+    "resume",
     "reset-clock",
     "finish-upgrade",
     "backup",
@@ -101,6 +103,9 @@ pub(crate) fn task(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> AdminT
             ("loss-shown", [offer]) => {
                 node.note_loss_shown(offer.parse().map_err(|_| USAGE)?);
                 json(Ok::<_, String>(()))
+            }
+            ("resume", [word]) if word.eq_ignore_ascii_case("nothing-was-put-back") => {
+                json(node.resume().await)
             }
             ("reset-clock", []) => json(node.reset_clock().await),
             ("finish-upgrade", []) => json(node.finish_upgrade().await),

@@ -337,7 +337,8 @@ impl Link {
         let readable = visit.watch.progress_of(service).readable;
         self.held_since.take_if(|(position, _)| *position != readable);
         let waited = visit.now - self.held_since.get_or_insert((readable, visit.now)).1;
-        let is_cut_off = || service.may_read() == Err(Unavailable::Stale);
+        let is_cut_off =
+            || service.may_read() == Err(Unavailable::Stale) || service.lacks_witness();
         if waited >= COMMIT_WAIT || waited >= CUT_OFF_WAIT && is_cut_off() {
             session.output.give_up();
             self.closing = true;
