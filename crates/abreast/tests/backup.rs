@@ -249,16 +249,19 @@ fn move_to(backup: &Path, position: u64) {
 #[test]
 fn positions_outgrow_32_bits() {
     const ROUNDS: i64 = 200;
+    // The low 32 bits wrap here, and no clock takes a restore so far.
+    const WRAP: u64 = (1 << 53) - (1 << 32);
+    const START: u64 = WRAP - 700;
     let shelf = TempDir::new().unwrap();
     let backup = shelf.path().join("backup");
     let old = Cluster::start(2);
     old.connect_primary().ask("SADD remade stale");
     old.admin("backup", &[text(&backup)]).success();
     drop(old);
-    move_to(&backup, (1 << 32) - 700);
+    move_to(&backup, START - (1 << 20));
 
     let mut new = vacant();
-    restore(&new, &backup).success();
+    assert!(restore(&new, &backup).success().contains(&format!("counts on from {START},")));
     new.start_all();
     let mut client = new.connect_primary();
     for n in 0..ROUNDS {
@@ -273,7 +276,7 @@ fn positions_outgrow_32_bits() {
         ]);
     }
     let position = client.ask("POSITION").int();
-    assert!(position > 1 << 32);
+    assert!(position > WRAP as i64);
     let check = |cluster: &Cluster| {
         cluster.admin("verify", &[]).success();
         for node in cluster.running() {

@@ -10,6 +10,7 @@ mod append_buffer;
 mod batch;
 mod buffer_pool;
 mod disk;
+mod leap;
 mod packing;
 mod position;
 mod record;

@@ -1,7 +1,7 @@
 //! `abreast restore` and `abreast check-backup`.
 
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use abreast_cluster::{
     ArchivedLog, BackupError, Flush, Manifest, Restored, RollForward, Storage, TimeOfDay, Until,
@@ -70,7 +70,9 @@ pub(super) fn restore(args: Args) -> anyhow::Result<()> {
     };
     let roll_forward = (records > 0).then_some(&roll_forward);
     let source = (&*folder, &copy, roll_forward);
-    let Restored { of_copy, end } = abreast_cluster::restore(&storage, source, &dir, url, members)?;
+    let leap = log.leap(SystemTime::now());
+    let Restored { of_copy, end, .. } =
+        abreast_cluster::restore(&storage, source, leap, &dir, url, members)?;
     drop(bar);
     describe(&copy, &of_copy);
     if records > 0 {
@@ -79,6 +81,7 @@ pub(super) fn restore(args: Args) -> anyhow::Result<()> {
         println!("position {until}: {} keys at {time}", end.keys);
         println!("digest {}", end.digest);
     }
+    println!("The new cluster counts on from {leap}, so that no position is used twice.");
     println!("Restored and checked. Start {first} on that folder, and the rest on empty ones.");
     Ok(())
 }

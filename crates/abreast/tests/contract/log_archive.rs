@@ -7,7 +7,9 @@ use std::process::{Child, Command};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::common::{Cluster, Connection, Finished, abreast, cli, eventually, run, wait_until};
+use crate::common::{
+    Cluster, Connection, Finished, Value, abreast, cli, eventually, run, wait_until,
+};
 use crate::losses::wait_for_status;
 use crate::{noise, write};
 
@@ -163,6 +165,36 @@ fn a_flushall_is_undone_though_the_primary_and_the_follower_were_killed_before_i
     for until in ["0", "99999999", "2001-01-01T00:00:00Z", "2999-01-01T00:00:00Z"] {
         let (restored, said) = archive.restore(&["--until", until]);
         assert!(said.failure().contains("It covers positions ") && !restored.node_dir(0).exists());
+    }
+}
+
+/// B713. The archive is restored to its end, to an earlier point, and to its end again.
+#[test]
+fn no_restored_cluster_uses_a_position_that_an_earlier_one_has() {
+    let mut cluster = Cluster::start(3);
+    let mut archive = Archive::following(&cluster, 0);
+    let early = position_of(&mut cluster.connect_primary(), "SET k early").to_string();
+    archive.wait_for(position_of(&mut cluster.connect_primary(), "SET k archived"));
+    archive.end(Some(Signal::TERM)).success();
+    for options in [&[][..], &["--until", &early], &[]] {
+        let primary = &mut cluster.connect_primary();
+        let lost = [(); 20].map(|()| position_of(primary, "SET k lost"))[19];
+        drop(cluster);
+        let said;
+        (cluster, said) = archive.restore(options);
+        assert!(word_after(&said.success(), "counts on from ").parse::<i64>().unwrap() > lost);
+        cluster.start_all();
+        let own = position_of(&mut cluster.connect_primary(), "SET own 1");
+        assert!(lost < own && own < 1 << 53, "{own} after {lost}");
+        for node in cluster.running() {
+            let client = &mut cluster.connect(node);
+            let read = format!("AT {lost} 0 GET k");
+            let reply = eventually("it serves", || {
+                Some(client.ask(&read)).filter(|it| matches!(it, Value::List(_)))
+            });
+            assert_eq!(reply.list()[1], if options.is_empty() { "archived" } else { "early" });
+            assert!(client.ask(&format!("CHANGES {lost}")).to_string().contains("TRIMMED"));
+        }
     }
 }
 

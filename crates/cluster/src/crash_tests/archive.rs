@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use abreast_log::{Mark, Position};
 use abreast_vfs::Vfs;
 use abreast_vfs::sim::{Fault, Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
 
@@ -11,6 +12,8 @@ use crate::admin::archive::restore::restore_folder;
 use crate::{BackupError, Manifest};
 
 const ARCHIVE: &str = "/archives/monday";
+/// Where a restored cluster goes on.
+pub(super) const LEAP: Position = Position(1 << 47);
 
 /// What has been confirmed.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -50,7 +53,13 @@ fn an_archive_with_a_manifest_is_whole_and_a_restored_folder_has_its_data() {
         vfs.create_dir(archive)?;
         manifest.save(&storage(vfs), archive, fetch)?;
         *done = Done::Saved;
-        restore_folder(&storage(vfs), (archive, &manifest, None), Path::new(DIR), &member.config)?;
+        restore_folder(
+            &storage(vfs),
+            (archive, &manifest, None),
+            LEAP,
+            Path::new(DIR),
+            &member.config,
+        )?;
         *done = Done::Restored;
         Ok(())
     };
@@ -67,7 +76,8 @@ fn an_archive_with_a_manifest_is_whole_and_a_restored_folder_has_its_data() {
         // Until then there is no cluster, so no node can start.
         if *done == Done::Restored {
             let node = member.start(vfs)?;
-            assert_eq!((node.checkpoint, node.writer.end()), (mark(2), mark(2)));
+            let start = Mark { position: LEAP, ..mark(2) };
+            assert_eq!((node.checkpoint, node.writer.end()), (start, start));
             assert!(!node.folder.has_loss()?);
         }
         Ok(())
@@ -85,7 +95,8 @@ fn a_restore_that_was_killed_before_it_had_labelled_the_folder_can_be_run_again(
     }
     let restore = |disk: &SimDisk| {
         let source = (archive, &manifest, None);
-        restore_folder(&storage(&disk.vfs()), source, Path::new(DIR), &member.config).map(drop)
+        restore_folder(&storage(&disk.vfs()), source, LEAP, Path::new(DIR), &member.config)
+            .map(drop)
     };
     for operations in 0.. {
         let disk = saved.restart(Restart::Kill);

@@ -7,7 +7,7 @@ use abreast_log::{Batch, Draft, Epoch, Mark, Point, Position, Record, Sequencer}
 use abreast_vfs::sim::{Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
 use abreast_vfs::{Open, Vfs};
 
-use super::archive::manifest_of;
+use super::archive::{LEAP, manifest_of};
 use super::{DIR, Member, SEGMENT_BYTES, batch, checkpoint_files, mark, storage};
 use crate::admin::archive::restore::restore_folder;
 use crate::{
@@ -94,7 +94,7 @@ impl Source {
         let roll_forward =
             RollForward { log, until, memory: 32 << 20, threads: 2, progress: &|_| {} };
         let source = (Path::new(ARCHIVE), &self.manifest, Some(&roll_forward));
-        restore_folder(&storage(vfs), source, DIR.as_ref(), &self.heir.config)
+        restore_folder(&storage(vfs), source, LEAP, DIR.as_ref(), &self.heir.config)
             .map(|it| it.1.end.digest)
     }
 }
@@ -145,7 +145,8 @@ fn a_restored_folder_has_the_state_of_its_position_and_survives_a_power_loss() {
     assert_eq!(source.restore(&disk.vfs(), 5).unwrap(), manifest_of(&checkpoint_files(5)).digest);
     let node =
         source.heir.start(&disk.restart(Restart::PowerLoss { survival: 0.0 }).vfs()).unwrap();
-    assert_eq!((node.checkpoint, node.writer.end()), (mark(5), mark(5)));
+    let start = Mark { position: LEAP, ..mark(5) };
+    assert_eq!((node.checkpoint, node.writer.end()), (start, start));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::path::Path;
 
 use abreast_engine::{ALL_HASHES, Backend, Engine, ExportedFile};
-use abreast_log::Mark;
+use abreast_log::{Mark, Position};
 use abreast_view::{Database, HashSecret, Interrupted, View};
 
 use super::metadata::Metadata;
@@ -84,13 +84,22 @@ pub fn mend(backend: &dyn Backend, dir: &Path, secret: &HashSecret) -> Result<()
 }
 
 /// Marks the copy in `dir` as what a restore has made. Its copies inherit that, until the first write.
-pub fn note_restored(backend: &dyn Backend, dir: &Path, secret: &HashSecret) -> Result<(), Error> {
+/// It then ends at `position`, with the mark that this returns.
+pub fn note_restored(
+    backend: &dyn Backend,
+    dir: &Path,
+    secret: &HashSecret,
+    position: Position,
+) -> Result<Mark, Error> {
     let engine = backend.open(dir, hasher(*secret))?;
     let mut metadata = Metadata::load(&*engine, secret)?;
-    metadata.is_as_restored = true;
+    assert!(position > metadata.mark.position, "positions never repeat");
+    (metadata.mark.position, metadata.is_as_restored) = (position, true);
+    metadata.recent.clear();
     let ingest = engine.begin(metadata.encode())?;
     (0..engine.partitions()).try_for_each(|at| ingest.writer(at, false)?.finish())?;
-    Ok(ingest.commit()?)
+    ingest.commit()?;
+    Ok(metadata.mark)
 }
 
 fn has_damage(engine: &dyn Engine) -> Result<bool, Error> {

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use abreast_log::{Batch, BatchHeader, Mark, Position, Write};
 use abreast_vfs::{BLOCK, File, Open, Vfs};
@@ -74,6 +75,14 @@ impl ArchivedLog {
         let endless = Self::assume_end(storage, dir, copy, Position::MAX);
         let last = endless.batches()?.map_while(Result::ok).last();
         Ok(Self::assume_end(storage, dir, copy, last.map_or(copy.mark, |it| it.end()).position))
+    }
+
+    /// A position beyond all that clients can have seen by `now`: of the archive's cluster, and of any
+    /// that was restored earlier.
+    pub fn leap(&self, now: SystemTime) -> Position {
+        let Coverage { positions: [_, last], times: [_, then] } = self.coverage;
+        let now = now.duration_since(UNIX_EPOCH).unwrap_or_default();
+        last.leap(then.0 as u64, now.as_millis() as u64)
     }
 
     /// The position that `until` stands for. To find that of a time, it reads the whole log.

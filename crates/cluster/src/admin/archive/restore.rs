@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use abreast_log::{Position, Writer};
+use abreast_log::{Mark, Position, Writer};
 use abreast_replication::Config;
 use abreast_store::Inspection;
 use abreast_vfs::{File, Open, TempDir};
@@ -23,22 +23,26 @@ pub struct Restored {
     pub of_copy: Inspection,
     /// What the new cluster begins with.
     pub end: Inspection,
+    /// Where it begins: `end`'s mark, at a position that no client has seen.
+    start: Mark,
 }
 
 /// Creates a cluster, as [`init`](crate::init) does, that goes on from `source`. `dir` becomes the
-/// first member's data folder, and the others copy from that member when they start.
+/// first member's data folder, and the others copy from that member when they start. Its
+/// positions go on from `start`, which [`ArchivedLog::leap`](crate::ArchivedLog::leap) gives.
 /// It blocks, and must not be called from a runtime's thread.
 pub fn restore(
     storage: &Storage,
     source: Source<'_>,
+    start: Position,
     dir: &Path,
     url: Url,
     members: Vec<(String, String)>,
 ) -> Result<Restored, BackupError> {
     let mut config = coordinator::first_config(members)?;
     coordinator::ensure_vacant(&url)?;
-    let (_folder, restored) = restore_folder(storage, source, dir, &config)?;
-    let mark = restored.end.mark;
+    let (_folder, restored) = restore_folder(storage, source, start, dir, &config)?;
+    let mark = restored.start;
     // Epochs must go on rising. And with this floor, no member that lacks the data can be elected.
     (config.epoch, config.floor) = (mark.epoch, mark.into());
     config.epoch_ids.insert(mark.epoch, mark.epoch_id);
@@ -51,6 +55,7 @@ pub fn restore(
 pub(crate) fn restore_folder(
     storage: &Storage,
     (backup, manifest, roll_forward): Source<'_>,
+    start: Position,
     dir: &Path,
     config: &Config,
 ) -> Result<(DataDir, Restored), BackupError> {
@@ -82,15 +87,16 @@ pub(crate) fn restore_folder(
         Some(roll_forward) => roll_forward.apply(storage, copy.path(), manifest.hash_secret)?,
         None => of_copy.clone(),
     };
-    abreast_store::note_restored(&*storage.engine, copy.path(), &manifest.hash_secret)
-        .map_err(Error::from)?;
+    let start =
+        abreast_store::note_restored(&*storage.engine, copy.path(), &manifest.hash_secret, start)
+            .map_err(Error::from)?;
 
     folder.claim(config, config.members[0].name, manifest.hash_secret)?;
     folder.swap_store(copy.path())?;
     let log =
         Writer::open_after(vfs, &folder.log(), Tuning::default().segment_bytes, Position::ZERO);
-    log.and_then(|mut log| log.reset(end.mark)).map_err(Error::from)?;
-    Ok((folder, Restored { of_copy, end }))
+    log.and_then(|mut log| log.reset(start)).map_err(Error::from)?;
+    Ok((folder, Restored { of_copy, end, start }))
 }
 
 /// What a new filesystem has in it, or a restore that was refused or interrupted has left.
