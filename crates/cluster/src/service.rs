@@ -48,8 +48,8 @@ pub enum Unavailable {
     /// The other nodes' digests contradict this one's, and the log has yet to show who is right.
     #[error("this node's data differs from the others', and is being checked against the log")]
     Outvoted,
-    /// No backup has confirmed this primary lately.
-    #[error("the primary has no backup to save a write on")]
+    /// No backup has confirmed this primary lately, or neither a second one nor the coordinator keeps up.
+    #[error("the primary has no backup to save a write on, or no place for its third record")]
     NoReplicas,
     /// Disks or replay are not keeping up.
     #[error("writes are coming faster than they can be saved")]

@@ -80,6 +80,9 @@ pub struct AcceptedLoss {
     pub epoch: Epoch,
     /// The end of the best log that could be reached. Nothing less was accepted.
     pub kept: LogId,
+    /// The id of its epoch, if logs of two histories may have been among those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_id: Option<EpochId>,
 }
 
 /// Orders the coordinator's values. One that is made anew has a higher epoch, and a low version.
@@ -172,7 +175,8 @@ impl Config {
     pub fn new(cluster: u64, members: Vec<Member>) -> Self {
         let names: BTreeSet<Name> = members.iter().map(|member| member.name).collect();
         assert_eq!(names.len(), members.len(), "names are unique");
-        Self { cluster, sync_set: BTreeSet::from([members[0].name]), members, ..Self::empty() }
+        let sync_set = BTreeSet::from([members[0].name]);
+        Self { cluster, changed_at: Some(0), sync_set, members, ..Self::empty() }
     }
 
     /// What a node knows before it has read the coordinator.
@@ -226,7 +230,7 @@ impl Config {
     pub(crate) fn lacks_change_of(&self, other: &Self) -> bool {
         let office = |it: &Self| (it.cluster, it.floor, it.epoch_ids.get(&it.floor.epoch).copied());
         office(self) == office(other)
-            && !self.is_blank()
+            && (!self.is_blank() || self.is_new() && other.is_new())
             && self.loss_since(other.epoch).is_none()
             && self.changed_at.is_some()
             && self.changed_at < other.changed_at
@@ -241,7 +245,7 @@ impl Config {
     /// after `after`.
     pub(crate) fn accept_loss(&mut self, kept: LogId, after: Position) {
         self.dismiss_unrecorded_starts();
-        self.accepted_loss = Some(AcceptedLoss { epoch: self.epoch, kept });
+        self.accepted_loss = Some(AcceptedLoss { epoch: self.epoch, kept, kept_id: None });
         self.losses.insert(self.epoch, after);
         if self.losses.len() > REMEMBERED_LOSSES
             && let Some((_, oldest)) = self.losses.pop_first()
@@ -444,7 +448,8 @@ mod tests {
         let ends = [id(1, 9), id(2, 9), id(2, 99), id(4, 99), id(5, 99), id(6, 99)];
         let whole = |config: &Config| ends.map(|end| config.whole_through(end).map(|at| at.0));
         assert_eq!(whole(&config), [None, Some(9), Some(19), Some(19), Some(99), Some(99)]);
-        config.accepted_loss = Some(AcceptedLoss { epoch: Epoch(6), kept: id(5, 98) });
+        config.accepted_loss =
+            Some(AcceptedLoss { epoch: Epoch(6), kept: id(5, 98), kept_id: None });
         assert_eq!(whole(&config)[4..], [Some(99), None]);
 
         (7..1000).for_each(|epoch| config.raise_floor(id(epoch, epoch * 100)));

@@ -230,6 +230,12 @@ pub enum Mutation {
     AdmitBeforeDisk,
     /// Elect on a recovered value without asking whether disks were put back.
     ElectUnconfirmed,
+    /// Take a report for proof that the value is the latest, however long it has lain unread.
+    BelieveOldReport,
+    /// After a restore, send the watermark again only once.
+    RaiseWatermarkOnce,
+    /// Hold an accepted loss to the numbers of the log that was shown, whatever its history.
+    KeepByNumbers,
 }
 
 #[cfg(feature = "weakenings")]
@@ -344,5 +350,8 @@ impl Mutation {
         Self::AdmitAtOnce,
         Self::AdmitBeforeDisk,
         Self::ElectUnconfirmed,
+        Self::BelieveOldReport,
+        Self::RaiseWatermarkOnce,
+        Self::KeepByNumbers,
     ];
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use abreast_log::{Epoch, Position};
+use abreast_log::{Epoch, EpochId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::LogId;
@@ -23,6 +23,9 @@ pub struct Offer {
 pub struct Outlook {
     /// The end of the log that the cluster would go on with.
     pub kept: LogId,
+    /// The id of its epoch, while the value cannot tell two histories with the same numbers apart.
+    #[serde(default)]
+    pub kept_id: Option<EpochId>,
     /// A member has shown that the coordinator went back.
     pub is_outdated: bool,
 }
@@ -43,7 +46,9 @@ impl From<Position> for Offer {
 impl fmt::Display for Outlook {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let LogId { epoch, position } = self.kept;
-        write!(f, "{position}@{epoch}{}", if self.is_outdated { OUTDATED } else { "" })
+        write!(f, "{position}@{epoch}")?;
+        self.kept_id.map_or(Ok(()), |id| write!(f, ".{:x}", id.0))?;
+        f.write_str(if self.is_outdated { OUTDATED } else { "" })
     }
 }
 
@@ -53,8 +58,14 @@ impl FromStr for Outlook {
     fn from_str(text: &str) -> Result<Self, OfferError> {
         let kept = text.strip_suffix(OUTDATED);
         let (position, epoch) = kept.unwrap_or(text).split_once('@').ok_or(OfferError)?;
+        let (epoch, id) = epoch.split_once('.').map_or((epoch, None), |(it, id)| (it, Some(id)));
+        let kept_id = id.map(|id| u64::from_str_radix(id, 16).map(EpochId).map_err(|_| OfferError));
         let (epoch, position) = (Epoch(number(epoch)?), Position(number(position)?));
-        Ok(Self { kept: LogId { epoch, position }, is_outdated: kept.is_some() })
+        Ok(Self {
+            kept: LogId { epoch, position },
+            kept_id: kept_id.transpose()?,
+            is_outdated: kept.is_some(),
+        })
     }
 }
 
@@ -85,10 +96,21 @@ mod tests {
 
     #[test]
     fn an_offer_is_read_as_it_was_written_or_not_at_all() {
-        for text in ["7", "0/105@3", "9/105@3,outdated"] {
+        for text in ["7", "0/105@3", "9/105@3,outdated", "0/105@3.9f", "0/105@3.9f,outdated"] {
             assert_eq!(text.parse::<Offer>().unwrap().to_string(), text);
         }
-        for text in ["", "-1", "0/", "/105@3", "0/105", "0/105@", "0/105@3,", "0/105@3/1@1"] {
+        for text in [
+            "",
+            "-1",
+            "0/",
+            "/105@3",
+            "0/105",
+            "0/105@",
+            "0/105@3,",
+            "0/105@3.",
+            "0/105@3.x",
+            "0/105@3/1@1",
+        ] {
             assert_eq!(text.parse::<Offer>(), Err(OfferError), "{text}");
         }
     }

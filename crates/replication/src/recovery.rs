@@ -21,7 +21,7 @@ pub(crate) const GAP: u64 = 1_000_000;
 /// The state of a value that was recovered, until a leader takes office.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
-    /// The newest copy that has been found. The members are taken from it.
+    /// Of the newest copy that has been found.
     pub basis: Edition,
     /// The highest floor or saved record of any copy. No log below it is elected, unless a loss is accepted.
     pub floor: LogId,
@@ -51,8 +51,20 @@ impl Config {
     /// operator has chosen or a running node has had from this coordinator.
     pub fn recovered(&self, other: Option<&Self>) -> Self {
         let other = other.filter(|other| other.cluster == self.cluster).unwrap_or(self);
-        let newest = if other.origin().basis > self.origin().basis { other } else { self };
-        self.recovered_with(other, newest)
+        let newest = if other.has_later_members_than(self) { other } else { self };
+        let mut recovered = self.recovered_with(other, newest);
+        let basis = self.origin().basis.max(other.origin().basis);
+        recovered.recovery.iter_mut().for_each(|it| it.basis = basis);
+        recovered
+    }
+
+    /// Within an epoch the last change tells, since starts raise the version of an old value too.
+    fn has_later_members_than(&self, other: &Self) -> bool {
+        let (own, theirs) = (self.origin().basis, other.origin().basis);
+        match self.changed_at.zip(other.changed_at).filter(|_| own.epoch == theirs.epoch) {
+            Some((own_change, their_change)) => (own_change, own) > (their_change, theirs),
+            None => own > theirs,
+        }
     }
 
     /// As [`Self::recovered`], for an operator who has chosen the folder of the member `name`.
@@ -87,6 +99,8 @@ impl Config {
         let mut members = newest.members.clone();
         for member in &mut members {
             member.incarnation = member.incarnation.and(Some(Incarnation::DISMISSED));
+            // It may have been admitted since, and the first election waits for it.
+            member.is_pending = false;
         }
         Self {
             version,
@@ -138,7 +152,7 @@ impl Config {
         let recovery = self.recovery?;
         let is_newer = |copy: &&Self| {
             copy.cluster == self.cluster
-                && (copy.origin().basis > recovery.basis
+                && (copy.has_later_members_than(self)
                     || copy.origin().last_known() > recovery.last_known()
                     || copy.edition() > self.edition())
         };

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use abreast_log::{Epoch, Position};
+use abreast_log::{Epoch, EpochId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, Incarnation, LogId, Name, Outlook, ZoneRisk};
@@ -206,6 +206,9 @@ pub struct Report {
     /// Whether the coordinator can have had later values, and have gone back, behind its back.
     #[serde(default)]
     pub contact: Contact,
+    /// See [`Member::start_id`](crate::Member::start_id). Earlier releases do not tell.
+    #[serde(default)]
+    pub start_id: Option<EpochId>,
     /// An operator has told it that nothing was put back: see [`Command::Resume`](crate::Command::Resume).
     #[serde(default)]
     pub confirmed: bool,

@@ -19,7 +19,8 @@ pub(crate) const UNCERTAIN: &str =
 pub(crate) const TOO_LARGE: &str = "ERR a command or transaction may write at most 64 MiB";
 pub(crate) const NO_ROOM_TO_DELETE: &str =
     "TRYAGAIN a disk is nearly full: delete less at a time, or whole keys";
-pub(crate) const NO_REPLICAS: &str = "NOREPLICAS there is no backup to save a write on";
+pub(crate) const NO_REPLICAS: &str =
+    "NOREPLICAS there is no backup to save a write on, or no place for its third record";
 pub(crate) const CLOCKS_DISAGREE: &str = "TRYAGAIN the nodes' clocks disagree, so this expiry cannot be kept or judged: see `abreast status`";
 pub(crate) const TIME_STOPPED: &str =
     "TRYAGAIN no key can expire until a script that waits for TIME has ended";

@@ -7,6 +7,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::Fault::*;
 use crate::settings::ms;
+use crate::world::Machine;
 use crate::{Loss, Settings, Violation, World, name_of};
 
 impl Settings {
@@ -40,25 +41,59 @@ impl World {
                 self.add_a_member()?;
             }
         }
-        let memories = self.draw_memories();
+        let (memories, mut is_put_back) = (self.draw_memories(), false);
         for memory in &memories {
             if let Memory::Disk(machine) = *memory {
                 let loss = self.pick(&[Loss::Old, Loss::Old, Loss::Empty]);
+                is_put_back |= matches!(loss, Loss::Old);
                 self.inject(LoseDisk(machine, loss));
             }
         }
         if memories.contains(&Memory::Coordinator) {
-            for machine in 0..self.machines.len() {
-                if *out >> machine & 1 == 0 && self.rng.random_bool(0.7) {
-                    self.inject(PowerCut(machine));
-                }
-            }
-            // The fault model assumes that this takes it out of service for over 5 s.
-            self.inject(CoordinatorDown(true));
-            self.run_for(ms(5500))?;
-            self.inject(RestoreValue);
+            is_put_back |= self.lose_value(*out)?;
         }
-        (0..2).try_for_each(|_| self.shuffle(out))
+        for _ in 0..3 {
+            self.shuffle(out)?;
+            self.answer(is_put_back)?;
+        }
+        Ok(())
+    }
+
+    /// The coordinator forgets while the machines that are `out` do not hear of it. Says whether it
+    /// was put back with no sign of that.
+    fn lose_value(&mut self, out: u32) -> Result<bool, Violation> {
+        for machine in 0..self.machines.len() {
+            if out >> machine & 1 == 0 && self.rng.random_bool(0.7) {
+                self.inject(PowerCut(machine));
+            }
+        }
+        // The fault model assumes that this takes it out of service for over 5 s.
+        self.inject(CoordinatorDown(true));
+        self.run_for(ms(5500))?;
+        let fault = self.pick(&[RestoreValue, RestoreValue, RestoreValue, RestoreSnapshot]);
+        let is_silent = matches!(fault, RestoreValue);
+        self.inject(fault);
+        self.inject(CoordinatorDown(false));
+        // Starts raise the old value's version.
+        let restless = self.rng.random_range(0..self.machines.len());
+        for _ in 0..self.pick(&[0, 0, 8]) {
+            self.inject(Kill(restless));
+            self.inject(Start(restless));
+            self.run_for(ms(50))?;
+        }
+        Ok(is_silent)
+    }
+
+    /// An operator does what the status asks, but gives no false word.
+    fn answer(&mut self, is_put_back: bool) -> Result<(), Violation> {
+        let objects = |it: &Machine| self.config().outdated_by.contains_key(&it.name);
+        if let Some(machine) = self.machines.iter().position(objects) {
+            self.inject(ForceRecovery(machine));
+        } else if !is_put_back && self.asking().is_some() {
+            self.confirm()?;
+            self.run_for(ms(1500))?;
+        }
+        Ok(())
     }
 
     fn draw_memories(&mut self) -> Vec<Memory> {
@@ -81,16 +116,22 @@ impl World {
         self.run_for(ms(2000))
     }
 
-    /// Each machine is up, down, restarted or cut off for a while. Those that are `out` mostly come
+    /// Each machine is up, down, restarted, paused or cut off for a while. Those that are `out` mostly come
     /// back, and the others often go.
     fn shuffle(&mut self, out: &mut u32) -> Result<(), Violation> {
-        let (mut cut_off, was_out) = (0, std::mem::take(out));
-        self.inject(Heal);
+        let (mut cut_off, was_out, mut sleepers) = (0, std::mem::take(out), Vec::new());
         for machine in 0..self.machines.len() {
             let goes = self.rng.random_bool(if was_out >> machine & 1 == 1 { 0.25 } else { 0.4 });
             *out |= u32::from(goes) << machine;
-            match (goes, self.rng.random_range(0..4)) {
+            if !goes {
+                self.inject(Resume(machine));
+            }
+            match (goes, self.rng.random_range(0..5)) {
                 (true, 0 | 1) => self.inject(PowerCut(machine)),
+                (true, 2) => {
+                    sleepers.push(self.pick(&[Pause(machine), Freeze(machine)]));
+                    cut_off |= 1 << machine;
+                }
                 (true, _) => cut_off |= 1 << machine,
                 (false, 0) => {
                     self.inject(Kill(machine));
@@ -99,8 +140,11 @@ impl World {
                 (false, _) => self.inject(Start(machine)),
             }
         }
+        // What is sent to a sleeper before it is cut off lies unread.
+        sleepers.into_iter().for_each(|it| self.inject(it));
+        self.run_for(ms(60))?;
         let is_down = self.rng.random_bool(0.15);
-        for fault in [Isolate(cut_off), HideCoordinator(cut_off), CoordinatorDown(is_down)] {
+        for fault in [Heal, Isolate(cut_off), HideCoordinator(cut_off), CoordinatorDown(is_down)] {
             self.inject(fault);
         }
         let span = ms(self.rng.random_range(2000..4500));

@@ -217,8 +217,8 @@ impl World {
         (0..self.machines.len()).filter(is_member).collect()
     }
 
-    pub(crate) fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
-        *choices.choose(&mut self.rng).expect("there is a choice")
+    pub(crate) fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices.choose(&mut self.rng).expect("there is a choice").clone()
     }
 
     /// The machine that was last given an epoch.

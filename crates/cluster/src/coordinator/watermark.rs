@@ -86,17 +86,15 @@ async fn raise_watermark(
     coordinator.raise_watermark(shared.identity.cluster, Watermark(to.epoch.0, to.position.0)).await
 }
 
-/// Gives the version of the copy that is on disk. That goes first, so that a folder never knows of a
-/// later value than the one whose members `recover` would take from it.
+/// Gives the version of the copy that is on disk.
 fn remember(shared: &Shared, seen: Seen) -> std::io::Result<u64> {
     let vfs = &shared.options.storage.vfs;
     shared.folder.check_in_place()?;
     let config = shared.evidence.config.lock().clone();
     let mut saved = shared.evidence.saved_config.lock();
-    if let Some(config) = config.filter(|config| saved.as_ref() != Some(config)) {
-        shared.folder.set_config_copy(vfs, &config, &shared.options.coordinator)?;
-        *saved = Some(config);
-    }
-    shared.folder.set_seen(vfs, shared.identity.cluster, seen)?;
+    let new = config.as_ref().filter(|_| *saved != config);
+    let copy = new.map(|config| (&**config, &shared.options.coordinator));
+    shared.folder.remember(vfs, shared.identity.cluster, copy, seen)?;
+    *saved = config;
     Ok(saved.as_ref().map_or(0, |config| config.version))
 }

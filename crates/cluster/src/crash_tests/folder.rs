@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use abreast_log::{Batch, Epoch, EpochId, Mark, Point, Position, RecordBuilder, Writer};
-use abreast_replication::{Edition, LogId, Seen, StoreHealth};
+use abreast_replication::{Config, Edition, LogId, Seen, StoreHealth};
 use abreast_vfs::sim::{
     Outcome, Restart, SimDisk, crash_at_every_operation, crash_during_recovery, for_each_seed,
 };
@@ -599,6 +599,28 @@ fn a_label_that_is_gone_costs_no_data_of_a_node_that_has_run() {
     let other = Member { name: member.config.members[1].name, ..member };
     let node = other.start(&disk.restart(Restart::Kill).vfs()).unwrap();
     assert_eq!(node.writer.end(), Mark::default());
+}
+
+#[test]
+fn no_crash_leaves_a_folder_that_has_seen_a_later_value_than_its_copy() {
+    let (config, url) = (Member::first().config, "file:///coordinator".parse().unwrap());
+    let workload = |vfs: &Arc<dyn Vfs>, (): &mut ()| -> Outcome {
+        let folder = DataDir::lock(vfs, DIR.as_ref())?;
+        vfs.sync_dir(DIR.as_ref())?;
+        for version in 1..3 {
+            let config = Config { version, ..config.clone() };
+            let seen = Seen { edition: config.edition(), ..Seen::default() };
+            folder.remember(vfs, config.cluster, Some((&config, &url)), seen)?;
+        }
+        Ok(())
+    };
+    let recover = |vfs: &Arc<dyn Vfs>, (): &mut ()| -> Outcome {
+        let folder = DataDir::lock(vfs, DIR.as_ref())?;
+        let copy = folder.config_copy(config.cluster).map(|it| it.edition()).unwrap_or_default();
+        assert!(folder.seen(config.cluster).edition <= copy);
+        Ok(())
+    };
+    for_each_seed(2, |seed| crash_at_every_operation(seed, &(), workload, recover));
 }
 
 #[test]

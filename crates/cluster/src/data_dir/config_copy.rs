@@ -65,13 +65,22 @@ impl DataDir {
         read_copy(&self.vfs, &self.dir, cluster).map(|(config, _)| config)
     }
 
+    /// Saves a new `copy` of the value, if there is one, and then what the node has `seen`. So a folder
+    /// never knows of a later value than the one whose members `recover` would take from it.
+    ///
     /// It writes through `vfs`, since the folder's own waits for room on a full disk.
-    pub(crate) fn set_config_copy(
+    pub(crate) fn remember(
         &self,
         vfs: &Arc<dyn Vfs>,
-        config: &Config,
-        url: &Url,
+        cluster: u64,
+        copy: Option<(&Config, &Url)>,
+        seen: Seen,
     ) -> io::Result<()> {
+        copy.map_or(Ok(()), |(config, url)| self.set_config_copy(vfs, config, url))?;
+        self.set_seen(vfs, cluster, seen)
+    }
+
+    fn set_config_copy(&self, vfs: &Arc<dyn Vfs>, config: &Config, url: &Url) -> io::Result<()> {
         let config = serde_json::to_value(config)?;
         let file = ConfigFile {
             checksum: checksum_of(&config),

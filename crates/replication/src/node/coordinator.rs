@@ -204,8 +204,7 @@ impl Node {
             let version = self.config.version + GAP;
             let config = Config { version, changed_at: Some(version), ..self.config.clone() };
             self.request_replacement(restored.version, config);
-            // The watermark has gone back too, and may have been the only witness of a write.
-            self.outbox.push_back(Output::RaiseWatermark(self.evidence.watermark));
+            self.raise_watermark_anew();
         } else {
             self.request_replacement(restored.version, restored.recovered(Some(&self.config)));
         }

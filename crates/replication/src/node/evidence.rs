@@ -29,6 +29,8 @@ const REMEMBERED_STARTS: usize = 64;
 pub(super) struct Evidence {
     /// The highest that the coordinator is known to have.
     pub(super) watermark: LogId,
+    /// The coordinator was restored, and has yet to be given that again.
+    is_watermark_gone: bool,
     /// Since when that has stood still while more was committed.
     behind_since: Option<Time>,
     /// The watermark is not raised again before this.
@@ -51,7 +53,8 @@ impl Node {
     /// What a process that stops should leave as the watermark, if that has to rise.
     pub fn watermark_due(&self) -> Option<LogId> {
         let committed = self.last_committed();
-        (committed > self.evidence.watermark.max(self.config.floor)).then_some(committed)
+        let is_behind = committed > self.evidence.watermark.max(self.config.floor);
+        (is_behind || self.evidence.is_watermark_gone).then_some(committed)
     }
 
     /// What it should leave on its disk. None before it has joined the cluster.
@@ -107,6 +110,18 @@ impl Node {
             let holdings = self.evidence.seen.holdings.clone();
             holdings.into_iter().for_each(|(name, held)| self.note_holding(name, held));
         }
+    }
+
+    /// The watermark has gone back with the value, and may have been the only witness of a write.
+    pub(super) fn raise_watermark_anew(&mut self) {
+        self.evidence.is_watermark_gone = !self.is_weakened(Mutation::RaiseWatermarkOnce);
+        self.outbox.push_back(Output::RaiseWatermark(self.evidence.watermark));
+    }
+
+    /// The coordinator itself has said this.
+    pub(super) fn on_watermark(&mut self, watermark: LogId) {
+        self.evidence.is_watermark_gone &= watermark < self.evidence.watermark;
+        self.note_watermark(watermark);
     }
 
     pub(super) fn note_watermark(&mut self, watermark: LogId) {

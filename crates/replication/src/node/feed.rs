@@ -70,6 +70,9 @@ impl Node {
 
     pub(super) fn on_follow(&mut self, index: usize, stream: StreamId, request: &Request) {
         let name = self.peers[index].name;
+        if self.leader().is_some() && !self.may_feed(&self.peers[index]) {
+            return self.send(name, Message::Refuse(stream));
+        }
         if self.peers[index].asked_for < Some(stream) {
             self.peers[index].asked_for = Some(stream);
             self.stop_feed(index);
@@ -100,10 +103,7 @@ impl Node {
 
     fn plan_for(&self, peer: &Peer, request: &Request) -> Option<Plan> {
         let may_feed = match request.want {
-            Want::Log | Want::Rebuild => {
-                let is_trusted = peer.report.is_some_and(|report| report.trusted);
-                self.leader().is_some() && (is_trusted || self.may_take_on_backups())
-            }
+            Want::Log | Want::Rebuild => self.leader().is_some(),
             // The candidate will cut its own log to match, so this must still be the best.
             Want::Best(end) => {
                 self.config.leader == Some(peer.name)

@@ -8,7 +8,7 @@
 //! The swap that raises the epoch records the loss, with the best log that there was. The candidate
 //! leads with no worse one.
 
-use abreast_log::Position;
+use abreast_log::{Epoch, EpochId, Position};
 
 use super::Node;
 use super::elect::Voice;
@@ -75,11 +75,52 @@ impl Node {
     /// would win in the place of the one that the operator chose to keep.
     pub(super) fn standing_loss(&self, voices: &[Voice]) -> Option<AcceptedLoss> {
         let (loss, (_, best)) = (self.config.accepted_loss?, self.best(voices.iter()));
-        let was_kept = |name| voices.iter().any(|it| (it.0, it.1.durable) == (name, loss.kept));
-        let is_overtaken = best != loss.kept
-            && best.epoch < loss.epoch
-            && self.partings(voices).into_iter().any(|(name, _)| was_kept(name));
+        let (kept, kept_id) =
+            (loss.kept, loss.kept_id.filter(|_| !self.is_weakened(Mutation::KeepByNumbers)));
+        let has_kept = |&(name, Report { durable, .. }): &Voice| {
+            durable == kept
+                || durable > kept && kept_id.is_some() && self.id_in(name, kept.epoch) == kept_id
+        };
+        let was_kept = |name| voices.iter().any(|it| it.0 == name && has_kept(it));
+        let is_overtaken = best.epoch < loss.epoch
+            && (self.may_elect_another_history(voices, kept.epoch, kept_id)
+                || best != kept
+                    && self.partings(voices).into_iter().any(|(name, _)| was_kept(name)));
         (!is_overtaken || self.is_weakened(Mutation::IgnoreOutlook)).then_some(loss)
+    }
+
+    /// On a blank value: the id that `epoch` has in the member's log.
+    fn id_in(&self, name: Name, epoch: Epoch) -> Option<EpochId> {
+        let own = self.descent();
+        let mut points = self.descent_of(name, own.as_ref())?.history.points();
+        points.find(|it| it.id.epoch == epoch).map(|it| it.epoch_id)
+    }
+
+    /// The ids that `epoch` has in the best logs of `voices`. Logs of two histories may end in the same numbers.
+    fn electable_ids(&self, voices: &[Voice], epoch: Epoch) -> Vec<EpochId> {
+        let (_, best) = self.best(voices.iter());
+        let electable = voices.iter().filter(|(_, report)| report.durable == best);
+        electable.filter_map(|(name, _)| self.id_in(*name, epoch)).collect()
+    }
+
+    /// The id of the last epoch of the best logs, if they agree on one.
+    fn kept_id(&self, voices: &[Voice]) -> Option<EpochId> {
+        let (_, best) = self.best(voices.iter());
+        let ids = self.electable_ids(voices, best.epoch);
+        ids.first()
+            .copied()
+            .filter(|first| best != LogId::default() && ids.iter().all(|id| id == first))
+    }
+
+    /// Whether one of the best logs is of another history than that in which `epoch` has this `id`.
+    fn may_elect_another_history(
+        &self,
+        voices: &[Voice],
+        epoch: Epoch,
+        id: Option<EpochId>,
+    ) -> bool {
+        id.is_some_and(|id| self.electable_ids(voices, epoch).iter().any(|it| *it != id))
+            && !self.is_weakened(Mutation::KeepByNumbers)
     }
 
     /// Whether a member that does not answer, or has lost data, may have had a history of which the
@@ -122,12 +163,14 @@ impl Node {
     }
 
     pub(super) fn outlook(&self) -> Outlook {
-        let (_, kept) = self.best(once_gone_back(&self.usable_reports()).iter());
-        Outlook { kept, is_outdated: self.is_outdated() }
+        let voices = once_gone_back(&self.usable_reports());
+        let (_, kept) = self.best(voices.iter());
+        Outlook { kept, kept_id: self.kept_id(&voices), is_outdated: self.is_outdated() }
     }
 
     /// Whether to go on with the best log of `voices` would give up no write that `outlook` kept.
-    fn is_as_good_as(&self, voices: &[Voice], Outlook { kept, is_outdated }: Outlook) -> bool {
+    fn is_as_good_as(&self, voices: &[Voice], outlook: Outlook) -> bool {
+        let Outlook { kept, kept_id, is_outdated } = outlook;
         let ((_, best), holders) = (self.best(voices.iter()), self.holders(voices));
         let is_given_up = |(name, it): &Voice| it.durable == kept && holders.contains(name);
         let goes_on = |end: LogId| end.epoch == kept.epoch && end >= kept;
@@ -136,6 +179,7 @@ impl Node {
             || self.unfinished_loss(best).is_some_and(|loss| goes_on(loss.kept))
             || best > kept && self.loss_after(voices) >= kept.position;
         (best == kept || is_kept && !voices.iter().any(is_given_up))
+            && !self.may_elect_another_history(voices, kept.epoch, kept_id)
             && (is_outdated || !self.is_outdated())
     }
 
@@ -235,10 +279,12 @@ impl Node {
         let voices = self.usable_reports();
         let ((_, best), after) = (self.best(voices.iter()), self.loss_after(&voices));
         let (leader, id) = (self.forced_leader(&voices), self.epoch_id);
+        let kept_id = self.kept_id(&voices);
         self.swap(|config| {
             config.overtake_witnesses(leader, id);
             config.raise_epoch(leader, id);
             config.accept_loss(best, after);
+            config.accepted_loss.iter_mut().for_each(|loss| loss.kept_id = kept_id);
         });
     }
 }

@@ -288,7 +288,7 @@ impl Node {
             Input::CoordinatorFailed => self.on_coordinator_failed(),
             Input::SwapVoid => self.on_swap_void(),
             Input::Watermark(watermark) => {
-                self.note_watermark(watermark);
+                self.on_watermark(watermark);
                 self.advance_commit();
             }
             Input::ConfigNoted(version) => self.evidence.noted = version,
@@ -356,6 +356,7 @@ impl Node {
         self.now += gap;
         if gap > self.timing.silence {
             self.stirred = self.now;
+            self.note_waking();
         }
     }
 
@@ -366,6 +367,7 @@ impl Node {
                 self.lapse.first_jump = self.now;
             }
             self.woke = self.now;
+            self.note_waking();
             self.lose_touch();
         }
     }

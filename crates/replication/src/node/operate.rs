@@ -2,7 +2,7 @@
 
 use abreast_log::Epoch;
 
-use super::elect::{Voice, takes_log};
+use super::elect::{Voice, is_fit, takes_log};
 use super::{Node, Phase, State};
 use crate::mutation::Mutation;
 use crate::{
@@ -351,9 +351,10 @@ impl Node {
     }
 
     fn risk_among(&self, voices: &[Voice], has_room: impl Fn(Name) -> bool) -> Option<ZoneRisk> {
+        // One without a sound store saves writes, but could not take over.
         let saves_writes = |(name, report): &&Voice| {
             self.config.sync_set.contains(name)
-                && takes_log(report)
+                && is_fit(report)
                 && report.trusted
                 && !report.trails
                 && report.reach != Reach::Far

@@ -26,6 +26,8 @@ pub(super) struct Peer {
     pub(super) report: Option<Report>,
     /// What came with that report.
     pub(super) descent: Option<Box<Descent>>,
+    /// A reading of this node's clock, after which that report was made.
+    pub(super) reported_after: Option<Time>,
     report_number: u64,
     pub(super) link: Link,
     /// The latest stream that it has asked for. No earlier one is fed again.
@@ -57,6 +59,7 @@ impl Peer {
             unreachable: false,
             report: None,
             descent: None,
+            reported_after: None,
             report_number: 0,
             link: Link::new(now),
             asked_for: None,
@@ -170,6 +173,7 @@ impl Node {
             return self.on_config_heard(*config);
         }
         let Some(index) = self.peers.iter().position(|peer| peer.name == from) else { return };
+        let start_id = self.config.member(from).and_then(|member| member.start_id);
         let peer = &mut self.peers[index];
         if peer.incarnation == Some(Incarnation::DISMISSED) {
             // It runs on, and may be serving under another coordinator.
@@ -180,11 +184,18 @@ impl Node {
         (peer.heard, peer.unreachable) = (self.now, false);
         match message {
             Message::Config(_) => unreachable!("adopted above"),
+            // A coordinator that has gone back gives out incarnations a second time.
+            Message::Report(_, report, ..)
+                if report.start_id.zip(start_id).is_some_and(|(one, other)| one != other) =>
+            {
+                peer.report = None;
+            }
             Message::Report(number, ..) if number <= peer.report_number => {}
             Message::Report(number, report, holdings, descent, mut echo) => {
                 (peer.report_number, peer.report, peer.descent) = (number, Some(*report), descent);
                 // It may still be echoing the clock of an earlier process.
                 echo.yours.take_if(|_| report.version < self.incarnation.0);
+                peer.reported_after = echo.yours.map(|(clock, _)| clock);
                 peer.link.hear(self.now, echo, &self.timing);
                 self.watch_report(from, &report);
                 let heard_of = report.last_primary.filter(|(epoch, _)| *epoch <= self.config.epoch);
@@ -264,6 +275,7 @@ impl Node {
             shaky: self.is_shaky(),
             trails: !self.trail.is_close(self.now),
             contact: self.contact(),
+            start_id: Some(self.epoch_id),
             confirmed: self.is_confirmed(),
             noted: Some(self.evidence.noted),
             unwitnessed: self.lacks_witness() && self.has_lease(),

@@ -11,9 +11,12 @@
 //!   for a value that was recovered, which has lost the third records that the coordinator held.
 //! - An operator has confirmed that nothing was put back. That word lasts only while its node stays in
 //!   touch. It is not stored, since a rollback could bring it back.
+//!
+//! A peer's report counts for this only if it is recent, since one may have lain unread through a rollback.
 
 use super::Node;
 use super::elect::Voice;
+use super::peers::Peer;
 use crate::mutation::Mutation;
 use crate::{Contact, LogId, Name, Report, Time, Trouble};
 
@@ -27,6 +30,8 @@ pub(super) struct Touch {
     is_shown: bool,
     /// An operator has said so since then, and there has been no primary.
     is_confirmed: bool,
+    /// The end of the last pause, before which its peers may have sent what it reads now.
+    awake_since: Time,
     /// Since when this node has led, and could not go on with the nodes that it hears.
     held_up: Option<Time>,
 }
@@ -46,6 +51,10 @@ impl Node {
     /// The process may have missed anything.
     pub(super) fn lose_touch(&mut self) {
         (self.touch.since, self.touch.is_shown, self.touch.is_confirmed) = (self.now, false, false);
+    }
+
+    pub(super) fn note_waking(&mut self) {
+        self.touch.awake_since = self.now;
     }
 
     pub(super) fn keep_in_touch(&mut self) {
@@ -90,6 +99,12 @@ impl Node {
         }
     }
 
+    /// Whether this leader may give the peer its log, which makes that trusted.
+    pub(super) fn may_feed(&self, peer: &Peer) -> bool {
+        peer.report.is_some_and(|it| it.trusted) && self.is_recent(peer)
+            || self.may_take_on_backups()
+    }
+
     /// Whether this leader may trust a restarted node, or change its sync set. One that was replaced
     /// while it was cut off would otherwise go on with nodes that know no better.
     pub(super) fn may_take_on_backups(&self) -> bool {
@@ -104,15 +119,27 @@ impl Node {
             && !self.is_weakened(Mutation::HearNodeAhead)
     }
 
+    /// Whether the peer's report is too new to be from before a rollback.
+    fn is_recent(&self, peer: &Peer) -> bool {
+        let is_recent =
+            |at: Time| at > self.touch.awake_since && self.is_within(self.timing.absence(), at);
+        peer.reported_after.is_some_and(is_recent) || self.is_weakened(Mutation::BelieveOldReport)
+    }
+
+    /// Whether the voice shows that its node has lately known of no later config.
+    fn agrees(&self, (name, report): &Voice) -> bool {
+        !self.is_ahead(report) && self.peer(*name).is_none_or(|peer| self.is_recent(peer))
+    }
+
     fn is_vouched_for_by(&self, voices: &[Voice]) -> bool {
-        voices.iter().any(|(_, it)| it.trusted && it.contact == Contact::Kept && !self.is_ahead(it))
+        voices.iter().any(|it| it.1.trusted && it.1.contact == Contact::Kept && self.agrees(it))
     }
 
     /// An operator's word does not count against a node that knows better.
     fn is_confirmed_to(&self, voices: &[Voice]) -> bool {
         let mut reports = self.peers.iter().filter_map(|peer| self.live_report(peer));
         (self.config.recovery.is_some_and(|it| it.is_confirmed)
-            || voices.iter().any(|(_, report)| report.confirmed))
+            || voices.iter().any(|it| it.1.confirmed && self.agrees(it)))
             && !reports.any(|report| self.is_ahead(report))
     }
 
@@ -125,7 +152,7 @@ impl Node {
             return Ok(());
         }
         let all_but = |is_heard: &dyn Fn(&Voice) -> bool| {
-            let heard = voices.iter().filter(|it| !self.is_ahead(&it.1) && is_heard(it));
+            let heard = voices.iter().filter(|it| self.agrees(it) && is_heard(it));
             let names = self.config.members.iter().map(|member| member.name);
             Vec::from_iter(names.filter(|name| heard.clone().all(|it| it.0 != *name)))
         };
