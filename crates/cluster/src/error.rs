@@ -149,11 +149,15 @@ impl Error {
         }
     }
 
+    /// Whether records could not be read back. The store is sound then.
+    pub(crate) fn is_damaged_log(&self) -> bool {
+        matches!(self, Self::Log(error) if matches!(**error, DiskError::Damaged { .. }))
+    }
+
     /// Whether this node's data is at fault. Its next start puts that right.
     pub fn is_damage(&self) -> bool {
         match self {
-            _ if self.is_about_lost_name() => true,
-            Self::Log(error) => matches!(**error, DiskError::Damaged { .. }),
+            _ if self.is_about_lost_name() || self.is_damaged_log() => true,
             Self::Store(error) => error.is_damage() || error.must_reopen(),
             Self::StoreIsBack | Self::LogIsBack | Self::LogIsStranded => true,
             _ => false,

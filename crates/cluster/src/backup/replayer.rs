@@ -29,6 +29,8 @@ struct Orders {
     through: Position,
     roll_back: bool,
     stop: bool,
+    /// Replay could not read the log, and has ended.
+    has_failed: bool,
 }
 
 impl Replayer {
@@ -42,7 +44,10 @@ impl Replayer {
         *self.orders.lock() = Orders::default();
         let (this, store) = (Arc::clone(self), Arc::clone(store));
         *self.worker.lock() = Some(launcher.spawn("replayer", async move || {
-            this.run(&store).unwrap_or_else(|error| this.events.fail(error.into()));
+            if let Err(error) = this.run(&store) {
+                this.orders.lock().has_failed = true;
+                this.events.fail(error.into());
+            }
         }));
     }
 
@@ -63,9 +68,10 @@ impl Replayer {
         worker.into_iter().for_each(Worker::join);
     }
 
-    /// Whether `store` has published all that it has been allowed.
+    /// Whether `store` has published all that it has been allowed, or all that could be read.
     pub(crate) fn is_done(&self, store: &Store) -> bool {
-        store.published() >= self.orders.lock().through
+        let Orders { through, has_failed, .. } = *self.orders.lock();
+        has_failed || store.published() >= through
     }
 
     pub(crate) fn holdup(&self) -> Option<Holdup> {
@@ -91,9 +97,8 @@ impl Replayer {
             *self.current.lock() = Some(Arc::clone(&replay));
             let orders = self.feed(&replay, store);
             *self.current.lock() = None;
-            let orders = orders?;
             replay.finish();
-            if orders.stop {
+            if orders?.stop {
                 return Ok(());
             }
             store.roll_back();

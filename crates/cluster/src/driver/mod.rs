@@ -182,6 +182,7 @@ impl Driver {
                 if !self.leadership.as_mut().is_some_and(|l| l.publish(position)) {
                     shared.replayer.allow(position);
                 }
+                self.tell_tail(shared);
                 // Under load the next batch is about to leave, and takes the word along for nothing.
                 self.has_news |= !self.leadership.as_ref().is_some_and(Leadership::has_unsealed);
             }
@@ -226,6 +227,13 @@ impl Driver {
         self.has_news = true;
     }
 
+    /// Freeing a huge batch is slow, so that is left to the log writer's thread.
+    fn tell_tail(&self, shared: &Shared) {
+        if shared.tail.note_readable(self.store.published(), self.leadership.is_some()) {
+            shared.disk.wake_writer.notify_one();
+        }
+    }
+
     /// Adds sealed batches to the log, but for those that another thread has added in the meantime,
     /// or whose epoch has ended.
     pub(crate) fn log(&mut self, shared: &Shared, mut batches: Vec<Batch>) {
@@ -248,6 +256,7 @@ impl Driver {
         let (store_bytes, clock) = (self.store.disk_bytes(), Arc::clone(&shared.clock));
         let leadership = Leadership::begin(end, epoch, store_bytes, shared.options.tuning, clock);
         let first = self.leadership.insert(leadership).seal(clock::now());
+        self.tell_tail(shared);
         self.log(shared, first);
         shared.disk.wake_writer.notify_one();
         shared.sealing.wake_sealer.notify_one();
@@ -433,6 +442,7 @@ impl Driver {
 
     fn tick(&mut self, shared: &Arc<Shared>) {
         self.update_clock(shared);
+        self.tell_tail(shared);
         let readable = Input::Readable(self.store.published());
         let pace = Input::StorePace(match shared.events.are_clients_stuck.load(Relaxed) {
             true => StorePace::Blocking,

@@ -4,6 +4,7 @@ pub(crate) mod audit;
 pub(crate) mod files;
 pub(crate) mod listener;
 pub(crate) mod maintenance;
+mod rescue;
 pub(crate) mod sensors;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use abreast_replication::{
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
+use self::rescue::Rescue;
 use crate::admin::archive::{self, Archive, BackupError};
 use crate::admin::requests::{self, Request};
 use crate::admin::{trust, verify};
@@ -47,9 +49,6 @@ use crate::{
 
 /// How long a stopping primary tries to hand over.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
-/// How long a stop waits for threads, which a hung disk may hold for ever. It waits so long again
-/// whenever the [rescue](files::Rescue) of lost files has got further.
-const SHUTDOWN_LIMIT: Duration = Duration::from_secs(20);
 /// Lets a failed node's last messages out, which make the failover quicker.
 const LAST_WORDS: Duration = Duration::from_millis(50);
 
@@ -404,7 +403,7 @@ impl Node {
             if let Err(moved) = self.shared.folder.check_in_place() {
                 return moved.into();
             }
-            files::put_back_at_last(&self.shared);
+            rescue::put_back_at_last(&self.shared);
         }
         if matches!(&error, Error::Store(error) if error.is_damage())
             && let Err(error) = self.shared.folder.condemn_store()
@@ -412,6 +411,13 @@ impl Node {
             tracing::warn!("the damage could not be noted for the next start: {error}");
         }
         tokio::time::sleep(LAST_WORDS).await;
+        if error.is_damaged_log() {
+            // The start will deal with the damage, but cannot bring back what only memory has.
+            Rescue::watch(&self.shared, |rescue| {
+                drop(rescue.shared.stop_driver());
+                _ = rescue.run();
+            });
+        }
         error
     }
 
@@ -423,13 +429,12 @@ impl Node {
 
     fn shut_down(&self, hand_over: bool) -> Result<(), Error> {
         let Some(workers) = self.workers.lock().take() else { return Ok(()) };
-        let (shared, rescue) = (Arc::clone(&self.shared), Arc::<files::Rescue>::default());
-        let (watched, at_first) = (Arc::clone(&rescue), rescue.progress());
-        let (done, finished) = std::sync::mpsc::channel();
-        std::thread::spawn(move || {
+        let at_first = abreast_vfs::bytes_put_back();
+        let outcome = Rescue::watch(&self.shared, move |rescue| {
+            let shared = &rescue.shared;
             if hand_over {
-                files::wait_for_whole_log(&shared);
-                block_on(hand_over_to_any(&shared));
+                rescue.wait_for_whole_log();
+                block_on(hand_over_to_any(shared));
             }
             shared.stopping.store(true, Ordering::SeqCst);
             shared.ballast.stop_waiting();
@@ -437,22 +442,18 @@ impl Node {
             workers.into_iter().chain(senders).for_each(Worker::join);
             let mut rescued = Ok(());
             if hand_over {
-                rescued = rescue.run(&shared);
-                watermark::leave(&shared);
+                rescued = rescue.run();
+                watermark::leave(shared);
             }
             let store = shared.store();
             shared.replayer.stop(&store);
-            _ = done.send((shared.folder.unlock().is_ok(), rescued));
+            (shared.folder.unlock().is_ok(), rescued)
         });
-        let (is_clean, rescued) = loop {
-            let before = watched.progress();
-            if let Ok(outcome) = finished.recv_timeout(SHUTDOWN_LIMIT) {
-                break outcome;
-            } else if watched.progress() == before {
-                let has_lost_none = before == at_first && !abreast_vfs::is_putting_back();
-                break (false, has_lost_none.then_some(()).ok_or(Error::FilesAreLost));
-            }
-        };
+        let (is_clean, rescued) = outcome.unwrap_or_else(|| {
+            let has_lost_none =
+                abreast_vfs::bytes_put_back() == at_first && !abreast_vfs::is_putting_back();
+            (false, has_lost_none.then_some(()).ok_or(Error::FilesAreLost))
+        });
         if !is_clean {
             tracing::warn!("the node did not stop cleanly");
         }

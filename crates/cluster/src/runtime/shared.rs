@@ -92,6 +92,10 @@ impl Shared {
         self.events.fail(error);
     }
 
+    pub(crate) fn failure(&self) -> Option<Error> {
+        self.events.failure.borrow().clone()
+    }
+
     pub(crate) fn has_failed(&self) -> bool {
         self.events.failure.borrow().is_some()
     }

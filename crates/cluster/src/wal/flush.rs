@@ -56,6 +56,7 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
     if let Err(error) = outcome {
         shared.fail(error.into());
     }
+    shared.tail.synced(writer.end().position);
     replies
 }
 

@@ -1,5 +1,9 @@
 //! The newest batches in memory, in front of the log on disk. Shippers and replay all read here,
 //! each at its own pace, and one that falls behind costs the others nothing.
+//!
+//! Another program may [truncate](crate::node::files) the log at any moment. Memory then still has every
+//! record, either in the store or here, because a batch stays until it is readable. Only a backup whose
+//! replay lags far behind leaves some to its disk alone, and the primary has those.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -16,8 +20,10 @@ const READ_SIZE: usize = 1 << 20;
 pub(crate) struct Tail {
     pub(crate) log: Arc<Log>,
     pub(crate) cursors: Cursors,
-    /// Exceeded only by batches that are not yet synced, which overload bounds.
+    /// Exceeded only by batches that are not yet readable, which overload bounds on a leader.
     max_bytes: usize,
+    /// On a backup, exceeded only by batches that are not yet synced.
+    max_unreplayed_bytes: usize,
     state: Mutex<State>,
     changes: watch::Sender<()>,
     /// The size of the largest batch that has passed through.
@@ -30,6 +36,9 @@ struct State {
     batches: VecDeque<Batch>,
     bytes: usize,
     generation: u64,
+    /// The store has all up to here.
+    readable: Position,
+    is_leading: bool,
 }
 
 /// The positions of a node's [cursors](crate::LogCursor).
@@ -59,9 +68,10 @@ fn weight(batch: &Batch) -> usize {
 impl Tail {
     /// Takes a small share of the node's `memory`.
     pub(crate) fn new(log: Arc<Log>, memory: u64) -> Self {
-        let max_bytes = (memory / 32).min(64 << 20) as usize;
+        let [max_bytes, max_unreplayed_bytes] =
+            [32, 8].map(|share| (memory / share).min(64 << 20) as usize);
         let (cursors, state, changes, largest_bytes) = Default::default();
-        Self { log, cursors, max_bytes, state, changes, largest_bytes }
+        Self { log, cursors, max_bytes, max_unreplayed_bytes, state, changes, largest_bytes }
     }
 
     pub(crate) fn largest_bytes(&self) -> usize {
@@ -81,13 +91,29 @@ impl Tail {
         self.changes.send_replace(());
     }
 
+    /// Notes how far the store has come, and says whether that lets [`Self::synced`] make room.
+    pub(crate) fn note_readable(&self, position: Position, is_leading: bool) -> bool {
+        let mut state = self.state.lock();
+        (state.readable, state.is_leading) = (position, is_leading);
+        self.can_spare_oldest(&state, position)
+    }
+
     /// Makes room, now that the disk has everything through `position`.
     pub(crate) fn synced(&self, position: Position) {
         let mut state = self.state.lock();
-        while state.bytes > self.max_bytes && state.batches[0].end().position <= position {
+        while self.can_spare_oldest(&state, position) {
             let oldest = state.batches.pop_front().expect("bytes belong to batches");
             state.bytes -= weight(&oldest);
         }
+    }
+
+    fn can_spare_oldest(&self, state: &State, synced: Position) -> bool {
+        let Some(end) = state.batches.front().map(|it| it.end().position) else { return false };
+        let is_too_much = match end <= state.readable {
+            true => state.bytes > self.max_bytes,
+            false => state.bytes > self.max_unreplayed_bytes && !state.is_leading,
+        };
+        is_too_much && end <= synced
     }
 
     /// Leaves it to the disk to give a batch of the next [read](Self::read) that has gone bad in memory.
@@ -147,5 +173,46 @@ impl Tail {
             has_room
         });
         Some(wanted.cloned().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_log::{Mark, Point, Record, Writer};
+    use abreast_vfs::sim::SimDisk;
+
+    use super::*;
+
+    /// Has ten synced batches, and room for two that are readable or eight that are not.
+    fn full_tail(is_leading: bool) -> Tail {
+        let batch = |position| {
+            let end = Mark { position: Position(position), ..Mark::default() };
+            Batch::new([Record::default()], end, Point::Plain)
+        };
+        let vfs = SimDisk::new(1).vfs();
+        let writer = Writer::open_after(&vfs, "/log".as_ref(), 1 << 20, Position::ZERO).unwrap();
+        let tail = Tail::new(Arc::clone(writer.log()), 64 * weight(&batch(1)) as u64);
+        tail.note_readable(Position::ZERO, is_leading);
+        (1..=10).for_each(|position| tail.push(batch(position)));
+        tail.synced(Position(10));
+        tail
+    }
+
+    fn first(tail: &Tail) -> u64 {
+        (1..=10).find(|first| tail.read_memory(Position(first - 1)).is_some()).unwrap()
+    }
+
+    #[test]
+    fn a_batch_stays_until_the_store_has_it_unless_a_backup_has_too_many() {
+        for (is_leading, at_first) in [(true, 1), (false, 3)] {
+            let tail = full_tail(is_leading);
+            assert_eq!(first(&tail), at_first);
+            for (readable, expected) in [(4, 5), (10, 9)] {
+                assert!(tail.note_readable(Position(readable), is_leading));
+                tail.synced(Position(10));
+                assert_eq!(first(&tail), expected);
+                assert!(!tail.note_readable(Position(readable), is_leading));
+            }
+        }
     }
 }

@@ -4,6 +4,7 @@ mod bad_disks;
 mod callback;
 mod foreign;
 mod harness;
+mod lost_files;
 mod room;
 mod scrub;
 mod slow_link;
