@@ -14,6 +14,7 @@ A stop that timed out took "no byte has been copied since it began" for "no file
 
 The process counts its copies that are under way. A stop that gives up during one exits with 1.
 A disk that hangs before the node has noticed the deletion still gives 0, since asking it would hang too.
+[B718](718-stop-hides-truncated-log.md) replaced both with one rule.
 
 ## Test
 

@@ -124,6 +124,12 @@ pub enum Error {
         the stop: the next start needs another node's copy"
     )]
     FilesAreLost,
+    /// A stop gave up waiting.
+    #[error(
+        "the node did not stop cleanly: its disk or one of its threads hangs, so its files could not \
+        be checked, and the next start may need another node's copy"
+    )]
+    StopHung,
     /// The rules of replication say that this process must stop.
     #[error(transparent)]
     Halted(#[from] Halt),

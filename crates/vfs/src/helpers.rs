@@ -14,29 +14,6 @@ pub fn bytes_put_back() -> u64 {
     BYTES_PUT_BACK.load(Relaxed)
 }
 
-static COPIES_UNDER_WAY: AtomicU64 = AtomicU64::new(0);
-
-/// Whether this process is in the midst of such a copy. It does no I/O.
-pub fn is_putting_back() -> bool {
-    COPIES_UNDER_WAY.load(Relaxed) > 0
-}
-
-/// Counts for as long as it lives.
-struct CopyUnderWay;
-
-impl CopyUnderWay {
-    fn begin() -> Self {
-        COPIES_UNDER_WAY.fetch_add(1, Relaxed);
-        Self
-    }
-}
-
-impl Drop for CopyUnderWay {
-    fn drop(&mut self) {
-        COPIES_UNDER_WAY.fetch_sub(1, Relaxed);
-    }
-}
-
 impl dyn Vfs {
     /// Whether there is a file or folder at `path`. A failure of the disk is not taken for a no.
     pub fn exists(&self, path: &Path) -> io::Result<bool> {
@@ -100,7 +77,6 @@ impl dyn Vfs {
     /// Gives `path` a copy of a `file` that is still open but has lost that name, durably and atomically.
     /// Zeros are left as holes. Its folder is made again if need be.
     pub fn put_back(&self, file: &dyn File, path: &Path) -> io::Result<()> {
-        let _under_way = CopyUnderWay::begin();
         self.put_back_dir(parent(path))?;
         self.copy_to(file, path, |copy| copy.sync())?;
         self.sync_dir(parent(path))
@@ -108,7 +84,6 @@ impl dyn Vfs {
 
     /// The same for a file that only memory has. After a failure it takes no room.
     pub fn put_back_bytes(&self, bytes: &[u8], path: &Path) -> io::Result<()> {
-        let _under_way = CopyUnderWay::begin();
         self.put_back_dir(parent(path))?;
         self.write_atomically(path, bytes).inspect_err(|_| _ = self.remove_file(&draft_of(path)))
     }
@@ -116,7 +91,6 @@ impl dyn Vfs {
     /// As `put_back`, for many `files` in `dir`. They all get their names before the first sync, so however slow
     /// the disk is, they soon survive the process. A power cut may tear them, so they must have checksums.
     pub fn put_back_all(&self, dir: &Path, files: &[(&dyn File, &Path)]) -> io::Result<()> {
-        let _under_way = CopyUnderWay::begin();
         self.put_back_dir(dir)?;
         let mut copies = Vec::new();
         let mut outcome = files.iter().try_for_each(|(file, path)| {

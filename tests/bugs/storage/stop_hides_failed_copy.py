@@ -47,7 +47,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     for path in [] if is_control else paths:
         os.unlink(path)
     process.terminate()
-    code = process.wait(120)
+    code = process.wait(60)
     need(is_control or not any(map(os.path.exists, paths)), "the files are back")
     return code != (0 if is_control else 1), f"exit code {code}: {cluster.log(backup)[-1]}"
 

@@ -56,7 +56,7 @@ fn try_to_put_back(shared: &Shared) -> Result<bool, Error> {
     Ok(small_files.is_ok())
 }
 
-fn truncated_through(shared: &Shared) -> std::io::Result<Option<Position>> {
+pub(super) fn truncated_through(shared: &Shared) -> std::io::Result<Option<Position>> {
     shared.tail.log.truncated_through(shared.store().checkpointed().position)
 }
 

@@ -403,7 +403,7 @@ impl Node {
             if let Err(moved) = self.shared.folder.check_in_place() {
                 return moved.into();
             }
-            rescue::put_back_at_last(&self.shared);
+            _ = rescue::put_back_at_last(&self.shared);
         }
         if matches!(&error, Error::Store(error) if error.is_damage())
             && let Err(error) = self.shared.folder.condemn_store()
@@ -421,15 +421,14 @@ impl Node {
         error
     }
 
-    /// Hands over if this node is primary, and stops. Blocks for a bounded time, or for as long as the
-    /// work on files that were deleted or truncated advances. Fails if those could not be made good.
+    /// Hands over if this node is primary, and stops. It succeeds only if it has seen that all the node
+    /// holds is on its disk. Blocks for a bounded time, or for as long as saving that advances.
     pub fn stop(&self) -> Result<(), Error> {
         self.shut_down(true)
     }
 
     fn shut_down(&self, hand_over: bool) -> Result<(), Error> {
         let Some(workers) = self.workers.lock().take() else { return Ok(()) };
-        let at_first = abreast_vfs::bytes_put_back();
         let outcome = Rescue::watch(&self.shared, move |rescue| {
             let shared = &rescue.shared;
             if hand_over {
@@ -445,19 +444,10 @@ impl Node {
                 rescued = rescue.run();
                 watermark::leave(shared);
             }
-            let store = shared.store();
-            shared.replayer.stop(&store);
-            (shared.folder.unlock().is_ok(), rescued)
+            shared.replayer.stop(&shared.store());
+            rescued.and(shared.folder.unlock().map_err(Error::from))
         });
-        let (is_clean, rescued) = outcome.unwrap_or_else(|| {
-            let has_lost_none =
-                abreast_vfs::bytes_put_back() == at_first && !abreast_vfs::is_putting_back();
-            (false, has_lost_none.then_some(()).ok_or(Error::FilesAreLost))
-        });
-        if !is_clean {
-            tracing::warn!("the node did not stop cleanly");
-        }
-        rescued
+        outcome.unwrap_or(Err(Error::StopHung))
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use super::files::{begin_own_checkpoint, has_hole, put_back};
+use super::files::{begin_own_checkpoint, has_hole, put_back, truncated_through};
 use crate::runtime::shared::Shared;
 use crate::{Error, clock};
 
@@ -53,15 +53,20 @@ impl Rescue {
         keep_trying(|| !self.shared.is_running() || !has_hole(&self.shared));
     }
 
-    /// The driver must have stopped, but not replay or the store.
+    /// Succeeds only if a start would find all that the node holds. The driver must have stopped, but not
+    /// replay or the store.
     pub(super) fn run(&self) -> Result<(), Error> {
         let shared = &*self.shared;
-        let mut is_whole = put_back_at_last(shared);
+        let mut is_whole = put_back_at_last(shared)?;
         if has_hole(shared) {
             self.pass_hole();
-            is_whole = put_back_at_last(shared) && !has_hole(shared);
+            is_whole = put_back_at_last(shared)?;
         }
-        is_whole.then_some(()).ok_or(Error::FilesAreLost)
+        let is_damaged = shared.failure().is_some_and(|error| error.is_damage());
+        match truncated_through(shared)? {
+            None if is_whole && !is_damaged => Ok(()),
+            _ => Err(Error::FilesAreLost),
+        }
     }
 
     /// Finishes the checkpoint past a hole, or takes one of all that is readable.
@@ -87,8 +92,9 @@ impl Rescue {
     }
 }
 
-/// Puts everything back, before the open files end with the process. False if that has failed.
-pub(super) fn put_back_at_last(shared: &Shared) -> bool {
+/// Puts everything back, before the open files end with the process. False if some are still missing.
+/// It fails if the folder itself has gone.
+pub(super) fn put_back_at_last(shared: &Shared) -> std::io::Result<bool> {
     let mut is_store_whole = true;
     let is_done = keep_trying(|| {
         let Some(_swapping) = shared.swapping.try_lock_for(INTERVAL) else { return false };
@@ -105,7 +111,7 @@ pub(super) fn put_back_at_last(shared: &Shared) -> bool {
         };
         is_done
     });
-    is_done && is_store_whole
+    shared.folder.check_in_place().map(|()| is_done && is_store_whole)
 }
 
 fn keep_trying(mut is_done: impl FnMut() -> bool) -> bool {

@@ -34,3 +34,27 @@ fn a_backup_whose_replay_meets_a_hole_saves_what_it_has_replayed_before_it_ends(
     cluster.launch(backup);
     cluster.check();
 }
+
+#[test]
+fn a_stop_fails_if_the_folder_has_just_been_deleted() {
+    let mut cluster = Cluster::start();
+    cluster.write(10);
+    let (backup, aside) = (cluster.backup(), cluster.dir(4));
+    // At one moment, since the node would put single files back.
+    fs::rename(cluster.dir(backup), &aside).unwrap();
+    fs::remove_dir_all(&aside).unwrap();
+    let error = cluster.node(backup).stop().unwrap_err();
+    assert!(error.to_string().contains("moved or deleted"), "{error}");
+    assert!(!cluster.dir(backup).exists());
+}
+
+#[test]
+fn a_node_whose_folder_is_deleted_does_not_go_on() {
+    let mut cluster = Cluster::start();
+    cluster.write(10);
+    let (primary, service) = cluster.primary();
+    eventually(|| fs::remove_dir_all(cluster.dir(primary)).ok());
+    let error = cluster.failure(primary);
+    assert!(error.to_string().contains("moved or deleted"), "{error}");
+    eventually(|| service.has_ended().then_some(()));
+}
