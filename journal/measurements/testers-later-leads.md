@@ -89,18 +89,18 @@ None of these has been repeated with a control.
 - A plain import from a lagging replica is true to that server, and lacks its master's last writes. Only a cut-over asks the master.
 - Redis 8.8 clamps a followed `ENTRIESREAD` that is above `entries-added`, and the copy does not. A follow does not name `BITFIELD … SAT SET` near -2^63, which is a documented difference.
 - On Redis 6, a user without `INFO` gets its cut-over offset from `PSYNC`, which may join an older save, as in B690. No Redis 6 was tried.
-- By reading, B683's check counts a segment's uncommitted tail, which could hide the deletion of a shorter next segment.
+- By reading, B683's check counts a segment's uncommitted tail, which could hide the deletion of a shorter next segment. It did: [B728](../bugs/728-uncommitted-tail-hides-missing-segment.md).
 - After `SCRIPT FLUSH` in a cluster mixed with 0.3.0, nodes may still have the script. A library that only this release compiles (B299, B300) fails on 0.3.0.
 - Valkey 9.1.0 cannot load an export whose library has a NUL byte, or calls `redis.log` as it loads.
 - Just after a restart, `backup` and `export` once said `n1 did not answer: : invalid socket address`.
-- By reading, 0.3.0 ignores a checkpoint's `deleted_through`, so a roll-back on a completely full disk is untested.
+- By reading, 0.3.0 ignores a checkpoint's `deleted_through`, so a roll-back on a completely full disk is untested. That no longer matters: a roll-back goes to the release before, which now is the one that brought the field, and reads it at each start.
 
 ## The last fixes to deleted files, full disks and recovery
 
 - Seen once, before those fixes too: in zones a, a, b, b, the current backup of b dies, the primary's log is truncated, and the stale one of b returns. No primary serves. It was not run without the truncation.
-- By reading, a stop exits with 0 if the whole folder was deleted just before it.
+- By reading, a stop exits with 0 if the whole folder was deleted just before it. It did: [B718](../bugs/718-stop-hides-truncated-log.md).
 - By reading, `put_back` waits for the writer's lock on the thread that makes room, while the writer may be waiting for room.
-- By reading, a backup whose replay has to read a hole in its log still restarts.
+- By reading, a backup whose replay has to read a hole in its log still restarts. Since [B712](../bugs/712-truncated-uncommitted-log.md) that takes a long lag, and it saves its store first.
 - By reading, `having_received` grows while the maintenance thread is held up, so a backup with room could pause.
 - With its limit on open files forced down to 3, a node aborts at SIGTERM.
 - By reading, `recover` forgets a new member if the copy of the node that refused the old value lags its `seen.json` (B698).

@@ -323,6 +323,33 @@ fn a_follower_does_not_resume_behind_a_segment_that_is_missing_or_cut_short() {
 }
 
 #[test]
+fn what_a_follower_never_committed_does_not_hide_a_missing_segment() {
+    let segment = |first: u64| Path::new(ARCHIVE).join(format!("log/{first:020}.log"));
+    for (pieces, is_torn) in [(&[4][..], false), (&[1, 1], true)] {
+        let (source, vfs) = (Source::new(), SimDisk::new(1).vfs());
+        let follow = |committed: u64, uncommitted: &[u64]| {
+            let mut writer = source.start_follower(&vfs).unwrap();
+            writer.segment_bytes = u64::MAX;
+            append(&mut writer, committed).and_then(|_| writer.commit()).unwrap();
+            let size = vfs.size(&segment(2)).unwrap();
+            uncommitted.iter().for_each(|count| _ = append(&mut writer, *count).unwrap());
+            size
+        };
+        let tail = follow(1, pieces);
+        if is_torn {
+            vfs.open(&segment(2), Open::Write).unwrap().write_all_at(&[0; 512], tail).unwrap();
+        }
+        // The segments 4 and 6.
+        follow(2, &[]);
+        follow(3, &[]);
+        source.open(&vfs).unwrap().check(&mut Vec::new(), &|_| {}).unwrap();
+        vfs.remove_file(&segment(4)).unwrap();
+        assert!(source.open(&vfs).unwrap().check(&mut Vec::new(), &|_| {}).is_err());
+        assert!(matches!(source.start_follower(&vfs), Err(BackupError::Damaged(_))), "{pieces:?}");
+    }
+}
+
+#[test]
 fn a_log_and_a_copy_of_different_histories_are_not_joined() {
     let source = Source::new();
     let rival = |position| {

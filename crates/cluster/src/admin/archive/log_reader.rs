@@ -150,8 +150,8 @@ impl ArchivedLog {
         all.retain(|it| *it <= last);
         let before = |first: Position| Mark { position: Position(first.0 - 1), ..Mark::default() };
         let are_joined = |pair: &[Position]| {
-            let reaches = |mut it: Segment| it.reaches(before(pair[1]).position).unwrap_or(false);
-            pair[1] <= first.next() || self.open_segment(pair[0]).is_ok_and(reaches)
+            let bytes = || bytes_through(&*self.vfs, &self.dir, pair[0], before(pair[1]).position);
+            pair[1] <= first.next() || matches!(bytes(), Ok(Some(_)))
         };
         let start = all.last().copied().filter(|it| first < *it).map_or(self.start, before);
         let read = |log: &Self| log.batches()?.try_for_each(|batch| batch.map(drop));
@@ -160,12 +160,6 @@ impl ArchivedLog {
         }
         // Only the whole log shows where the first damage is.
         read(self)
-    }
-
-    fn open_segment(&self, first: Position) -> io::Result<Segment> {
-        let file = self.vfs.open(&self.dir.join(segment_path(first)), Open::Uncached)?;
-        let name = segment_path(first).display().to_string();
-        Ok(Segment { name, size: file.size()?, file, offset: 0 })
     }
 
     /// Each batch after the copy, in order. The caller must stop at the first error.
@@ -250,7 +244,7 @@ impl Batches<'_> {
         let next = self.end.position.next();
         if let Some(&first) = self.unread.front().filter(|first| **first <= next) {
             self.unread.pop_front();
-            self.segment = Some(self.log.open_segment(first)?);
+            self.segment = Some(Segment::open(&*self.log.vfs, &self.log.dir, first)?);
         }
         let Some(segment) = self.segment.as_mut().filter(|it| it.offset < it.size) else {
             let last = self.log.coverage.positions[1];
@@ -304,7 +298,24 @@ pub(super) fn is_rival(one: Mark, other: Mark) -> bool {
     one.position == other.position && (one.epoch, one.epoch_id) != (other.epoch, other.epoch_id)
 }
 
+/// How many bytes the segment that begins at `first` has up to the record at `end`, if a group ends there.
+pub(super) fn bytes_through(
+    vfs: &dyn Vfs,
+    dir: &Path,
+    first: Position,
+    end: Position,
+) -> io::Result<Option<u64>> {
+    let mut segment = Segment::open(vfs, dir, first)?;
+    Ok(segment.seek_past(end)?.then_some(segment.offset))
+}
+
 impl Segment {
+    fn open(vfs: &dyn Vfs, dir: &Path, first: Position) -> io::Result<Self> {
+        let file = vfs.open(&dir.join(segment_path(first)), Open::Uncached)?;
+        let name = segment_path(first).display().to_string();
+        Ok(Self { name, size: file.size()?, file, offset: 0 })
+    }
+
     /// Moves on to the next block that begins with a batch, unless that comes after `position`.
     fn skip_damage_before(&mut self, position: Position) -> bool {
         let first_at = |offset| {
@@ -319,8 +330,9 @@ impl Segment {
             .is_some()
     }
 
-    /// Whether it has the record at `position`. Only what a follower never committed comes after the last one.
-    fn reaches(&mut self, position: Position) -> io::Result<bool> {
+    /// Moves past the group that ends at `position`, and says whether there is one. Only what a follower
+    /// never committed comes after the last.
+    fn seek_past(&mut self, position: Position) -> io::Result<bool> {
         let mut bytes = Vec::new();
         for start in (0..self.size as usize).step_by(SEARCH_BYTES).rev() {
             bytes.resize(SEARCH_BYTES.min(self.size as usize - start), 0);
@@ -329,7 +341,7 @@ impl Segment {
             if let Some(index) = bytes.chunks(BLOCK).rposition(begins_group) {
                 self.offset = (start + index * BLOCK) as u64;
                 let (batches, _) = self.read_group().unwrap_or_default();
-                return Ok(batches.last().is_some_and(|it| it.end().position >= position));
+                return Ok(batches.last().is_some_and(|it| it.end().position == position));
             }
         }
         Ok(false)

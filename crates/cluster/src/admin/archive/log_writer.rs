@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use abreast_log::{Batch, Mark};
+use abreast_log::{Batch, Mark, Position};
 use abreast_vfs::{File, Open};
 
 use super::coverage::TimeOfDay;
 use super::log_files::{LOG_DIR, LogState, group_size, segment_path, segments};
-use super::log_reader::{ArchivedLog, OTHER_HISTORY, is_rival, passes_by};
+use super::log_reader::{ArchivedLog, OTHER_HISTORY, bytes_through, is_rival, passes_by};
 use super::log_source::{CannotFollow, LogPiece, encoded_size};
 use super::{BackupError, MANIFEST, Manifest};
 use crate::Storage;
@@ -109,17 +109,34 @@ impl LogWriter {
         if let Some(state) = &self.state {
             // The last follower may have died before this was durable.
             self.storage.vfs.sync_dir(&self.dir.join(LOG_DIR))?;
-            for first in segments(&self.storage.vfs, &self.dir)? {
-                let path = self.dir.join(segment_path(first));
-                if first > state.end.position {
-                    self.storage.vfs.remove_file(&path)?;
-                } else {
-                    self.closed.push_back((path.clone(), self.storage.vfs.size(&path)?));
-                }
+            let (vfs, end) = (&self.storage.vfs, state.end.position);
+            let all = segments(vfs, &self.dir)?;
+            let (kept, uncommitted) = all.split_at(all.partition_point(|first| *first <= end));
+            for first in uncommitted {
+                vfs.remove_file(&self.dir.join(segment_path(*first)))?;
+            }
+            if let Some(last) = kept.last() {
+                self.cut_off_after(*last, end)?;
+            }
+            for path in kept.iter().map(|first| self.dir.join(segment_path(*first))) {
+                self.closed.push_back((path.clone(), vfs.size(&path)?));
             }
         }
         self.adopt(copy)?;
         self.check_all_files()
+    }
+
+    /// Drops what a segment has beyond the `end` of the log. It may be torn, and would pass for the
+    /// next segment if that were lost.
+    fn cut_off_after(&self, segment: Position, end: Position) -> io::Result<()> {
+        let (vfs, path) = (&*self.storage.vfs, self.dir.join(segment_path(segment)));
+        match bytes_through(vfs, &self.dir, segment, end)? {
+            Some(size) if size < vfs.size(&path)? => {
+                let file = vfs.open(&path, Open::Write)?;
+                file.set_len(size).and_then(|()| file.sync())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The archive's copy, once that is whole.
