@@ -183,9 +183,6 @@ pub enum Mutation {
     ElectWithoutWitnesses,
     /// Take a node's word that the value is the latest, however long it has been out of touch.
     BelieveSleeper,
-    /// Doubt the value after any outage of the coordinator, though the nodes have run all along.
-    #[cfg(feature = "weakenings")]
-    DoubtAfterOutage,
     /// Count a node as a check on the value, though it reports a later one.
     HearNodeAhead,
     /// The same for one outside the sync set that has lost data.
@@ -194,12 +191,6 @@ pub enum Mutation {
     AdoptFork,
     /// Take any news of an election for proof that the value is the latest, however late it is read.
     BelieveOldNews,
-    /// Fail over after an outage, though the members that answer show signs of a rollback.
-    #[cfg(feature = "weakenings")]
-    OverruleSigns,
-    /// Fail over after an outage, before the other members have had time to connect.
-    #[cfg(feature = "weakenings")]
-    GuessAtOnce,
     /// Give way to a node of the same zone as soon as to any other.
     GiveWayInOwnZone,
     /// Pass over a longer log outside the sync set, though the value may be old.
@@ -212,6 +203,16 @@ pub enum Mutation {
     DropLastWitness,
     /// Believe a value from which a build that knows no zones has dropped them.
     ForgetZones,
+    /// Count an empty member as a check on the value, if that says that it never had data.
+    ExcuseEmptyNewcomer,
+    /// Doubt the value after a pause that is too short for a rollback.
+    DoubtAfterStall,
+    /// Take no node's word that the value is the latest, though it has been in touch.
+    IgnoreTouch,
+    /// Doubt the value though trusted nodes stand for all members but one failure domain.
+    IgnoreTrustedNodes,
+    /// Doubt the value after a restart of every member, if even one disk is lost.
+    DoubtAnyLostDisk,
     /// Commit without a witness, once there has been none for the length of a lease.
     OutwaitWitness,
     /// Let trusted nodes go on whenever they could save writes, though none has been in touch.
@@ -328,19 +329,21 @@ impl Mutation {
         Self::ExcuseAnyBystander,
         Self::ElectWithoutWitnesses,
         Self::BelieveSleeper,
-        Self::DoubtAfterOutage,
         Self::HearNodeAhead,
         Self::HearOldCopy,
         Self::AdoptFork,
         Self::BelieveOldNews,
-        Self::OverruleSigns,
-        Self::GuessAtOnce,
         Self::GiveWayInOwnZone,
         Self::IgnoreOutsidersLog,
         Self::CommitUnwitnessed,
         Self::WitnessOnlyOnBackups,
         Self::DropLastWitness,
         Self::ForgetZones,
+        Self::ExcuseEmptyNewcomer,
+        Self::DoubtAfterStall,
+        Self::IgnoreTouch,
+        Self::IgnoreTrustedNodes,
+        Self::DoubtAnyLostDisk,
         Self::OutwaitWitness,
         Self::GuessAfterOutage,
         Self::SkipRollCall,

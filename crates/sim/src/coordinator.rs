@@ -92,7 +92,7 @@ impl Coordinator {
     pub(crate) fn strip(&mut self) {
         let Config { cluster, version, epoch, epoch_ids, leader, floor, sync_set, members, .. } =
             self.config.clone();
-        let blank = Config::new(cluster, members);
+        let blank = Config { changed_at: None, ..Config::new(cluster, members) };
         self.config = Config { version, epoch, epoch_ids, leader, floor, sync_set, ..blank };
     }
 
@@ -101,7 +101,7 @@ impl Coordinator {
         let names = || members.iter().map(|member| member.name);
         let members = names().map(|name| Member::new(name, String::new())).collect();
         let (epoch, sync_set) = (Epoch(epoch.0 + 1000), names().collect());
-        self.config = Config { epoch, sync_set, ..Config::new(cluster, members) };
+        self.config = Config { epoch, sync_set, changed_at: None, ..Config::new(cluster, members) };
         self.watermark = LogId::default();
     }
 }

@@ -130,7 +130,7 @@ impl World {
         if self.settings.is_unwitnessed {
             node.weaken(Mutation::CommitUnwitnessed, None);
         }
-        if self.coordinator.is_believed {
+        if self.coordinator.is_believed || self.settings.is_believed {
             node.weaken(Mutation::ElectWithoutWitnesses, None);
         }
         machine.process = Some(Process {

@@ -85,8 +85,8 @@ pub enum Fault {
     CoordinatorDown(bool),
     /// Whether it answers reads and refuses changes, as etcd does at its quota.
     CoordinatorFull(bool),
-    /// From now on it takes swaps, but no watermark.
-    RefuseWatermarks,
+    /// Whether it takes swaps, but no watermark.
+    RefuseWatermarks(bool),
     /// From now on swaps time out and land after this long, or no longer do.
     DelaySwaps(Option<Duration>),
     /// The machine has this defect from now on, or none.
@@ -178,6 +178,8 @@ pub enum Loss {
     Store,
     /// Without the record of what its node had seen.
     Seen,
+    /// With its log, and that record and its copy of the config as at the last [`Fault::CopyDisk`].
+    Notes,
     /// As it was, but the coordinator has forgotten its epochs, if they are before the floor.
     Forgotten,
     /// The same, but its store is a fork's, with other writes under the same numbers.
@@ -256,7 +258,7 @@ impl World {
             Fault::LosePackets(machine, to, from) => self.machines[machine].losses = (to, from),
             Fault::Trickle(machine, pause) => self.machines[machine].trickle = pause,
             Fault::CoordinatorDown(down) => self.coordinator.down = down,
-            Fault::RefuseWatermarks => self.coordinator.refuses_watermarks = true,
+            Fault::RefuseWatermarks(refuses) => self.coordinator.refuses_watermarks = refuses,
             Fault::DelaySwaps(delay) => self.coordinator.delay = delay,
             Fault::CoordinatorFull(full) => self.coordinator.full = full,
             Fault::Impair(machine, defect) => {
@@ -383,6 +385,10 @@ impl World {
                 (machine.disk.checkpoint, machine.disk.health) = Default::default();
             }
             Loss::Seen => machine.disk.seen = Default::default(),
+            Loss::Notes => {
+                let Disk { seen, config, .. } = machine.backup.clone();
+                (machine.disk.seen, machine.disk.config) = (seen, config);
+            }
             Loss::Forgotten => machine.disk.unproven = true,
             Loss::Fork => {
                 machine.disk.unproven = true;

@@ -43,6 +43,9 @@ pub struct Settings {
     pub weakening: Option<Mutation>,
     /// Writes wait for no witness either. That wait makes what some weakenings cost far rarer.
     pub is_unwitnessed: bool,
+    /// Nodes take the coordinator's value for the latest, with no wait for the members that could
+    /// object. That wait hides some weakenings too.
+    pub is_believed: bool,
 }
 
 impl Default for Settings {
@@ -64,6 +67,7 @@ impl Default for Settings {
             drift: 1,
             weakening: None,
             is_unwitnessed: false,
+            is_believed: false,
         }
     }
 }
@@ -97,6 +101,7 @@ impl Settings {
             drift: one_of(rng, &[0, 50]),
             weakening: None,
             is_unwitnessed: false,
+            is_believed: false,
         }
     }
 }

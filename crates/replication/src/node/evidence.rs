@@ -125,7 +125,9 @@ impl Node {
     }
 
     pub(super) fn note_watermark(&mut self, watermark: LogId) {
-        if watermark > self.evidence.watermark && !self.is_weakened(Mutation::IgnoreWatermark) {
+        if watermark > self.evidence.watermark
+            && !(self.is_weakened(Mutation::IgnoreWatermark) && self.leader().is_none())
+        {
             (self.evidence.watermark, self.evidence.behind_since) = (watermark, None);
         }
     }

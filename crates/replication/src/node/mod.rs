@@ -357,6 +357,9 @@ impl Node {
         if gap > self.timing.silence {
             self.stirred = self.now;
             self.note_waking();
+            if self.is_weakened(Mutation::DoubtAfterStall) {
+                self.lose_touch();
+            }
         }
     }
 

@@ -133,6 +133,7 @@ impl Node {
 
     fn is_vouched_for_by(&self, voices: &[Voice]) -> bool {
         voices.iter().any(|it| it.1.trusted && it.1.contact == Contact::Kept && self.agrees(it))
+            && !self.is_weakened(Mutation::IgnoreTouch)
     }
 
     /// An operator's word does not count against a node that knows better.
@@ -163,14 +164,20 @@ impl Node {
             return if may_begin { Ok(()) } else { Err(Trouble::Founding { away }) };
         }
         let is_one_domain = |names: &[Name]| self.proven_placement().domains(names.to_vec()) <= 1;
-        if is_one_domain(&all_but(&|(_, report)| report.trusted)) || self.guesses(voices) {
+        if is_one_domain(&all_but(&|(_, report)| report.trusted))
+            && !self.is_weakened(Mutation::IgnoreTrustedNodes)
+            || self.guesses(voices)
+        {
             return Ok(());
         }
         let unheard = all_but(&|voice| self.is_intact(voice));
         let are_all_there = away.is_empty() || self.is_weakened(Mutation::SkipRollCall);
         if self.config.is_blank() && !self.is_weakened(Mutation::ElectUnconfirmed) {
             Err(Trouble::RecoveryUnconfirmed)
-        } else if are_all_there && is_one_domain(&unheard) {
+        } else if are_all_there
+            && is_one_domain(&unheard)
+            && (unheard.is_empty() || !self.is_weakened(Mutation::DoubtAnyLostDisk))
+        {
             Ok(())
         } else {
             Err(Trouble::CoordinatorUnproven { unheard })
@@ -191,6 +198,8 @@ impl Node {
         let has_lost_data = self.has_lost_data(*name, if is_in { report } else { &own_words })
             && (is_in || !self.is_weakened(Mutation::HearOldCopy));
         !has_lost_data && own_words.durable != LogId::default()
+            || self.is_weakened(Mutation::ExcuseEmptyNewcomer)
+                && (self.config.bystanders.contains(name))
     }
 
     /// The `best` log of the sync set, or one outside it that goes on in the same epoch. The primary

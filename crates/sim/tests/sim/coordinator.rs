@@ -7,6 +7,7 @@ use abreast_sim::{Fault, Loss, Promise, World, name_of};
 
 use crate::defects::{Outcome, expect, inject, ms, needs, recovers_within, says, story};
 use crate::handovers::longest_gap;
+use crate::waits::{confirm_in_vain, confirm_recovery, recover_with, waits_for};
 use crate::zones::command;
 
 #[test]
@@ -42,10 +43,17 @@ fn pause_backup(world: &mut World) -> Outcome {
 
 #[test]
 fn a_backup_counts_again_if_the_swap_that_was_to_drop_it_was_refused() {
-    story(3, |world| {
+    story(4, |world| {
         world.inject(CoordinatorFull(true));
         pause_backup(world)?;
+        // It is one of the two that each write now needs.
         world.inject(Kill(2));
+        recovers_within(world, 0)?;
+        // And then it backs the lease alone.
+        world.inject(Kill(3));
+        world.run_for(ms(3000))?;
+        assert!(world.primary() == Some(0) && says(world, 0, &Trouble::NoWitness));
+        world.inject(CoordinatorFull(false));
         recovers_within(world, 0)
     });
 }
@@ -58,12 +66,11 @@ fn it_does_not_if_an_earlier_swap_may_still_drop_it() {
         inject(world, [DelaySwaps(None), CoordinatorFull(true)]);
         pause_backup(world)?;
         let is_told = says(world, 0, &Trouble::Uncounted(name_of(1)));
-        world.inject(Isolate(0b100));
+        // The coordinator is a witness again, and no later swap gets there.
+        inject(world, [CoordinatorFull(false), DelaySwaps(Some(ms(600_000))), Isolate(0b100)]);
         world.run_for(ms(1000))?;
         inject(world, [LoseDisk(0, Loss::Empty), PowerCut(1), BreakConnections(2)]);
-        // A later swap that is on its way must be refused too, or the earlier one could not land.
-        world.run_for(ms(5))?;
-        world.inject(CoordinatorFull(false));
+        world.inject(DelaySwaps(None));
         world.run_for(ms(2000))?;
         inject(world, [Heal, Start(0)]);
         recovers_within(world, 5000)?;
@@ -106,6 +113,7 @@ fn members_that_never_had_data_have_lost_none_when_the_value_is_recovered() {
             if have_started {
                 world.inject(Recover(1));
             }
+            confirm_recovery(world)?;
             world.run_until(|world| world.config().recovery.is_none())?;
             world.run_until_whole().map(drop)
         });
@@ -120,7 +128,10 @@ fn members_that_have_once_been_in_the_sync_set_may_have() {
         inject(world, [Kill(0), Kill(1), Recover(1)]);
         inject(world, (0..4).map(Start));
         world.run_for(ms(8000))?;
-        expect(world.primary().is_none(), "somebody leads")
+        expect(world.primary().is_none(), "somebody leads")?;
+        confirm_in_vain(world, 1)?;
+        assert!(matches!(world.status(1).unwrap().troubles[0], Trouble::DisksLost { .. }));
+        Ok(())
     });
 }
 
@@ -136,7 +147,10 @@ fn so_may_any_if_the_only_disk_that_knew_better_is_lost_too() {
         world.inject(Recover(1));
         inject(world, (0..4).map(Start));
         world.run_for(ms(8000))?;
-        expect(world.primary().is_none(), "somebody leads")
+        expect(world.primary().is_none(), "somebody leads")?;
+        confirm_in_vain(world, 1)?;
+        assert!(matches!(world.status(1).unwrap().troubles[0], Trouble::DisksLost { .. }));
+        Ok(())
     });
 }
 
@@ -148,11 +162,12 @@ fn a_restore_that_does_not_show_and_a_lost_disk_cost_no_write() {
         inject(world, [CopyValue, Kill(1), Start(2)]);
         world.run_for(ms(4000))?;
         inject(world, [LoseDisk(0, Loss::Empty), PowerCut(2), RestoreValue, Start(0), Start(1)]);
-        world.run_for(ms(8000))?;
+        waits_for(world, 1, &[0, 2])?;
         world.inject(Start(2));
         world.run_for(ms(3000))?;
         expect(world.primary().is_none(), "somebody leads")?;
         world.inject(Recover(2));
+        confirm_recovery(world)?;
         world.run_until_whole().map(drop)
     });
 }
@@ -171,11 +186,16 @@ fn a_member_that_knows_no_better_ends_that_wait() {
 /// Machines 0 and 2 go on without 1, which has these `faults`. Then 0 loses its disk, 2 its power, and
 /// the coordinator all that it has had since.
 pub(crate) fn go_on_and_back(world: &mut World, faults: &[Fault]) -> Outcome {
+    go_on_and_back_with(world, faults, Loss::Empty)
+}
+
+/// The same, but the disk of machine 0 comes back with that `loss`.
+pub(crate) fn go_on_and_back_with(world: &mut World, faults: &[Fault], loss: Loss) -> Outcome {
     world.inject(Kill(2));
     world.run_for(ms(2000))?;
     inject(world, [&[CopyValue], faults, &[Start(2)]].concat());
     world.run_for(ms(6000))?;
-    inject(world, [LoseDisk(0, Loss::Empty), PowerCut(2), RestoreValue]);
+    inject(world, [LoseDisk(0, loss), PowerCut(2), RestoreValue]);
     Ok(())
 }
 
@@ -196,10 +216,19 @@ fn a_node_that_was_out_of_touch_does_not_vouch_for_the_value() {
 #[test]
 fn a_member_that_has_not_noted_the_later_value_still_gives_its_writes_back() {
     needs((Mutation::IgnoreOutsidersLog, Promise::Recovers), 3, |world| {
-        go_on_and_back(world, &[Kill(1)])?;
-        world.inject(LoseDisk(2, Loss::Seen));
+        go_on_and_back(world, &[CopyDisk(2), Kill(1)])?;
+        world.inject(LoseDisk(2, Loss::Notes));
         inject(world, (0..3).map(Start));
         world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn one_that_has_only_its_copy_of_that_value_objects() {
+    story(3, |world| {
+        go_on_and_back(world, &[Kill(1)])?;
+        inject(world, [LoseDisk(2, Loss::Seen), Start(0), Start(1)]);
+        recover_with(world, 2)
     });
 }
 
@@ -216,23 +245,47 @@ fn a_failover_rides_out_an_election_in_the_coordinator_though_a_member_is_long_g
 }
 
 #[test]
-fn so_it_does_an_outage_of_any_length_of_the_coordinator_or_the_network() {
-    let no_network = [Isolate(0b10), Isolate(0b100), HideCoordinator(0b111)];
-    for faults in [&[CoordinatorDown(true)][..], &no_network, &[CoordinatorDown(true), Pause(1)]] {
-        needs((Mutation::DoubtAfterOutage, Promise::Recovers), 4, |world| {
-            world.inject(Kill(3));
-            world.run_for(ms(3000))?;
-            inject(world, [faults, &[PowerCut(0)]].concat());
-            world.run_for(ms(60_000))?;
-            inject(world, [CoordinatorDown(false), Heal, Resume(1)]);
+fn after_a_long_outage_it_waits_for_both_or_for_an_operator() {
+    for faults in long_outages() {
+        for cure in [&[Start(0), Start(3)][..], &[Command(1, Command::Resume)]] {
+            needs((Mutation::GuessAfterOutage, Promise::Recovers), 4, |world| {
+                world.inject(Kill(3));
+                world.run_for(ms(3000))?;
+                lose_the_primary_in_an_outage(world, &faults)?;
+                waits_for(world, 1, &[0, 3])?;
+                inject(world, cure.to_vec());
+                recovers_within(world, 4000)
+            });
+        }
+    }
+}
+
+#[test]
+fn with_no_member_gone_it_rides_out_an_outage_of_any_length() {
+    for faults in long_outages() {
+        needs((Mutation::IgnoreTrustedNodes, Promise::Recovers), 3, |world| {
+            lose_the_primary_in_an_outage(world, &faults)?;
             recovers_within(world, 4000)
         });
     }
 }
 
+/// Of the coordinator, of the network, and of the coordinator and a backup.
+fn long_outages() -> [Vec<Fault>; 3] {
+    let no_network = vec![Isolate(0b10), Isolate(0b100), HideCoordinator(0b111)];
+    [vec![CoordinatorDown(true)], no_network, vec![CoordinatorDown(true), Pause(1)]]
+}
+
+fn lose_the_primary_in_an_outage(world: &mut World, faults: &[Fault]) -> Outcome {
+    inject(world, [faults, &[PowerCut(0)]].concat());
+    world.run_for(ms(60_000))?;
+    inject(world, [CoordinatorDown(false), Heal, Resume(1)]);
+    Ok(())
+}
+
 #[test]
-fn so_it_does_a_stall_of_both_backups() {
-    needs((Mutation::DoubtAfterOutage, Promise::Recovers), 4, |world| {
+fn a_failover_rides_out_a_stall_of_both_backups_though_a_member_is_long_gone() {
+    needs((Mutation::DoubtAfterStall, Promise::Recovers), 4, |world| {
         world.inject(Kill(3));
         world.run_for(ms(3000))?;
         inject(world, [Pause(1), Pause(2), Kill(0)]);

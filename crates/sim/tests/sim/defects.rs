@@ -114,10 +114,11 @@ fn a_new_leader_whose_disk_hangs_still_counts_in_the_next_election() {
 fn a_node_whose_disk_hangs_is_waited_for_if_it_has_the_only_copy() {
     needs((Mutation::CountAnyStuckLog, Promise::Saved), 4, |world| {
         inject(world, [HoldStreams(2, ms(1000)), HoldStreams(3, ms(1000))]);
-        world.inject(HideCoordinator(0b1111));
         world.run_for(ms(500))?;
         world.inject(StickDisk(1, ms(10_000)));
         world.run_for(ms(200))?;
+        // No election comes before it has found its disk stuck.
+        world.inject(HideCoordinator(0b1111));
         inject(world, [PowerCut(0), BreakConnections(2), BreakConnections(3)]);
         world.run_for(ms(3000))?;
         world.inject(Heal);

@@ -197,19 +197,30 @@ fn no_loss_is_accepted_before_they_have_had_their_chance() {
     });
 }
 
-/// The log of machine 0 has holes, and that of machine 1 has lost its end unnoticed.
-fn damage_one_log_and_tear_the_other(world: &mut World) -> Outcome {
+/// Machine 2 misses thirty writes, and so does the last copy of the coordinator.
+fn save_writes_on_two_disks(world: &mut World) -> Outcome {
     world.inject(Kill(2));
     world.run_for(ms(200))?;
-    // Nothing else shows that the last records were saved.
-    world.inject(RefuseWatermarks);
-    world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
-    world.inject(LoseDisk(0, Loss::Holes { parity: 0, spared: 25 }));
-    world.inject(LoseDisk(1, Loss::Last(10)));
+    world.inject(CopyValue);
+    let copied = world.watermark();
+    world.run_until(|world| committed(world, 0) > copied + 30).map(drop)
+}
+
+/// Nothing else shows that the last records were saved.
+fn restart_with_only_the_logs(world: &mut World) {
+    world.inject(RestoreValue);
     for machine in 0..3 {
         world.inject(LoseDisk(machine, Loss::Seen));
         world.inject(Start(machine));
     }
+}
+
+/// The log of machine 0 has holes, and that of machine 1 has lost its end unnoticed.
+fn damage_one_log_and_tear_the_other(world: &mut World) -> Outcome {
+    save_writes_on_two_disks(world)?;
+    world.inject(LoseDisk(0, Loss::Holes { parity: 0, spared: 25 }));
+    world.inject(LoseDisk(1, Loss::Last(10)));
+    restart_with_only_the_logs(world);
     Ok(())
 }
 
@@ -240,17 +251,11 @@ fn cut_between_the_holders(world: &mut World) {
 #[test]
 fn no_shorter_log_is_elected_while_the_searcher_does_not_hear_its_node() {
     story(Some((Mutation::ElectAfterFailedSearch, &[Promise::Saved])), |world| {
-        world.inject(Kill(2));
-        world.run_for(ms(200))?;
-        world.inject(RefuseWatermarks);
-        world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
+        save_writes_on_two_disks(world)?;
         // Only machine 1 has the record that is missing.
         world.inject(LoseDisk(0, Loss::Hole(Position(committed(world, 0).0 - 15))));
         world.inject(LoseDisk(1, Loss::Last(10)));
-        for machine in 0..3 {
-            world.inject(LoseDisk(machine, Loss::Seen));
-            world.inject(Start(machine));
-        }
+        restart_with_only_the_logs(world);
         cut_between_the_holders(world);
         world.run_for(ms(15_000))?;
         world.inject(Heal);
@@ -261,16 +266,10 @@ fn no_shorter_log_is_elected_while_the_searcher_does_not_hear_its_node() {
 #[test]
 fn status_names_the_node_that_only_the_searcher_does_not_hear() {
     story(None, |world| {
-        world.inject(Kill(2));
-        world.run_for(ms(200))?;
-        world.inject(RefuseWatermarks);
-        world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
+        save_writes_on_two_disks(world)?;
         world.inject(LoseDisk(0, Loss::Hole(Position(committed(world, 0).0 - 15))));
         world.inject(LoseDisk(1, Loss::Last(10)));
-        for machine in 0..3 {
-            world.inject(LoseDisk(machine, Loss::Seen));
-            world.inject(Start(machine));
-        }
+        restart_with_only_the_logs(world);
         cut_between_the_holders(world);
         world.run_for(ms(15_000))?;
         let troubles = world.status(2).unwrap().troubles;
@@ -293,15 +292,9 @@ fn a_loss_can_be_accepted_while_the_search_fails() {
 #[test]
 fn a_last_write_that_passes_for_torn_in_both_logs_is_put_together() {
     story(Some((Mutation::ElectBeforeSearch, &[Promise::Saved])), |world| {
-        world.inject(Kill(2));
-        world.run_for(ms(200))?;
-        world.inject(RefuseWatermarks);
-        world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
+        save_writes_on_two_disks(world)?;
         (0..2).for_each(|machine| world.inject(LoseDisk(machine, Loss::Torn(20, machine as u64))));
-        for machine in 0..3 {
-            world.inject(LoseDisk(machine, Loss::Seen));
-            world.inject(Start(machine));
-        }
+        restart_with_only_the_logs(world);
         world.run_until_whole().map(drop)
     });
 }
@@ -309,19 +302,13 @@ fn a_last_write_that_passes_for_torn_in_both_logs_is_put_together() {
 #[test]
 fn a_hole_further_back_does_not_keep_a_bad_last_write_from_being_looked_for() {
     story(Some((Mutation::ElectBeforeSearch, &[Promise::Saved])), |world| {
-        world.inject(Kill(2));
-        world.run_for(ms(200))?;
-        world.inject(RefuseWatermarks);
-        world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
+        save_writes_on_two_disks(world)?;
         // Machine 1 sees no trace of its last write, and is known to have all else that 0 had.
         let hole = Position(committed(world, 0).0 - 25);
         world.inject(LoseDisk(0, Loss::Torn(15, 0)));
         world.inject(LoseDisk(1, Loss::Traceless(15, 1)));
         world.inject(LoseDisk(0, Loss::Hole(hole)));
-        for machine in 0..3 {
-            world.inject(LoseDisk(machine, Loss::Seen));
-            world.inject(Start(machine));
-        }
+        restart_with_only_the_logs(world);
         world.run_until_whole().map(drop)
     });
 }
@@ -382,14 +369,19 @@ fn writes_that_were_really_torn_need_no_operator_and_are_called_no_loss() {
 }
 
 #[test]
-fn a_torn_write_waits_for_no_member_outside_the_sync_set() {
+fn the_search_for_a_torn_write_waits_for_no_member_outside_the_sync_set() {
     story(None, |world| {
         world.inject(Kill(2));
         world.run_until(|world| world.config().sync_set.len() == 2)?;
         (0..2).for_each(|machine| world.inject(LoseDisk(machine, Loss::Torn(0, 0))));
         (0..2).for_each(|machine| world.inject(Start(machine)));
         // It never runs for long enough to be searched, nor is away for long enough to count as gone.
-        for _ in 0..10 {
+        for round in 0..10 {
+            if round == 9 {
+                let reason = Trouble::CoordinatorUnproven { unheard: vec![name_of(2)] };
+                assert_eq!(world.status(0).unwrap().troubles[0], reason);
+                world.inject(Command(0, Command::Resume));
+            }
             world.inject(Start(2));
             world.run_for(ms(200))?;
             world.inject(Kill(2));

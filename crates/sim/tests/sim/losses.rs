@@ -16,6 +16,8 @@ use abreast_replication::{Command, CommandError, Mutation, Trouble};
 use abreast_sim::Fault::*;
 use abreast_sim::{Fault, Loss, Promise, Settings, Violation, World, name_of};
 
+use crate::waits::{confirm_in_vain, confirm_recovery, waits_for};
+
 type Outcome = Result<(), Violation>;
 
 const fn ms(milliseconds: u64) -> Duration {
@@ -243,6 +245,9 @@ fn the_loss_that_is_named_covers_an_earlier_one_that_the_value_does_not_know() {
             each(world, 0..4, PowerCut);
             world.inject(if is_remade { RemakeValue } else { StripValue });
             each(world, 0..4, Start);
+            if is_remade {
+                confirm_recovery(world)?;
+            }
             world.run_until_whole()?;
 
             each(world, 0..4, PowerCut);
@@ -265,6 +270,8 @@ fn an_upgrade_does_not_change_the_loss_that_is_named_for_a_log_of_the_same_histo
         each(world, 0..3, PowerCut);
         world.inject(StripValue);
         each(world, 0..3, Start);
+        waits_for(world, 0, &[3])?;
+        world.confirm()?;
         world.run_until(|world| world.primary().is_some())?;
         each(world, 0..3, PowerCut);
         world.inject(Heal);
@@ -287,6 +294,7 @@ fn a_value_that_was_made_anew_loses_nothing_and_outlasts_one_empty_disk() {
         world.inject(RemakeValue);
         world.inject(LoseDisk(0, Loss::Empty));
         each(world, 0..3, Start);
+        confirm_recovery(world)?;
         world.run_until_whole().map(drop)
     });
 }
@@ -302,21 +310,28 @@ fn two_empty_disks_stop_a_cluster_whose_value_was_made_anew() {
         each(world, 0..2, |machine| LoseDisk(machine, Loss::Empty));
         each(world, 0..3, Start);
         world.run_for(ms(5000))?;
+        confirm_in_vain(world, 2)?;
         assert!(matches!(trouble(world, 2), Trouble::DisksLost { .. }));
         each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
         each(world, 0..2, Start);
+        confirm_recovery(world)?;
         world.run_until_whole().map(drop)
     });
 }
 
-/// Machines 0 and 1 go on alone for `span`, and then come back as they were before it.
-fn put_back_two_disks(world: &mut World, span: Duration, restarted: Range<usize>) -> Outcome {
-    world.inject(Isolate(0b11));
+/// The first `count` machines go on alone for `span`, and then come back as they were before it.
+fn put_back_disks(
+    world: &mut World,
+    count: usize,
+    span: Duration,
+    restarted: Range<usize>,
+) -> Outcome {
+    world.inject(Isolate((1 << count) - 1));
     world.run_for(ms(200))?;
-    each(world, 0..2, CopyDisk);
+    each(world, 0..count, CopyDisk);
     world.run_for(span)?;
     each(world, restarted.clone(), PowerCut);
-    each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
+    each(world, 0..count, |machine| LoseDisk(machine, Loss::Old));
     world.inject(Heal);
     each(world, restarted, Start);
     world.run_for(ms(5000))
@@ -326,7 +341,7 @@ fn put_back_two_disks(world: &mut World, span: Duration, restarted: Range<usize>
 fn two_old_disks_stop_the_cluster_though_no_other_node_saw_their_writes() {
     for restarted in [0..2, 0..4] {
         story(4, Some(Mutation::IgnoreWatermark), |world| {
-            put_back_two_disks(world, ms(3000), restarted.clone())?;
+            put_back_disks(world, 2, ms(3000), restarted.clone())?;
             for machine in 0..4 {
                 assert!(matches!(trouble(world, machine), Trouble::DisksOld { .. }));
             }
@@ -346,18 +361,16 @@ fn a_third_disk_shows_two_old_ones_after_a_power_cut_though_it_reaches_the_water
         story(3, Some(Mutation::ForgetHoldings), |world| {
             each(world, 0..2, CopyDisk);
             world.run_for(ms(3000))?;
-            world.inject(CoordinatorDown(true));
-            // Until the primary has stopped waiting for a witness.
+            // The coordinator witnesses the last writes, and then forgets them.
+            world.inject(CopyValue);
             world.inject(HoldStreams(2, ms(600)));
             world.run_for(ms(500))?;
             black_out_with_laggards(world, 2..3)?;
-            world.inject(CoordinatorDown(false));
-            if is_remade {
-                world.inject(RemakeValue);
-            }
+            world.inject(if is_remade { RemakeValue } else { RestoreValue });
             each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
             each(world, 0..3, Start);
             world.run_for(ms(5000))?;
+            confirm_in_vain(world, 2)?;
             assert!(matches!(trouble(world, 2), Trouble::DisksLost { .. }));
             accept_loss(world, 2)?;
             world.run_until_whole().map(drop)
@@ -369,7 +382,8 @@ fn a_third_disk_shows_two_old_ones_after_a_power_cut_though_it_reaches_the_water
 fn a_backup_raises_the_watermark_if_the_primary_cannot() {
     story(4, Some(Mutation::IgnoreWatermark), |world| {
         world.inject(HideCoordinator(1));
-        put_back_two_disks(world, ms(5000), 0..4)?;
+        // So the third record of each write is on a disk that goes back too.
+        put_back_disks(world, 3, ms(5000), 0..4)?;
         assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
         Ok(())
     });
@@ -379,10 +393,10 @@ fn a_backup_raises_the_watermark_if_the_primary_cannot() {
 fn what_a_primary_has_called_committed_counts_against_its_disk() {
     let tell = |world: &mut World| {
         // Machine 2 hears of commits, and of little else before the first two are put back.
-        world.inject(CoordinatorDown(true));
         world.inject(HoldStreams(2, ms(3000)));
         world.run_for(ms(20))?;
         each(world, 0..2, CopyDisk);
+        world.inject(CopyValue);
         let durable = |machine: usize| world.status(machine)?.members[machine].report;
         let copied = (0..2).map(|machine| durable(machine).unwrap().durable.position).max();
         let has_committed_more = |world: &World| {
@@ -392,7 +406,7 @@ fn what_a_primary_has_called_committed_counts_against_its_disk() {
         world.run_until(has_committed_more)?;
         world.run_for(ms(2))?;
         each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
-        world.inject(CoordinatorDown(false));
+        world.inject(RestoreValue);
         each(world, 0..2, Start);
         world.run_for(ms(5000))
     };
@@ -456,7 +470,9 @@ fn restore_value_from_before(world: &mut World, knows: bool, successors: &[usize
 fn remake_value_and_recover(world: &mut World) -> Outcome {
     each(world, 0..4, Kill);
     world.inject(RemakeValue);
+    world.inject(BelieveValue(false));
     each(world, 0..4, Start);
+    confirm_recovery(world)?;
     world.run_until_whole().map(drop)
 }
 
@@ -703,7 +719,8 @@ fn a_node_that_is_epochs_behind_the_trimmed_logs_does_not_stop_a_value_that_was_
         each(world, 0..3, PowerCut);
         each(world, 0..4, Start);
         world.run_for(ms(5000))?;
-        require(world.primary().is_some(), "the cluster has stopped")?;
+        require(world.asking().is_some(), "the cluster has stopped")?;
+        confirm_recovery(world)?;
         world.run_until_whole().map(drop)
     });
 }

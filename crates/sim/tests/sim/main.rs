@@ -4,6 +4,7 @@
 
 mod coordinator;
 mod defects;
+mod forgetting;
 mod handovers;
 mod laggards;
 mod last_copies;
@@ -13,5 +14,7 @@ mod rebuilds;
 mod rollbacks;
 mod seeds;
 mod stories;
+mod unattended;
 mod upgrades;
+mod waits;
 mod zones;

@@ -6,6 +6,8 @@ use abreast_replication::{Command, Footing, Mutation, Offer, Trouble};
 use abreast_sim::Fault::*;
 use abreast_sim::{Loss, Promise, Settings, Violation, World};
 
+use crate::waits::waits_for;
+
 type Outcome = Result<(), Violation>;
 
 const fn ms(milliseconds: u64) -> Duration {
@@ -206,10 +208,13 @@ fn a_log_that_is_begun_anew_stands_for_nothing_until_it_has_caught_up() {
         let world = &mut World::new(seed, settings);
         world.run_until_whole()?;
         world.run_for(ms(25_000))?;
-        world.inject(HideCoordinator(1));
+        // The coordinator is a witness, and never drops machine 2.
+        world.inject(DelaySwaps(Some(ms(600_000))));
         world.inject(HoldStreams(2, ms(20_000)));
         world.inject(Pause(2));
         world.run_for(ms(1500))?;
+        world.inject(HideCoordinator(1));
+        world.inject(DelaySwaps(None));
         world.inject(LoseDisk(1, Loss::Empty));
         world.inject(if seed.is_multiple_of(2) {
             HoldStreams(1, ms(5000))
@@ -259,10 +264,15 @@ fn strand_a_new_log(seed: u64, weakening: Option<Mutation>) -> Result<World, Vio
 
 #[test]
 fn a_new_log_that_has_confirmed_writes_waits_for_the_primary_to_return() {
-    let run = |seed, weakening| {
+    let run = |seed: u64, weakening: Option<Mutation>| {
         let mut world = strand_a_new_log(seed, weakening).unwrap();
         let report = world.status(1).and_then(|it| it.members[1].report);
         world.inject(Start(0));
+        if seed.is_multiple_of(2) && weakening.is_none() {
+            // No node has run all along, so every member must be heard.
+            waits_for(&mut world, 0, &[2]).unwrap();
+            world.inject(Start(2));
+        }
         report.is_some_and(|it| !it.lost) && world.run_until(|it| it.primary() == Some(0)).is_ok()
     };
     for seed in 0..20 {

@@ -1,12 +1,13 @@
 //! Who counts as a check on a coordinator that may have gone back with no sign of it.
 
 use abreast_log::Epoch;
-use abreast_replication::{Command, Halt, Mutation};
+use abreast_replication::{Command, Halt, Mutation, Trouble};
 use abreast_sim::Fault::*;
 use abreast_sim::{Fault, Loss, Promise, World, name_of};
 
 use crate::coordinator::go_on_and_back;
 use crate::defects::{Outcome, expect, inject, ms, needs, story};
+use crate::waits::{recover_with, waits_for};
 use crate::zones::command;
 
 fn nobody_leads(world: &mut World) -> Outcome {
@@ -14,12 +15,12 @@ fn nobody_leads(world: &mut World) -> Outcome {
     expect(world.primary().is_none(), "somebody leads")
 }
 
-fn add(world: &mut World, machine: usize) {
+pub(crate) fn add(world: &mut World, machine: usize) {
     let name = name_of(machine);
     command(world, 0, Command::AddMember { name, peer_address: String::new() }).unwrap();
 }
 
-fn restart_often(world: &mut World, machine: usize) -> Outcome {
+pub(crate) fn restart_often(world: &mut World, machine: usize) -> Outcome {
     (0..8).try_for_each(|_| {
         inject(world, [Kill(machine), Start(machine)]);
         world.run_for(ms(200))
@@ -66,7 +67,7 @@ fn nor_does_one_outside_the_sync_set_that_is_on_an_old_copy() {
 }
 
 #[test]
-fn one_that_was_waiting_for_its_data_does() {
+fn nor_does_one_that_was_waiting_for_its_data() {
     story(2, |world| {
         add(world, 2);
         world.add_machine(name_of(2));
@@ -74,27 +75,39 @@ fn one_that_was_waiting_for_its_data_does() {
         world.run_for(ms(3000))?;
         inject(world, [LoseDisk(0, Loss::Empty), PowerCut(1), PowerCut(2)]);
         inject(world, (0..3).map(Start));
+        waits_for(world, 1, &[0, 2])?;
+        world.confirm()?;
         world.run_until_whole().map(drop)
     });
 }
 
 #[test]
-fn a_new_member_and_one_that_is_long_gone_hold_up_no_restart() {
-    story(3, |world| {
-        world.inject(Kill(2));
-        world.run_for(ms(2000))?;
-        add(world, 3);
-        inject(world, [PowerCut(0), PowerCut(1), Start(0), Start(1)]);
-        world.add_machine(name_of(3));
-        world.run_until(|world| world.primary().is_some()).map(drop)
-    });
+fn a_restart_waits_for_a_member_that_is_long_gone_and_then_not_for_a_new_one() {
+    for cure in [Start(2), Command(0, Command::Resume)] {
+        story(3, |world| {
+            world.inject(Kill(2));
+            world.run_for(ms(2000))?;
+            add(world, 3);
+            inject(world, [PowerCut(0), PowerCut(1), Start(0), Start(1)]);
+            world.add_machine(name_of(3));
+            waits_for(world, 0, &[2, 3])?;
+            world.inject(cure.clone());
+            world.run_until(|world| world.primary().is_some()).map(drop)
+        });
+    }
 }
 
 #[test]
 fn a_running_node_takes_no_other_history_for_its_own() {
     needs((Mutation::AdoptFork, Promise::Recovers), 3, |world| {
         sleep_in_a_later_epoch(world, Loss::Old)?;
-        inject(world, [HoldStreams(0, ms(6000)), HoldStreams(1, ms(6000)), Resume(1)]);
+        world.inject(Resume(1));
+        waits_for(world, 1, &[2])?;
+        // Only a mistaken confirmation can begin another history.
+        inject(
+            world,
+            [HoldStreams(0, ms(6000)), HoldStreams(1, ms(6000)), Command(1, Command::Resume)],
+        );
         world.run_until(|world| world.config().epoch == Epoch(2))?;
         world.inject(Resume(2));
         world.run_for(ms(1500))?;
@@ -148,23 +161,23 @@ fn a_node_that_sleeps_through_its_removal_and_addition_blames_no_other_process()
     });
 }
 
-const CUT_OFF: [Fault; 2] = [Isolate(0b1010), HideCoordinator(0b1010)];
+pub(crate) const CUT_OFF: [Fault; 2] = [Isolate(0b1010), HideCoordinator(0b1010)];
 
 #[test]
 fn two_nodes_that_were_cut_off_do_not_overrule_two_lost_disks() {
-    needs((Mutation::OverruleSigns, Promise::Saved), 4, |world| {
+    needs((Mutation::GuessAfterOutage, Promise::Saved), 4, |world| {
         go_on_and_back(world, &CUT_OFF)?;
         inject(world, [BreakConnections(1), BreakConnections(3), LoseDisk(2, Loss::Empty)]);
         inject(world, [Heal, HideCoordinator(0b1010), Start(0), Start(2)]);
         world.run_for(ms(3000))?;
         world.inject(Heal);
-        nobody_leads(world)
+        waits_for(world, 1, &[0, 2])
     });
 }
 
 #[test]
 fn nor_a_node_that_reports_a_later_epoch() {
-    needs((Mutation::OverruleSigns, Promise::Saved), 4, |world| {
+    needs((Mutation::GuessAfterOutage, Promise::Saved), 4, |world| {
         inject(world, [Isolate(0b100)]);
         world.run_for(ms(2000))?;
         inject(world, [CopyValue, Heal].into_iter().chain(CUT_OFF));
@@ -176,13 +189,20 @@ fn nor_a_node_that_reports_a_later_epoch() {
         inject(world, [BreakConnections(1), BreakConnections(3), Heal, HideCoordinator(0b1110)]);
         world.run_for(ms(2000))?;
         inject(world, [Heal, HideCoordinator(0b100)]);
-        nobody_leads(world)
+        nobody_leads(world)?;
+        // They object themselves, if they have had the later value from that node.
+        match &world.status(0).unwrap().troubles[0] {
+            Trouble::CoordinatorUnproven { unheard } => assert_eq!(*unheard, [0, 2].map(name_of)),
+            other => assert!(matches!(other, Trouble::CoordinatorOld { .. }), "{other:?}"),
+        }
+        inject(world, [Heal, Kill(2)]);
+        recover_with(world, 2)
     });
 }
 
 #[test]
 fn nor_two_lost_disks_that_they_hear_a_second_after_the_coordinator() {
-    needs((Mutation::GuessAtOnce, Promise::Saved), 4, |world| {
+    needs((Mutation::GuessAfterOutage, Promise::Saved), 4, |world| {
         go_on_and_back(world, &CUT_OFF)?;
         inject(world, [BreakConnections(1), BreakConnections(3), LoseDisk(2, Loss::Empty)]);
         inject(world, [Start(0), Start(2)]);
@@ -190,6 +210,6 @@ fn nor_two_lost_disks_that_they_hear_a_second_after_the_coordinator() {
         inject(world, [Heal, Isolate(0b1010)]);
         world.run_for(ms(1100))?;
         world.inject(Heal);
-        nobody_leads(world)
+        waits_for(world, 1, &[0, 2])
     });
 }

@@ -61,12 +61,13 @@ fn breaks_with(weakening: Mutation, promise: Promise, from: u64, change: fn(Sett
 
 #[test]
 fn trusting_a_restarted_node_loses_a_write() {
-    breaks(Mutation::TrustRestarted, Promise::Saved, 726);
+    breaks(Mutation::TrustRestarted, Promise::Saved, 667);
 }
 
 #[test]
 fn electing_the_longest_log_loses_a_write() {
-    breaks_unwitnessed(Mutation::ElectLongest, Promise::Saved, 51412);
+    let change = |drawn| Settings { is_unwitnessed: true, is_believed: true, ..drawn };
+    breaks_with(Mutation::ElectLongest, Promise::Saved, 51412, change);
 }
 
 #[test]
@@ -106,7 +107,8 @@ fn leading_without_the_best_log_loses_a_write() {
 
 #[test]
 fn counting_a_stuck_node_with_the_best_log_loses_a_write() {
-    breaks(Mutation::CountAnyStuckLog, Promise::Saved, 7055);
+    let change = |drawn| Settings { is_believed: true, ..drawn };
+    breaks_with(Mutation::CountAnyStuckLog, Promise::Saved, 7055, change);
 }
 
 #[test]

@@ -172,17 +172,25 @@ fn a_primary_with_a_stuck_disk_gives_way() {
 }
 
 #[test]
-fn reads_and_writes_go_on_without_the_coordinator_even_as_backups_die() {
+fn without_the_coordinator_writes_go_on_with_three_nodes_and_reads_with_two() {
     story(4, |world| {
-        world.inject(CoordinatorDown(true));
-        for machine in [1, 2] {
-            world.inject(Kill(machine));
+        let goes_on = |world: &mut World, fault| {
+            world.inject(fault);
             world.run_for(ms(3000))?;
-        }
-        let writes = world.counts.writes;
-        world.run_for(ms(100))?;
-        assert!(world.counts.writes > writes && world.counts.stale_refusals == 0);
+            let before = world.counts;
+            world.run_for(ms(100))?;
+            assert!(world.counts.reads > before.reads && world.counts.stale_refusals == 0);
+            Ok(world.counts.writes > before.writes)
+        };
+        world.inject(CoordinatorDown(true));
+        assert!(goes_on(world, Kill(1))?);
         assert_eq!(trouble(world, 0), Some(Trouble::NoCoordinator));
+        assert!(!goes_on(world, Kill(2))?);
+        let troubles = world.status(0).unwrap().troubles;
+        assert!(
+            [Trouble::NoCoordinator, Trouble::NoWitness].iter().all(|it| troubles.contains(it))
+        );
+        assert!(goes_on(world, CoordinatorDown(false))?);
         Ok(())
     });
 }

@@ -6,6 +6,8 @@ use abreast_replication::{Command, CommandError, FormatLevel, Mutation, Supporte
 use abreast_sim::Fault::*;
 use abreast_sim::{Settings, World, name_of};
 
+use crate::waits::confirm_recovery;
+
 const OLD: SupportedLevels = SupportedLevels { oldest: FormatLevel(8), newest: FormatLevel(8) };
 const NEW: SupportedLevels = SupportedLevels { newest: FormatLevel(9), ..OLD };
 const MEMBERS: usize = 4;
@@ -115,6 +117,7 @@ fn the_old_build_stops_when_a_recovery_raises_the_level_under_it() {
         assert_eq!(world.config().level, NEW.newest);
         assert!(!is_member_running(&world, 3));
         restart_as(&mut world, 3, NEW);
+        confirm_recovery(&mut world).unwrap();
         world.run_until_whole().unwrap();
     }
 }

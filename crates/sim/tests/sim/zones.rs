@@ -7,6 +7,7 @@ use abreast_sim::{Defect, Fault, Loss, Promise, Settings, World, name_of};
 
 use crate::defects::{Outcome, expect, inject, ms, recovers_within, says};
 use crate::handovers::longest_gap;
+use crate::waits::{confirm_in_vain, confirm_recovery};
 
 /// Each digit is the zone of a machine.
 const LAYOUTS: [&str; 4] = ["1123", "1223", "11223", "112233"];
@@ -344,6 +345,9 @@ fn zones_are_in_force_again_after_a_restore_or_a_recovery() {
             world.inject(fault.clone());
             each(world, &[0, 1, 2, 3], Start);
             world.run_for(ms(3000))?;
+            if is_stopped {
+                confirm_recovery(world)?;
+            }
             world.run_until_whole()?;
             each(world, &[0, 1], burn);
             recovers_within(world, 0)
@@ -369,6 +373,7 @@ fn a_stale_pair_does_not_elect_by_the_zones_of_a_restored_value() {
         inject(world, [RestoreSnapshot, Heal]);
         world.run_for(ms(8000))?;
         each(world, &[0, 1], Start);
+        confirm_recovery(world)?;
         world.run_until_whole().map(drop)
     });
 }
@@ -380,6 +385,7 @@ fn a_recovered_value_does_not_take_two_lost_disks_for_one_zone() {
         inject(world, [burn(0), burn(1), RestoreSnapshot]);
         each(world, &[0, 1, 2, 3], Start);
         world.run_for(ms(8000))?;
+        confirm_in_vain(world, 2)?;
         assert!(matches!(world.status(2).unwrap().troubles[0], Trouble::DisksLost { .. }));
         Ok(())
     });

@@ -14,11 +14,11 @@ fn has_stopped_for_two_lost_disks(world: &World) -> bool {
 #[test]
 fn two_old_copies_stop_the_cluster_though_nothing_else_knew_of_their_writes() {
     story(2, Some(Mutation::BelieveCopy), |world| {
-        world.inject(CoordinatorDown(true));
+        world.inject(CopyValue);
         each(world, 0..2, CopyDisk);
         world.run_for(ms(2000))?;
         come_back_as_copies(world, 0..2);
-        world.inject(CoordinatorDown(false));
+        world.inject(RestoreValue);
         // A further restart does not make them forget.
         for _ in 0..2 {
             world.run_for(ms(4000))?;
@@ -61,14 +61,20 @@ fn a_cluster_that_was_stopped_in_order_starts_from_copies() {
 fn such_a_copy_is_old_once_its_node_has_run_again() {
     story(2, Some(Mutation::BelieveStoppedCopy), |world| {
         // The backup restarts within the epoch, so the floor does not show its copy to be old.
+        world.idle = true;
+        world.run_for(ms(200))?;
         world.inject(Stop(1));
         world.inject(CopyDisk(1));
-        world.inject(RefuseWatermarks);
         world.inject(Start(1));
+        world.run_for(ms(1000))?;
+        // Nor does the watermark, which goes back to here.
+        world.inject(CopyValue);
+        world.idle = false;
         world.run_until_whole()?;
         world.run_for(ms(1000))?;
         world.inject(LoseDisk(0, Loss::Empty));
         come_back_as_copies(world, 1..2);
+        world.inject(RestoreValue);
         world.inject(Start(0));
         world.run_for(ms(4000))?;
         assert!(has_stopped_for_two_lost_disks(world));

@@ -85,6 +85,26 @@ fn a_log_of_another_history_is_no_better_for_its_higher_epoch() {
 }
 
 #[test]
+fn nor_for_going_further_in_an_epoch_of_the_same_number() {
+    story(4, Some(Mutation::KeepByNumbers), |world| {
+        fork(world, &[2], 1)?;
+        world.run_for(ms(5000))?;
+        each(world, 0..2, PowerCut);
+        world.inject(Recover(1));
+        each(world, 2..4, Start);
+        world.run_for(ms(6000))?;
+        let offer = offer_of_anything(world, 2);
+        each(world, 2..4, Kill);
+        each(world, 0..2, Start);
+        world.run_for(ms(2000))?;
+        let [shown, found] = [offer.outlook.unwrap().kept, world.status(1).unwrap().outlook.kept];
+        assert!(found.epoch == shown.epoch && found > shown);
+        accept(world, 1, offer);
+        require_refusal(world)
+    });
+}
+
+#[test]
 fn nor_does_it_win_once_the_loss_is_on_record() {
     story(4, Some(Mutation::IgnoreOutlook), |world| {
         fork(world, &[], 2)?;

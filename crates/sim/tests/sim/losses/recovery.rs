@@ -14,7 +14,7 @@ fn restore_snapshot_from_before(world: &mut World, successors: &[usize]) -> Outc
 }
 
 #[test]
-fn nodes_that_know_no_better_wait_for_every_member_and_then_need_no_operator() {
+fn nodes_that_know_no_better_wait_for_every_member_and_then_for_a_confirmation() {
     // The weakening shows only in nodes that would not wait for unheard members anyway.
     let cases = [&[][..], &[2], &[2, 3, 2]].map(|it| [(it, false), (it, true)]);
     for (successors, believes) in cases.concat() {
@@ -25,7 +25,11 @@ fn nodes_that_know_no_better_wait_for_every_member_and_then_need_no_operator() {
             world.run_for(ms(8000))?;
             let troubles = world.status(1).unwrap().troubles;
             assert!(matches!(troubles[..], [Trouble::Waiting { .. }, Trouble::Recovering]));
+            confirm_in_vain(world, 1)?;
             each(world, 2..4, Start);
+            if !believes {
+                confirm_recovery(world)?;
+            }
             world.run_until_whole().map(drop)
         });
     }
@@ -86,17 +90,24 @@ fn only_a_primary_vouches_for_a_restored_value() {
         world.inject(Start(0));
         world.run_for(ms(8000))?;
         each(world, 2..4, Start);
+        confirm_recovery(world)?;
         world.run_until_whole().map(drop)
     });
 }
 
 #[test]
-fn a_lost_value_is_recovered_under_running_nodes() {
-    story(3, None, |world| {
-        world.inject(Recover(2));
-        world.run_until(|world| world.config().recovery.is_none())?;
-        world.run_until_whole().map(drop)
-    });
+fn a_lost_value_is_recovered_under_running_nodes_once_that_is_confirmed() {
+    for is_confirmed_at_once in [false, true] {
+        story(3, None, |world| {
+            world.inject(Recover(2));
+            match is_confirmed_at_once {
+                true => world.inject(ConfirmRecovery),
+                false => confirm_recovery(world)?,
+            }
+            world.run_until(|world| world.config().recovery.is_none())?;
+            world.run_until_whole().map(drop)
+        });
+    }
 }
 
 #[test]
@@ -117,8 +128,10 @@ fn a_recovery_from_a_stale_folder_learns_of_a_member_that_was_added_since() {
         world.inject(Recover(2));
         [2, 0, 1].into_iter().for_each(|machine| world.inject(Start(machine)));
         world.run_for(ms(8000))?;
+        confirm_in_vain(world, 2)?;
         assert!(matches!(trouble(world, 2), Trouble::Waiting { away, .. } if away == [name]));
         world.inject(Start(added));
+        confirm_recovery(world)?;
         world.run_until_whole().map(drop)
     });
 }
@@ -126,14 +139,19 @@ fn a_recovery_from_a_stale_folder_learns_of_a_member_that_was_added_since() {
 #[test]
 fn the_old_floor_still_shows_two_disks_from_before_the_last_election() {
     story(2, Some(Mutation::ForgetOldFloor), |world| {
-        world.inject(RefuseWatermarks);
+        // So the watermark of the snapshot is within the old disks.
+        world.idle = true;
+        world.run_for(ms(200))?;
         each(world, 0..2, CopyDisk);
         switch_over(world, 1)?;
         world.inject(CopyValue);
+        world.idle = false;
+        world.run_for(ms(500))?;
         each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
         world.inject(RestoreSnapshot);
         each(world, 0..2, Start);
         world.run_for(ms(5000))?;
+        confirm_in_vain(world, 0)?;
         assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
         Ok(())
     });
@@ -186,15 +204,21 @@ fn a_power_cut_and_a_lost_disk_need_an_operator_but_lose_nothing_if_a_member_is_
 }
 
 #[test]
-fn a_power_cut_alone_needs_none() {
+fn a_power_cut_alone_waits_for_that_member_or_for_a_confirmation() {
     for members in 3..=4 {
-        story(members, None, |world| {
-            world.inject(Kill(members - 1));
-            world.run_for(ms(3000))?;
-            each(world, 0..members - 1, PowerCut);
-            each(world, 0..members - 1, Start);
-            world.run_until(|world| world.primary().is_some()).map(drop)
-        });
+        for cure in [Start(members - 1), Command(0, Command::Resume)] {
+            let tell = |world: &mut World| {
+                world.inject(Kill(members - 1));
+                world.run_for(ms(3000))?;
+                each(world, 0..members - 1, PowerCut);
+                each(world, 0..members - 1, Start);
+                waits_for(world, 0, &[members - 1])?;
+                world.inject(cure.clone());
+                world.run_until(|world| world.primary().is_some()).map(drop)
+            };
+            story(members, None, tell);
+            assert!(run(0, members, Some(Mutation::SkipRollCall), tell).is_err());
+        }
     }
 }
 
@@ -234,12 +258,14 @@ fn restores_and_recoveries_among_random_faults_lose_nothing() {
             if let Some(Trouble::Forked { after, .. }) = world.status(0).unwrap().troubles.first() {
                 stops += 1;
                 world.inject(Command(0, Command::AcceptLoss { after: *after }));
+            } else if world.asking().is_some() {
+                confirm_recovery(world)?;
             }
             world.run_until_whole().map(drop)
         };
         tell(&mut world).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         recoveries += usize::from(epochs.iter().any(|epoch| epoch.0 > 1000));
     }
-    println!("{recoveries} runs had a recovery, and {stops} needed an operator");
+    println!("{recoveries} runs had a recovery, and {stops} needed an accepted loss");
     assert!(recoveries > 200 && stops < 15);
 }

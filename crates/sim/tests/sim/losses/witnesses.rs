@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::defects::{inject, needs, says};
+use crate::defects::{expect, inject, needs, says};
 use crate::handovers::longest_gap;
 
 /// The power fails, and both machines come back as they were at their last [`CopyDisk`].
@@ -22,7 +22,7 @@ fn roll_back(world: &mut World, machines: [usize; 2]) -> Outcome {
 fn a_third_member_gives_back_what_two_disks_have_lost() {
     for members in 3..=5 {
         story(members, Some(Mutation::CommitUnwitnessed), |world| {
-            world.inject(RefuseWatermarks);
+            world.inject(RefuseWatermarks(true));
             each(world, 2..members, |machine| SlowLink(machine, ms(60), ms(0)));
             each(world, 0..2, CopyDisk);
             let writes = world.counts.writes;
@@ -77,14 +77,14 @@ fn it_stands_in_for_one_whose_disk_is_stuck() {
                 accept_loss(world, 0)?;
             }
             world.run_until_whole()?;
-            crate::defects::expect(is_witnessed, "the coordinator was not the witness")
+            expect(is_witnessed, "the coordinator was not the witness")
         });
     }
 }
 
 #[test]
 fn two_last_writes_that_vanish_without_a_trace_stop_the_cluster() {
-    story(2, Some(Mutation::WitnessOnlyOnBackups), |world| {
+    story(2, Some(Mutation::CommitUnwitnessed), |world| {
         let watermark = world.watermark();
         world.run_until(|world| world.watermark() > watermark)?;
         world.run_for(ms(300))?;
@@ -92,14 +92,16 @@ fn two_last_writes_that_vanish_without_a_trace_stop_the_cluster() {
         each(world, 0..2, |machine| LoseDisk(machine, Loss::Seen));
         each(world, 0..2, Start);
         world.run_for(ms(5000))?;
-        require(world.primary().is_none(), "the cluster has gone on")
+        require(world.primary().is_none(), "the cluster has gone on")?;
+        assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
+        Ok(())
     });
 }
 
 /// Machine 2 is the only witness of some writes, and dies. Machine 3 gets them after so long a `delay`.
-/// Two disks go back as soon as the sync set has dropped machine 2.
+/// Two disks go back as soon as the sync set has dropped machine 2, or after a second.
 fn lose_the_only_witness(world: &mut World, delay: Duration) -> Outcome {
-    world.inject(RefuseWatermarks);
+    world.inject(RefuseWatermarks(true));
     each(world, 0..2, CopyDisk);
     world.inject(HoldStreams(3, delay));
     world.run_for(ms(100))?;
@@ -107,7 +109,11 @@ fn lose_the_only_witness(world: &mut World, delay: Duration) -> Outcome {
     // Its last message may come after the news that its connection has closed.
     world.run_for(ms(2))?;
     world.inject(BreakConnections(2));
-    world.run_until(|world| !world.config().sync_set.contains(&name_of(2)))?;
+    for _ in 0..100 {
+        if world.config().sync_set.contains(&name_of(2)) {
+            world.run_for(ms(10))?;
+        }
+    }
     world.inject(LoseDisk(3, Loss::Seen));
     each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
     inject(world, [0, 1, 3].map(Start));
@@ -118,33 +124,40 @@ fn lose_the_only_witness(world: &mut World, delay: Duration) -> Outcome {
 fn a_backup_leaves_only_once_its_writes_have_another_witness() {
     story(4, Some(Mutation::DropLastWitness), |world| {
         lose_the_only_witness(world, ms(150))?;
-        assert!(world.primary().is_some());
-        Ok(())
+        assert!(!world.config().sync_set.contains(&name_of(2)));
+        waits_for(world, 0, &[2])?;
+        // Even a mistaken confirmation loses nothing, since machine 3 has those writes.
+        world.confirm()?;
+        world.run_until(|world| world.primary().is_some()).map(drop)
     });
 }
 
 #[test]
-fn if_no_other_comes_the_swap_that_drops_it_is_their_witness() {
+fn if_no_other_comes_it_stays_and_gives_them_back() {
     story(4, Some(Mutation::DropLastWitness), |world| {
         lose_the_only_witness(world, ms(2000))?;
-        assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
-        accept_loss(world, 0)?;
+        confirm_in_vain(world, 0)?;
+        assert!(matches!(trouble(world, 0), Trouble::Waiting { away, .. } if away == [name_of(2)]));
         world.inject(Start(2));
         world.run_until_whole().map(drop)
     });
 }
 
 #[test]
-fn a_witness_that_answers_only_now_and_then_counts_as_none() {
-    story(2, None, |world| {
-        for tick in 0..100 {
-            world.inject(CoordinatorDown(tick % 5 != 0));
-            let gap = longest_gap(world, ms(200))?;
-            let is_steady = gap < ms(100) && says(world, 1, &Trouble::NoWitness);
-            assert!(tick < 15 || is_steady, "a gap of {gap:?} at tick {tick}");
+fn a_witness_that_answers_only_now_and_then_lets_writes_through_only_then() {
+    needs((Mutation::OutwaitWitness, Promise::Recovers), 2, |world| {
+        for _ in 0..20 {
+            world.inject(CoordinatorDown(true));
+            world.run_for(ms(100))?;
+            let writes = world.counts.writes;
+            world.run_for(ms(700))?;
+            expect(world.counts.writes == writes, "writes were saved without it")?;
+            assert!(says(world, 1, &Trouble::NoWitness));
+            world.inject(CoordinatorDown(false));
+            world.run_for(ms(200))?;
+            assert!(world.counts.writes > writes);
         }
-        world.inject(CoordinatorDown(false));
-        world.run_for(ms(5500))?;
+        assert!(longest_gap(world, ms(5500))? < ms(100));
         assert!(!says(world, 1, &Trouble::NoWitness));
         Ok(())
     });
@@ -168,18 +181,27 @@ fn a_slow_third_member_holds_no_write_up() {
 }
 
 #[test]
-fn with_no_witness_writes_wait_once_and_the_status_says_so_until_one_is_back() {
+fn with_no_witness_writes_are_refused_and_the_status_says_so_until_one_is_back() {
+    let logged = |world: &World| world.status(0).unwrap().members[0].report.unwrap().durable;
     for cure in [CoordinatorDown(false), Resume(2)] {
-        story(3, None, |world| {
+        needs((Mutation::OutwaitWitness, Promise::Recovers), 3, |world| {
             inject(world, [CoordinatorDown(true), Pause(2)]);
-            assert!((ms(450)..ms(600)).contains(&longest_gap(world, ms(1000))?));
-            assert!(longest_gap(world, ms(500))? < ms(100));
+            world.run_for(ms(50))?;
+            let writes = world.counts.writes;
+            world.run_for(ms(400))?;
+            assert!(!says(world, 0, &Trouble::NoWitness));
+            world.run_for(ms(150))?;
+            let end = logged(world);
+            world.run_for(ms(900))?;
+            expect(world.counts.writes == writes, "writes were saved without one")?;
+            assert_eq!((logged(world), world.primary()), (end, Some(0)));
             assert!((0..2).all(|machine| says(world, machine, &Trouble::NoWitness)));
             world.inject(cure.clone());
             world.run_for(ms(1000))?;
             // A backup whose place in the sync set is in doubt is no witness.
             let is_in_doubt = says(world, 0, &Trouble::Uncounted(name_of(2)));
             assert_eq!(says(world, 0, &Trouble::NoWitness), is_in_doubt);
+            assert_eq!(longest_gap(world, ms(500))? < ms(100), !is_in_doubt);
             Ok(())
         });
     }
@@ -237,6 +259,23 @@ fn a_primary_that_writes_its_value_back_restores_the_watermark_too() {
         world.inject(RestoreSnapshot);
         world.run_for(ms(3000))?;
         roll_back(world, [0, 1])
+    });
+}
+
+#[test]
+fn it_sends_that_again_until_it_has_landed() {
+    story(2, Some(Mutation::RaiseWatermarkOnce), |world| {
+        inject(world, [CopyValue, CopyDisk(0), CopyDisk(1)]);
+        world.run_for(ms(500))?;
+        world.idle = true;
+        world.run_for(ms(2000))?;
+        inject(world, [RefuseWatermarks(true), RestoreSnapshot]);
+        world.run_for(ms(3000))?;
+        world.inject(RefuseWatermarks(false));
+        world.run_for(ms(3000))?;
+        roll_back(world, [0, 1])?;
+        assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
+        Ok(())
     });
 }
 

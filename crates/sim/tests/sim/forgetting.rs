@@ -1,0 +1,242 @@
+//! Up to two memories forget: a node's disk, or the coordinator. No saved write may be lost, so the
+//! cluster refuses what it could not keep, and waits where it cannot tell.
+
+use abreast_replication::{Command, CommandError, Halt, Mutation, Trouble};
+use abreast_sim::Fault::*;
+use abreast_sim::{Loss, Promise, Settings, Violation, World, name_of};
+
+use crate::coordinator::{go_on_and_back, go_on_and_back_with};
+use crate::defects::{Outcome, expect, inject, ms, says};
+use crate::rollbacks::{CUT_OFF, add, restart_often};
+use crate::waits::{confirm_in_vain, recover_from, recover_with, stops_for, waits_for};
+use crate::zones::command;
+
+/// The story ends well for ten clusters, and with the mutation each of them loses a saved write.
+fn needs(mutation: Mutation, members: usize, tell: impl Fn(&mut World) -> Outcome) {
+    crate::zones::needs(mutation, Promise::Saved, &"-----"[..members], tell);
+}
+
+/// B84.
+#[test]
+fn two_old_disks_lose_no_write_that_came_while_nothing_could_witness_it() {
+    for members in 2..=4 {
+        needs(Mutation::OutwaitWitness, members, |world| {
+            inject(world, (2..members).map(Kill));
+            world.run_until(|world| world.config().sync_set.len() == 2)?;
+            world.inject(CoordinatorDown(true));
+            world.run_for(ms(100))?;
+            inject(world, [CopyDisk(0), CopyDisk(1)]);
+            let writes = world.counts.writes;
+            world.run_for(ms(3000))?;
+            let has_refused = world.counts.writes == writes && says(world, 0, &Trouble::NoWitness);
+            inject(world, [LoseDisk(0, Loss::Old), LoseDisk(1, Loss::Old), CoordinatorDown(false)]);
+            inject(world, (0..members).map(Start));
+            world.run_until_whole()?;
+            expect(has_refused, "it took writes, or did not say why not")
+        });
+    }
+}
+
+/// B86. All three records are gone, so only the operator can know.
+#[test]
+fn a_value_that_was_made_anew_asks_before_it_goes_on_with_two_old_disks() {
+    for remake in [Recover(0), RemakeValue, RestoreSnapshot] {
+        needs(Mutation::ElectUnconfirmed, 3, |world| {
+            world.inject(Kill(2));
+            world.run_for(ms(2000))?;
+            inject(world, [CopyDisk(0), CopyDisk(1), CopyValue]);
+            let copied = world.watermark();
+            world.run_for(ms(2000))?;
+            inject(world, [LoseDisk(0, Loss::Old), LoseDisk(1, Loss::Old), remake.clone()]);
+            inject(world, (0..3).map(Start));
+            stops_for(world, 2, &Trouble::RecoveryUnconfirmed)?;
+
+            let after = Trouble::RecoveryUnconfirmed.loss_after().unwrap();
+            world.forgive_after(copied);
+            assert_eq!(command(world, 2, Command::AcceptLoss { after }), Ok(()));
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+/// Machine 2 is to be added to a cluster of two, of which machine 1 can take no note. It starts, whatever
+/// the answer is. Then machine 0 loses its disk, the others their power, and the coordinator goes back.
+/// Gives why machine 2 had halted before that.
+fn add_a_member_unnoted(world: &mut World, span_ms: u64) -> Result<Option<Halt>, Violation> {
+    world.inject(Command(0, Command::AddMember { name: name_of(2), peer_address: String::new() }));
+    world.run_for(ms(500))?;
+    world.add_machine(name_of(2));
+    world.run_for(ms(span_ms))?;
+    let halted = world.halted(2);
+    inject(world, [LoseDisk(0, Loss::Empty), PowerCut(1), PowerCut(2), RestoreValue]);
+    inject(world, [Heal, Start(0), Start(1)]);
+    world.run_until_whole().map(|_| halted)
+}
+
+/// B460's first scene.
+#[test]
+fn a_lone_node_adds_no_member_that_a_rollback_could_hide() {
+    needs(Mutation::AdmitAtOnce, 2, |world| {
+        inject(world, [CopyValue, Kill(1)]);
+        world.run_for(ms(1000))?;
+        assert_eq!(add_a_member_unnoted(world, 12_000)?, Some(Halt::NotMember));
+        assert_eq!(world.outcome, Some(Err(CommandError::TooFewToAdd)));
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_does_it_while_the_other_has_only_heard_of_it() {
+    needs(Mutation::AdmitBeforeDisk, 2, |world| {
+        inject(world, [CopyValue, StickDisk(1, ms(5000))]);
+
+        assert_eq!(add_a_member_unnoted(world, 4000)?, Some(Halt::Pending));
+        Ok(())
+    });
+}
+
+/// The same scene, once the addition is allowed.
+#[test]
+fn a_node_that_knows_of_a_later_member_objects_however_often_others_have_started() {
+    needs(Mutation::CompareOnlyVersions, 2, |world| {
+        world.inject(CopyValue);
+        add(world, 2);
+        world.inject(Kill(1));
+        world.add_machine(name_of(2));
+        world.run_for(ms(5000))?;
+        inject(world, [LoseDisk(0, Loss::Empty), PowerCut(2), RestoreValue]);
+        restart_often(world, 0)?;
+        recover_with(world, 1)
+    });
+}
+
+/// B460's second scene.
+#[test]
+fn a_primarys_disk_that_goes_back_with_the_coordinator_waits_for_its_later_backup() {
+    needs(Mutation::SkipRollCall, 3, |world| {
+        go_on_and_back_with(world, &[CopyDisk(0), Kill(1)], Loss::Old)?;
+        inject(world, [Start(0), Start(1)]);
+        waits_for(world, 0, &[2])?;
+        recover_with(world, 2)
+    });
+}
+
+/// B460's third scene.
+#[test]
+fn two_running_nodes_that_missed_a_rollback_wait_for_the_two_that_went_on() {
+    needs(Mutation::GuessAfterOutage, 4, |world| {
+        go_on_and_back(world, &CUT_OFF)?;
+        inject(world, [BreakConnections(1), BreakConnections(3), Heal]);
+        waits_for(world, 1, &[0, 2])?;
+        recover_with(world, 2)
+    });
+}
+
+/// B582. Both disks of the later writes are gone, so nothing can bring those back.
+#[test]
+fn an_empty_member_is_no_check_on_the_value_though_that_says_it_never_had_data() {
+    needs(Mutation::ExcuseEmptyNewcomer, 2, |world| {
+        add(world, 2);
+        inject(world, [CopyValue, Kill(1)]);
+        world.add_machine(name_of(2));
+        world.run_for(ms(5000))?;
+        inject(world, [LoseDisk(0, Loss::Empty), LoseDisk(2, Loss::Empty), RestoreValue]);
+        inject(world, (0..3).map(Start));
+        waits_for(world, 1, &[0, 2])
+    });
+}
+
+/// B711. No disk is lost.
+#[test]
+fn a_primary_that_was_replaced_while_it_slept_does_not_go_on_after_a_rollback() {
+    for sleep in [Pause, Freeze] {
+        let tell = |world: &mut World| {
+            world.inject(Kill(3));
+            world.run_for(ms(2000))?;
+            inject(world, [CopyValue, sleep(0)]);
+            // What its backups say meanwhile lies unread until it wakes.
+            world.run_for(ms(100))?;
+            world.inject(Isolate(1));
+            world.run_for(ms(4000))?;
+            assert!(matches!(world.primary(), Some(1 | 2)));
+            inject(world, [PowerCut(1), PowerCut(2), CoordinatorDown(true)]);
+            world.run_for(ms(6000))?;
+            inject(world, [RestoreValue, CoordinatorDown(false), Heal, Start(3)]);
+            world.run_for(ms(3000))?;
+            world.inject(Resume(0));
+            world.run_for(ms(8000))?;
+            expect(world.primary().is_none(), "somebody leads")?;
+            let troubles = world.status(3).unwrap().troubles;
+            let names_them = |away: &[_]| away == [name_of(1), name_of(2)];
+            assert!(matches!(&troubles[0], Trouble::Waiting { away, .. } if names_them(away)));
+            recover_with(world, 1)
+        };
+        crate::zones::story("----", tell);
+        let mutations = [Mutation::TakeOnOutOfTouch, Mutation::BelieveOldReport];
+        for (seed, mutation) in (0..10).flat_map(|seed| mutations.map(|it| (seed, it))) {
+            // A read may miss the later writes before a write takes their place.
+            let broken = crate::zones::run(seed, "----", Some(mutation), tell);
+            let broken = broken.map_err(|why| why.promise);
+            assert!(
+                matches!(broken, Err(Promise::Saved | Promise::Linearizable | Promise::Fresh)),
+                "seed {seed} with {mutation:?}: {broken:?}"
+            );
+        }
+    }
+}
+
+/// A new cluster of four, whose last member cannot start yet. The coordinator has just been copied.
+fn found(seed: u64, weakening: Option<Mutation>) -> World {
+    let mut world = World::new(seed, Settings { weakening, ..Settings::default() });
+    inject(&mut world, [CopyValue, Isolate(0b1000), HideCoordinator(0b1000)]);
+    world
+}
+
+#[test]
+fn the_first_election_waits_for_every_founding_member() {
+    for seed in 0..10 {
+        let world = &mut found(seed, None);
+        stops_for(world, 0, &Trouble::Founding { away: vec![name_of(3)] }).unwrap();
+        world.inject(Heal);
+        world.run_until_whole().unwrap();
+    }
+}
+
+#[test]
+fn so_a_value_from_before_it_begins_no_second_history() {
+    let tell = |seed, weakening| {
+        let world = &mut found(seed, weakening);
+        world.run_for(ms(2000))?;
+        world.inject(Command(0, Command::Resume));
+        world.run_until(|world| world.counts.writes > 100)?;
+        inject(world, [LoseDisk(0, Loss::Empty), PowerCut(1), PowerCut(2), RestoreValue]);
+        inject(world, [Heal, Start(0)]);
+        stops_for(world, 0, &Trouble::Founding { away: vec![name_of(1), name_of(2)] })?;
+        recover_from(world, 1)?;
+        // Two folders are empty, so it takes an accepted loss. Nothing is forgiven for that.
+        world.run_for(ms(3000))?;
+        let Trouble::DisksLost { after, .. } = world.status(1).unwrap().troubles[0] else {
+            panic!("it went on")
+        };
+        assert_eq!(command(world, 1, Command::AcceptLoss { after }), Ok(()));
+        world.run_until_whole().map(drop)
+    };
+    for seed in 0..10 {
+        tell(seed, None).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        let broken = tell(seed, Some(Mutation::FoundWithoutAll)).map_err(|why| why.promise);
+        assert_eq!(broken, Err(Promise::Saved), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_confirmation_does_not_overrule_a_member_that_has_objected() {
+    crate::zones::story("---", |world| {
+        go_on_and_back(world, &[Kill(1)])?;
+        inject(world, [Start(0), Start(1)]);
+        waits_for(world, 1, &[0, 2])?;
+        world.inject(Start(2));
+        world.run_for(ms(1000))?;
+        confirm_in_vain(world, 1)?;
+        recover_with(world, 2)
+    });
+}
