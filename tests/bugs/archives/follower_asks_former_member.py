@@ -1,4 +1,5 @@
 # case: B622 mended
+# nodes may exit: one is removed from the cluster
 """A follower exits in an outage of 20 s, because another cluster now has the address of a member that was removed.
 
 It should wait for as long as it takes. `control` leaves that address unused.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # case: B108 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """The coordinator is put back to an old value, and one disk is lost. The two nodes of the old sync set know no better, and take
 writes (B85). Then the nodes that hold the true history start, halt, and stop the cluster. `status` and `accept-loss` now say that the
 loss "may be any write after position N", where N is the end of the second history. But the two histories parted long before N, and

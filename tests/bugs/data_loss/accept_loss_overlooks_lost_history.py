@@ -3,6 +3,7 @@
 # case: B140 mended -- empty recover
 # case: B140 mended -- damaged
 # case: B140 mended -- damaged recover
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """What remained of B108. Two nodes serve on a restored value (B85), and the operator follows "etcd has lost its data". The two nodes of the true
 history answer, but with `empty` folders, or with logs that are `damaged` in its first write. The cluster stops for the lost disks, and
 names the end of the second history, though the first had acknowledged other writes at those positions.

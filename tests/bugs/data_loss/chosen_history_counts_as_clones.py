@@ -1,4 +1,5 @@
 # case: B590 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """The runbook "Choosing between two histories" ends in a refusal: the folder that `recover` read "cannot be checked".
 
 c is added after a snapshot of etcd, and saves a write with a. etcd is rolled back, a loses its disk, and a and b go

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # case: B408 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """The machines of a and b, with the coordinator, are rolled back to before d and e were added, and go on. c halts,
 and `status` names it. The operator keeps c's history, by "Choosing between two histories". But `recover` on c's
 folder takes the members from the history that was given up, since its epoch is higher. So d and e refuse to start,

@@ -1,4 +1,5 @@
 # case: B581 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """B88 again: a clone's folder with a later epoch bears itself out, so `accept-loss` needs no `--unchecked`.
 
 A clone of the cluster has had a few changes of primary. The true cluster's etcd loses its data, and `abreast recover`

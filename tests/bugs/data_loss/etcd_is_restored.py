@@ -4,6 +4,7 @@
 # case: B85 mended -- ordinary
 # case: B254 mended -- young
 # case: B254 mended -- again
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """A real etcd is restored from a snapshot, with its old addresses and token. Or it only lives its ordinary life.
   stale     The snapshot names an old sync set, one disk is lost, and the two nodes of that set start first (B85).
             Should: they wait and say why. Once every member has started, nothing is lost, with no operator.

@@ -1,6 +1,7 @@
 # case: B460 mended
 # case: B460 open -- added
 # case: B460 open -- added control
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """B350 again, with a node that was frozen instead of killed: the cluster serves without acknowledged writes.
 
 etcd's snapshot is taken while a and b serve. Then b's machine is frozen, c starts, and 100 writes are

@@ -1,4 +1,5 @@
 # case: B591 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """B460 again: the last report of a node that halts over a rolled-back etcd lets the others serve the old data.
 
 etcd's disk is snapshotted while a and b serve. b is frozen, c rejoins and becomes the primary of epoch 2, and 100

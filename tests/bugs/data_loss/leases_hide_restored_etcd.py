@@ -1,4 +1,5 @@
 # case: B350 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """Another application's leases hide that etcd was restored, and the cluster then serves without acknowledged writes.
 
 etcd's snapshot is taken while a and b serve. Then b is killed, c starts, and 100 writes are acknowledged on a and c.

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 # case: B226 mended
 # case: B226 mended -- down
+# nodes may exit: one is removed from the cluster
 """In a cluster of three, the store of n1 is suspect. It still saves the log, so it counts as healthy, and `member remove` of n2 goes
 through. The primary's store is then the only sound one, and the logs are trimmed: if its disk fails, no node can be elected.
 Should: the removal is refused until n1 has been rebuilt. With `down`, n2 is stopped first, and has left the sync set.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # case: B407 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """d and e are added, and save writes. Then the machines of a and b, with the coordinator, are rolled back to before
 that, and go on. d and e start, and know better. But they only exit, as "not a member", and leave no word. So the
 cluster serves on without the writes, and `status` shows no trouble.

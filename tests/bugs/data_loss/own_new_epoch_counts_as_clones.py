@@ -1,4 +1,5 @@
 # case: B580 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """After `abreast recover`, an interrupted election makes the cluster take its own new epoch for a clone's.
 
 etcd loses its data, and b its disk. `abreast recover` is run on a's folder, and both members start. a is elected,

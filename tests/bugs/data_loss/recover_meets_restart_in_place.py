@@ -1,4 +1,5 @@
 # case: B647 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """`abreast recover --force`, run "at once" after a rollback of etcd, leaves intact nodes with unusable data.
 
 etcd is rolled back under a running cluster. Since B591's fix each node then restarts in place. It reads the old value,

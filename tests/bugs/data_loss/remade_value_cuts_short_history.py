@@ -5,6 +5,7 @@
 # case: B139 mended -- recover
 # case: B139 mended -- damaged
 # case: B139 mended -- damaged recover
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """What remained of B107. n2 joins the sync set after etcd's snapshot, and saves writes with the primary n0 for a moment before a power cut.
 n0's disk is lost, etcd is restored, and n0 and n1 elect a primary (B85). The operator follows "etcd has lost its data".
 n2 has every write on a sound disk, but had not yet noted them as committed, so they are cut with no trouble in `status`.

@@ -5,6 +5,7 @@
 # case: B107 mended -- crash recover
 # case: B107 mended -- lost
 # case: B107 mended -- lost recover
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """etcd is restored from a snapshot and one disk is lost, and the two nodes of the old sync set elect a primary (B85). The operator
 notices, and follows "etcd has lost its data" to the letter: stop every node, delete the value, make it anew, start every node.
 The new value has no epoch ids, so logs are compared by epoch and position alone, and both histories have an epoch 2.

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 # case: B247 mended
 # case: B247 mended -- recover
+# nodes may exit: one is removed from the cluster
 """n2 is down with a sound store, and n1's is suspect. The coordinator's value is made anew, so it no longer shows that n2 has ever started.
 `member remove` of n2 then goes through, and leaves one sound store.
 Should: it is refused "unless another backup is healthy and has a sound store, even if the member is down". With `control` the value stays.

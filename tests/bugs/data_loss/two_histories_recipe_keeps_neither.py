@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # case: B171 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """The coordinator and two disks go back, and n2 and n3 serve history B on the old state. n0 and n1, which have history A, then halt.
 The operator wants A, and follows the recipe in docs/runbooks.md, which this script reads. If the recipe does not have the value
 recovered, accepting the loss goes on from the emptied folders, with no data at all. Should: history A is served.

@@ -2,6 +2,7 @@
 # case: B3 mended -- epoch
 # case: B85 mended -- stale
 # case: B85 mended -- stale files
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """The coordinator is put back to an old value, and one disk is lost. The nodes of the old sync set start first. None of them
 has seen a later value, so they elect a primary and serve old data.
   stale   That lasts until a node that knows better starts.

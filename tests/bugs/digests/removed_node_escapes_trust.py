@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # case: B124 mended
+# nodes may exit: one is removed from the cluster
 """B22's scene: the primary holds a wrong value at rest, and the operator stops that machine. This time he also removes the member
 before he trusts a backup. With every member up and in agreement, `trust` records nothing. When the machine is added again with its old
 folder, it serves the wrong value, with no trouble in `status`.

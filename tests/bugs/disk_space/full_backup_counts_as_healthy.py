@@ -1,4 +1,5 @@
 # case: B413 mended
+# nodes may exit: one is removed from the cluster
 """A full backup that takes no log still counts as healthy, so removing another member stops all writes for 10 s.
 
 Four nodes run in two zones: a1 (the primary), a2, b1 and b2. b2's disk is nearly full, so it takes no more of the

@@ -40,6 +40,8 @@ class SlowToN1(Cluster):
             self.processes[i] = subprocess.Popen(words + self.options, stdout=log, stderr=log)
 
     def close(self) -> None:
+        for i in self.processes:
+            self.kill(i)
         subprocess.run(["umount", "-l", self.folders[0]], check=False, capture_output=True)
         super().close()
 

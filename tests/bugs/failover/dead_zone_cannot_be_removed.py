@@ -1,4 +1,5 @@
 # case: B630 mended
+# nodes may exit: one is removed from the cluster
 """The manual takes a cluster back to one zone by removing the other's members. That fails if the last one is dead.
 
 a and b are in one zone, and c in another. c dies, so writes stop. `member remove c` says that there is no primary.

@@ -1,4 +1,5 @@
 # case: B360 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """After `recover`, two members that start for the first time count as having lost data, and nobody is elected.
 
 Three nodes serve. Two members are added, and have yet to start when etcd loses its data. The operator runs `recover`

@@ -1,4 +1,5 @@
 # case: B356 mended
+# nodes may exit: one is given a cluster that does not exist
 """`abreast recover` with a mistyped cluster name reports success, and its node then stops a healthy cluster.
 
 Three nodes run on a sound etcd. Backup c is restarted with `tset` for the cluster's name `test`. It exits, and advises

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # case: B705 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """After a small rollback of etcd and `recover`, two members that start for the first time count as lost disks.
 
 Two members are added and have yet to start. etcd's disk is copied, c restarts, and all nodes go down. etcd comes back

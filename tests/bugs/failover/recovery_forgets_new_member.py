@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # case: B698 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """A member is added, and etcd is rolled back to just before that. One node refuses the old value, and the others start
 on it. Each of those steps raises its version, so that it soon looks newer than the copy that has the new member.
 Should (recovery.md): "the first election hears from every member of the newest copy".

@@ -1,4 +1,5 @@
 # case: B363 mended
+# nodes may exit: one is removed from the cluster
 """Under load, the last member of a second zone cannot be removed if it confirms writes sooner than the backup that
 stays.
 

@@ -1,4 +1,5 @@
 # case: B359 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """When etcd is restored, one backup that is cut off from the others can stop a primary that is serving.
 
 Four nodes run. Backup d is cut off from the other nodes, reaches etcd, and has left the sync set. etcd is restored from

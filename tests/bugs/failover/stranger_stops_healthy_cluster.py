@@ -1,4 +1,5 @@
 # case: B469 mended
+# nodes may exit: the stranger halts once it finds that it is no member
 """A node that is no member stops a healthy cluster, if its folder comes from a rehearsal on a copy of that cluster.
 
 The folders of a and b are copied, and brought up for a rehearsal with `recover --force` under another coordinator.

@@ -1,4 +1,5 @@
 # case: B400 mended
+# nodes may exit: one is given a bad option
 """`advertise = "HOST"`, with no port, is taken without a word, and Sentinel clients are then sent to port 0.
 
 docs/configuration.md: `advertise` is "The address that clients are given for this node, as by `SENTINEL`."

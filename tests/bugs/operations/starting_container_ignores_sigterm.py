@@ -1,4 +1,5 @@
 # case: B372 mended
+# nodes may exit: the signal goes to the node inside its container
 """In a container, a node that is still starting ignores SIGTERM, and goes on to serve until it is killed.
 
 docs/operations.md, Stopping a node: on SIGTERM a node exits, and a primary first hands over.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # case: B394 mended
+# nodes may exit: one is given a bad option
 """The nodes are given `--log warning`, Redis's name for that level, with `--log-format json` as in deploy/abreast.toml.
 
 docs/configuration.md: `log` is "`error`, `warn`, `info` or `debug`; or by crate". docs/runbooks.md, A node is down:

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from runner.cases import Case
 from runner.costs import Cost
+from runner.deaths import WATCH, read_deaths
 
 ROOT = Path(__file__).resolve().parents[3]
 UNSHARE = ["unshare", "--net"] + ["--map-root-user"] * (os.geteuid() != 0)
@@ -28,6 +29,7 @@ class Outcome(enum.Enum):
     BUG = "the bug showed"
     NO_SCENE = "no scene"
     CRASH = "crashed"
+    DEATH = "a node died"
     TIMEOUT = "timed out"
 
 
@@ -82,16 +84,20 @@ class Attempt:
         clients = ROOT / "target/test-clients/venv/bin/python"
         script, *arguments = case.command.split()
         words = [clients if clients.exists() else sys.executable, setup.folder / script, setup.abreast, *arguments]
+        name = case.command.replace("/", "-").replace(" ", "-")
+        descriptor, log_path = tempfile.mkstemp(prefix=f"{name}.", suffix=".log", dir=setup.logs)
+        self.log, self.notes = Path(log_path), Path(log_path).with_suffix(".deaths")
+        self.notes.touch()
         environment = {
             **os.environ,
             "ABREAST_SCRATCH": self.scratch,
+            "ABREAST_WATCHED": str(setup.abreast),
+            "ABREAST_WATCH_NOTES": str(self.notes),
             "PYTHONDONTWRITEBYTECODE": "1",
             "PYTHONUNBUFFERED": "1",
-            "PYTHONPATH": f"{ROOT}/tests/bugs/lib:{ROOT}/clients/python",
+            "PYTHONPATH": f"{WATCH}:{ROOT}/tests/bugs/lib:{ROOT}/clients/python",
         }
-        name = case.command.replace("/", "-").replace(" ", "-")
-        with tempfile.NamedTemporaryFile(prefix=f"{name}.", suffix=".log", dir=setup.logs, delete=False) as log:
-            self.log = Path(log.name)
+        with open(descriptor, "wb") as log:
             self.process = subprocess.Popen(
                 [*ISOLATED, *map(str, words)],
                 stdin=subprocess.DEVNULL,
@@ -116,12 +122,22 @@ class Attempt:
             if self.setup.is_measuring and time.monotonic() - self.sampled >= 1:
                 self.sample()
             return None
+        deaths = read_deaths(self.notes)
+        if deaths is None:
+            return self.explained(Outcome.CRASH, "The script ran without the watch over its nodes.\n")
+        if unexpected := [death for death in deaths if death.kind not in self.case.nodes_may]:
+            return self.explained(Outcome.DEATH, "".join(death.describe() for death in unexpected[:2]))
         if self.has_timed_out:
             return Outcome.TIMEOUT
         # Python exits with 1 on an exception too.
         if status == 1 and "Traceback" in self.output():
             return Outcome.CRASH
         return {0: Outcome.RIGHT, 1: Outcome.BUG, 2: Outcome.NO_SCENE}.get(status, Outcome.CRASH)
+
+    def explained(self, outcome: Outcome, why: str) -> Outcome:
+        with self.log.open("a") as log:
+            log.write(why)
+        return outcome
 
     def sample(self) -> None:
         processes, now = processes_in(self.process.pid), time.monotonic()

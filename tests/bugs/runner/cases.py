@@ -6,6 +6,7 @@ from pathlib import Path
 
 LINE = re.compile(r"# case:\s+(B\d+|[a-z]+)\s+(open|mended)(\s+alone)?(?:\s+--\s(.*))?")
 MEANT_AS_CASE = re.compile(r"#\s*case\s*:", re.IGNORECASE)
+NODES_MAY = re.compile(r"# nodes may (exit|crash): \S")
 NO_CASE = "# no case: "
 NOT_TOPICS = "lib", "runner"
 
@@ -22,6 +23,8 @@ class Case:
     command: str
     # Its verdict depends on the machine's speed, so nothing may run beside it.
     is_alone: bool = False
+    # The kinds of `Death` that are part of its scene.
+    nodes_may: frozenset[str] = frozenset()
 
     @property
     def script(self) -> str:
@@ -37,12 +40,13 @@ def read_lines(path: Path, comments: bool = False) -> list[str]:
 def cases_of(script: Path, folder: Path) -> list[Case]:
     cases, name = [], script.relative_to(folder)
     lines = read_lines(script, comments=True)
+    nodes_may = frozenset(match[1] for match in map(NODES_MAY.match, lines) if match)
     for line in filter(MEANT_AS_CASE.match, lines):
         match = LINE.fullmatch(line)
         if not match:
             raise InputError(f"{name}: expected `# case: BUG open|mended [alone] [-- ARGUMENTS]`, not `{line}`")
         bug, state, alone, arguments = match.groups(default="")
-        cases.append(Case(bug, state, " ".join([str(name), *arguments.split()]), bool(alone)))
+        cases.append(Case(bug, state, " ".join([str(name), *arguments.split()]), bool(alone), nodes_may))
     if not cases and not any(line.startswith(NO_CASE) for line in lines):
         raise InputError(f"{name} would never run: give it a line `# case: ...`, or `{NO_CASE}REASON`")
     return cases

@@ -22,18 +22,32 @@ runs = os.path.getsize(__file__ + ".runs")
 """
 
 
-class Runs(unittest.TestCase):
+# Stands in for the program: `node CODE` and `import CODE` run that shell code.
+PROGRAM = '#!/bin/sh\nulimit -c 0\neval "$2"\n'
+# `start` waits until a node has ended, and leaves it to the script to notice that or not.
+START = """\
+def start(code, command="node", before=(), **options):
+    node = subprocess.Popen([*before, sys.argv[1], command, code], **options)
+    os.waitid(os.P_PID, node.pid, os.WEXITED | os.WNOWAIT)
+    return node
+"""
+
+
+class WithScript(unittest.TestCase):
     def setUp(self) -> None:
         folder = tempfile.TemporaryDirectory()
         self.addCleanup(folder.cleanup)
         self.root = Path(folder.name)
         self.folder = self.root / "topic"
         self.folder.mkdir()
+        self.program = self.root / "program"
+        self.program.write_text(PROGRAM)
+        self.program.chmod(0o755)
 
     def run_list(self, cases: str, *options: str, path: str = os.environ["PATH"]) -> tuple[int, str]:
         script = self.folder / "case.py"
         script.write_bytes(f"{cases}\n{PRELUDE}{self.body}".encode())
-        words = [sys.executable, f"{ROOT}/tests/bugs/run", "/bin/true", f"--cases={self.root}", *options]
+        words = [sys.executable, f"{ROOT}/tests/bugs/run", str(self.program), f"--cases={self.root}", *options]
         environment = {**os.environ, "TMPDIR": str(self.folder), "PATH": path}
         done = subprocess.run(words, capture_output=True, text=True, env=environment, check=False)
         return done.returncode, done.stdout + done.stderr
@@ -41,13 +55,17 @@ class Runs(unittest.TestCase):
     def write(self, body: str) -> None:
         self.body = body
 
-    def check(self, state: str, body: str, *options: str, status: int, verdict: str, runs: int) -> None:
+    def check(self, state: str, body: str, *options: str, status: int, verdict: str, runs: int) -> str:
         self.write(body)
         actual, output = self.run_list(f"# case: B1 {state}", *options)
         self.assertEqual(actual, status, output)
         self.assertIn(f"B1     {verdict}  ", output)
         self.assertEqual((self.folder / "case.py.runs").read_text(), "x" * runs)
+        (self.folder / "case.py.runs").unlink()
+        return output
 
+
+class Runs(WithScript):
     def test_a_mended_case_passes(self) -> None:
         self.check("mended", "sys.exit(0)", status=0, verdict="passed", runs=1)
 
@@ -110,7 +128,7 @@ class Runs(unittest.TestCase):
             self.assertIn(message, output)
 
     def test_a_script_may_have_a_bom_and_crlf(self) -> None:
-        self.write("assert sys.argv[1:] == [os.path.realpath('/bin/true'), 'mode']")
+        self.write(f"assert sys.argv[1:] == ['{self.program.resolve()}', 'mode']")
         self.assertEqual(self.run_list("\ufeff# note\r\n\r\n# case: B1 mended alone -- mode\r\n")[0], 0)
 
     def test_nothing_outlives_a_case(self) -> None:
@@ -135,6 +153,77 @@ class Runs(unittest.TestCase):
         costs = read_costs(self.root / "costs.txt")
         self.assertEqual(sorted(costs), ["topic/case.py a", "topic/case.py b"])
         self.assertEqual((costs["topic/case.py a"].gib, costs["topic/case.py b"]), (1, Cost(7, 8, 9)))
+
+
+class Deaths(WithScript):
+    def fails(self, body: str) -> str:
+        return self.check("mended", START + body, status=1, verdict="A NODE DIED", runs=1)
+
+    def passes(self, body: str) -> None:
+        self.check("mended", START + body, status=0, verdict="passed", runs=1)
+
+    def test_a_node_that_aborts_is_not_retried_as_no_scene(self) -> None:
+        self.fails("if runs == 1: start('kill -ABRT $$').wait(); sys.exit(2)")
+
+    def test_a_death_fails_though_the_script_never_looks(self) -> None:
+        for code in "kill -ABRT $$", "kill -SEGV $$", "kill -KILL $$", "exit 101", "exit 1", "exit 0":
+            self.fails(f"start('{code}')")
+        self.fails("start('exit 1'); os._exit(0)")
+
+    def test_a_signal_after_the_death_is_no_excuse(self) -> None:
+        self.fails("start('exit 1').kill()")
+        self.fails("os.kill(start('exit 1').pid, signal.SIGKILL)")
+
+    def test_nor_is_a_signal_that_asks_for_no_stop(self) -> None:
+        self.fails(
+            "node = subprocess.Popen([sys.argv[1], 'node', 'exec sleep 600']); os.kill(node.pid, 1); node.wait()"
+        )
+
+    def test_it_makes_no_difference_how_the_node_was_started(self) -> None:
+        self.fails("start('exit 1', before=['unshare', '--mount'], env={})")
+        self.fails("subprocess.run(f'{sys.argv[1]} node \"kill -ABRT \\\\$\\\\$\"; exit $?', shell=True)")
+        self.fails(f"import shutil; sys.argv[1] = shutil.copy(sys.argv[1], '{self.root}/abreast'); start('exit 1')")
+        (self.root / "other.py").write_text(f"import os, subprocess, sys\n{START}start('exit 1')")
+        self.fails(f"subprocess.run([sys.executable, '{self.root}/other.py', sys.argv[1]])")
+
+    def test_a_node_may_end_on_the_scripts_signal(self) -> None:
+        running = "node = subprocess.Popen([sys.argv[1], 'node', 'exec sleep 600'], start_new_session=True)\n"
+        for stop in "node.kill()", "node.terminate()", "os.kill(node.pid, 15)", "os.killpg(node.pid, 9)":
+            self.passes(f"{running}{stop}; node.wait()")
+
+    def test_a_node_may_exit_while_the_script_cleans_up(self) -> None:
+        body = (
+            "import atexit\n"
+            "node = subprocess.Popen([sys.argv[1], 'node', 'read line; exit STATUS'], stdin=subprocess.PIPE)\n"
+            "atexit.register(node.wait); atexit.register(node.stdin.close)"
+        )
+        self.passes(body.replace("STATUS", "1"))
+        self.fails(body.replace("STATUS", "101"))
+
+    def test_but_may_not_crash_as_it_stops(self) -> None:
+        self.fails(
+            "code = 'trap \"exit 101\" TERM; echo; while sleep 0.1; do :; done'\n"
+            "node = subprocess.Popen([sys.argv[1], 'node', code], stdout=subprocess.PIPE)\n"
+            "node.stdout.readline(); node.terminate(); node.wait()"
+        )
+
+    def test_a_node_that_is_run_to_its_end_may_exit_but_not_crash(self) -> None:
+        self.passes("subprocess.run([sys.argv[1], 'node', 'exit 1'], capture_output=True)")
+        self.fails("subprocess.run([sys.argv[1], 'node', 'kill -ABRT $$'], capture_output=True)")
+
+    def test_so_may_another_command(self) -> None:
+        self.passes("start('exit 1', 'import')")
+        self.fails("start('exit 101', 'import')")
+
+    def test_a_script_can_allow_each_kind_of_death(self) -> None:
+        self.passes("# nodes may exit: why\nstart('exit 1')")
+        self.fails("# nodes may exit: why\nstart('kill -ABRT $$')")
+        self.passes("# nodes may crash: why\nstart('kill -ABRT $$')")
+        self.fails("# nodes may exit:\nstart('exit 1')")
+
+    def test_the_nodes_last_words_are_shown(self) -> None:
+        output = self.fails("start('echo pani cked | tr -d \" \" >&2; exit 101', stderr=open(__file__ + '.log', 'w'))")
+        self.assertIn("panicked", output)
 
 
 class Order(unittest.TestCase):
