@@ -1,6 +1,6 @@
 """A small cluster and client for the scripts of tests/bugs. Standard library only."""
 
-import atexit, json, os, random, shutil, signal, socket, subprocess, sys, tempfile, threading, time
+import atexit, json, os, random, shutil, signal, socket, subprocess, sys, tempfile, threading, time, traceback
 
 
 class Err(str):
@@ -127,16 +127,37 @@ class Cluster:
                     pass
             time.sleep(0.1)
 
-    def ready(s, wait=30):
+    def unready(s, p, needs_sync_set):
+        """Why not every running node serves reads and is in the sync set of the primary `p`. None if all do."""
+        try:
+            view = s.conn(p, 1)("ABREAST", "STATUS")
+            if isinstance(view, Err):
+                return f"node {p} answers {view}"
+            view = json.loads(view)
+            if view["primary"] != view["name"]:
+                return f"node {p} is no longer the primary"
+            outside = [it["name"] for it in view["members"] if not (it["in_sync_set"] and it["reachable"])]
+            for i in filter(s.alive, range(s.n)):
+                c = s.conn(i, 1)
+                for reply in c.pipe([("EXISTS", "\0probe"), ("ABREAST", "STATUS")]):
+                    if isinstance(reply, Err):
+                        return f"node {i} answers {reply}"
+                if needs_sync_set and json.loads(reply)["name"] in outside:
+                    return f"node {i} is outside the sync set"
+        except OSError as error:
+            return repr(error)
+
+    def ready(s, wait=30, needs_sync_set=True):
+        """The primary, once every running node serves and is in its sync set. Otherwise the case fails, and is not retried."""
         p, end = s.primary(wait), time.time() + wait
-        for i in range(s.n):
-            while s.alive(i) and time.time() < end:
-                try:
-                    if not isinstance(s.conn(i, 1)("EXISTS", "\0probe"), Err):
-                        break
-                except OSError:
-                    pass
-                time.sleep(0.1)
+        while why := "no node takes writes" if p is None else s.unready(p, needs_sync_set):
+            if p is None or time.time() > end:
+                traceback.print_stack()
+                print(f"the cluster was not ready after {wait} s: {why}")
+                sys.exit(3)
+            time.sleep(0.1)
+            if "no longer the primary" in why:
+                p = s.primary(wait)
         time.sleep(0.3)
         return p
 

@@ -86,7 +86,7 @@ class Linked(Cluster):
 
     def lead(s, i):
         for _ in range(5):
-            if (p := s.ready()) == i:
+            if (p := s.ready(needs_sync_set=False)) == i:
                 return
             s.cli("switchover", p, "--to", f"n{i}")
         raise Exception("the role did not move")
