@@ -21,15 +21,31 @@ release: tools
 deb: release
 	scripts/build-deb.sh target/pgo/abreast target/deb
 
-# The stages run in turn, since the tests of real nodes are timed.
+# How many of the short checks run at once. Together they keep about eight cores busy.
+CHECKS_AT_ONCE := $(shell [ $$(nproc) -ge 24 ] && echo 4 || echo 1)
+SHORT_CHECKS := check-zones check-feed check-promise-checker check-bug-runner
+.PHONY: $(SHORT_CHECKS)
+
+# The stages run in turn, since the tests of real nodes are timed. One that fails does not stop the others.
 test: test-tools test-programs next-release
-	@$(STAGE) "Rust tests" cargo nextest run --release --locked --workspace
-	@$(STAGE) "doc tests" cargo test --release --locked --workspace --doc --quiet
-	@$(STAGE) "promise checker's tests" python3 -B tests/promises/promise_check.py --self-test
+	@status=0; \
+	$(STAGE) "Rust tests" cargo nextest run --release --locked --workspace || status=1; \
+	$(STAGE) "doc tests" cargo test --release --locked --workspace --doc --quiet || status=1; \
+	$(MAKE) --no-print-directory --keep-going --output-sync -j $(CHECKS_AT_ONCE) $(SHORT_CHECKS) || status=1; \
+	$(STAGE) "bug scripts" tests/bugs/run target/release/abreast || status=1; \
+	exit $$status
+
+check-zones:
 	@$(STAGE) "zones and queues" python3 -B tests/promises/zone_check.py target/release/abreast
+
+check-feed:
 	@$(STAGE) "ONCE, feed and restore" python3 -B tests/promises/feed_check.py target/release/abreast --faults destroy,kill_follower --doctor
+
+check-promise-checker:
+	@$(STAGE) "promise checker's tests" python3 -B tests/promises/promise_check.py --self-test
+
+check-bug-runner:
 	@$(STAGE) "bug runner's tests" env -C tests/bugs python3 -B -m unittest runner.test_runner
-	@$(STAGE) "bug scripts" tests/bugs/run target/release/abreast
 
 test-programs: tools
 	cargo test --release --locked --workspace --no-run --quiet

@@ -21,7 +21,7 @@ class Case:
     state: str
     # The script's path, relative to tests/bugs, and its arguments.
     command: str
-    # Its verdict depends on the machine's speed, so nothing may run beside it.
+    # Its verdict depends on the machine's speed, so it needs a machine that is nearly idle.
     is_alone: bool = False
     # The kinds of `Death` that are part of its scene.
     nodes_may: frozenset[str] = frozenset()

@@ -23,6 +23,13 @@ class Cost:
 # For a case that has not been measured. Few cases need more.
 DEFAULT = Cost(seconds=60, cores=4, gib=4)
 
+# How many times over the cases' peaks may fill the cores. A case uses on average a third of the cores of its busiest
+# second, and those seconds seldom coincide, so 2 keeps the machine about 60% busy, and 4 / 3 about 40%.
+# If timed cases begin to fail, lower this first. See journal/decisions/quick-strict-ci.md.
+OVERBOOKING = 2
+# The cores for each case that is marked `alone`. None of them uses more than four.
+CORES_WHEN_ALONE = 10
+
 
 @dataclass(frozen=True)
 class Capacity:
@@ -31,17 +38,20 @@ class Capacity:
     jobs: int
     cores: int
     gib: int
+    # Of the cases that are marked `alone`, which run only beside each other.
+    alone_jobs: int = 1
 
     @staticmethod
     def of_this_machine(jobs: int | None) -> "Capacity":
-        """Keeps the machine under half busy, since many cases are timed.
-
-        A case uses on average a third of the cores of its busiest second, and those seconds seldom coincide.
-        The fewer cases run at once, the less that can be counted on.
-        """
+        """Holds two cores back, since the fewer cases run at once, the less their peaks even out."""
         cores = len(os.sched_getaffinity(0))
         available_kib = int(Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0])
-        return Capacity(jobs or cores * 3 // 4, (cores - 2) * 4 // 3, (available_kib >> 20) * 2 // 3)
+        return Capacity(
+            jobs=jobs or int(cores * OVERBOOKING * 9 / 16),
+            cores=int((cores - 2) * OVERBOOKING),
+            gib=(available_kib >> 20) * 2 // 3,
+            alone_jobs=cores // CORES_WHEN_ALONE,
+        )
 
     def holds(self, costs: list[Cost]) -> bool:
         """One case always fits, so that a small machine runs every case too."""

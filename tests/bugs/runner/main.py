@@ -28,7 +28,8 @@ class Report:
 
     def __init__(self) -> None:
         self.counts: Counter[str] = Counter()
-        self.failed: list[Case] = []
+        # Each mended case that did not pass, with its verdict.
+        self.failed: list[tuple[Case, str]] = []
         self.measured: dict[str, Cost] = {}
         # The mended cases that could not set their scene. They have judged nothing, so each gets a second attempt.
         self.unstaged: list[Case] = []
@@ -44,9 +45,10 @@ class Report:
         case = attempt.case
         if (case.state, outcome) in VERDICTS:
             self.measured[case.command] = attempt.cost()
+        verdict = VERDICTS.get((case.state, outcome), outcome.value.upper())
         if case.state == "mended" and outcome is not Outcome.RIGHT:
-            self.failed.append(case)
-        self.show(attempt, VERDICTS.get((case.state, outcome), outcome.value.upper()))
+            self.failed.append((case, verdict))
+        self.show(attempt, verdict)
 
     def show(self, attempt: Attempt, verdict: str) -> None:
         self.counts[verdict] += 1
@@ -55,6 +57,13 @@ class Report:
             for line in attempt.output().splitlines()[-20:]:
                 print(f"    {line[:300]}")
         sys.stdout.flush()
+
+    def summarize(self) -> None:
+        print(", ".join(f"{count} {verdict.lower()}" for verdict, count in self.counts.most_common()))
+        for case in self.unstaged:
+            print(f"Needed a second try: {case.bug} {case.command}")
+        for case, verdict in self.failed:
+            print(f"Did not pass ({verdict.lower()}): {case.bug} {case.command}")
 
 
 def parse_options() -> argparse.Namespace:
@@ -108,9 +117,7 @@ def run(options: argparse.Namespace) -> int:
         print(f"The scripts' output is in {logs}")
     else:
         shutil.rmtree(logs)
-    print(", ".join(f"{count} {verdict.lower()}" for verdict, count in report.counts.most_common()))
-    for case in report.failed:
-        print(f"Did not pass: {case.bug} {case.command}")
+    report.summarize()
     return 1 if report.failed else 0
 
 

@@ -19,7 +19,9 @@ def next_case(waiting: list[Case], running: list[Case], costs: dict[str, Cost], 
 
     def fits(case: Case) -> bool:
         together = [*running, case]
-        return not running or (not any(it.is_alone for it in together) and capacity.holds(list(map(cost, together))))
+        alone = sum(it.is_alone for it in together)
+        is_quiet = alone == 0 or alone == len(together) <= capacity.alone_jobs
+        return not running or (is_quiet and capacity.holds(list(map(cost, together))))
 
     return max(filter(fits, waiting), key=lambda case: (case.is_alone, cost(case).seconds), default=None)
 

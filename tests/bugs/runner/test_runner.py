@@ -88,6 +88,12 @@ class Runs(WithScript):
     def test_a_case_with_no_scene_gets_a_second_attempt(self) -> None:
         self.check("mended", "sys.exit(2 if runs == 1 else 0)", status=0, verdict="passed", runs=2)
 
+    def test_the_summary_names_each_case_that_failed_or_was_tried_again(self) -> None:
+        self.write("sys.exit({'sound': 0, 'broken': 1, 'shaky': 2 if runs <= 3 else 0}[sys.argv[2]])")
+        _, output = self.run_list("\n".join(f"# case: B1 mended -- {mode}" for mode in ("sound", "broken", "shaky")))
+        summary = ["Needed a second try: B1 topic/case.py shaky", "Did not pass (failed): B1 topic/case.py broken"]
+        self.assertEqual(output.splitlines()[-2:], summary)
+
     def test_but_no_third(self) -> None:
         self.check("mended", "sys.exit(2 if runs < 3 else 0)", status=1, verdict="NO SCENE", runs=2)
 
@@ -227,13 +233,14 @@ class Deaths(WithScript):
 
 
 class Order(unittest.TestCase):
-    def next(self, waiting: str, running: str, jobs: int = 9) -> str | None:
+    def next(self, waiting: str, running: str, jobs: int = 9, alone_jobs: int = 1) -> str | None:
         costs = {"long": Cost(99, 1, 1), "wide": Cost(50, 7, 1), "large": Cost(40, 1, 99), "short": Cost(1, 1, 1)}
+        costs["alone"] = Cost(1, 1, 1)
 
         def cases(names: str) -> list[Case]:
             return [Case("B1", "mended", name, is_alone=name == "alone") for name in names.split()]
 
-        case = next_case(cases(waiting), cases(running), costs, Capacity(jobs, cores=8, gib=16))
+        case = next_case(cases(waiting), cases(running), costs, Capacity(jobs, cores=8, gib=16, alone_jobs=alone_jobs))
         return case.command if case else None
 
     def test_the_longest_that_fits_is_next(self) -> None:
@@ -251,6 +258,13 @@ class Order(unittest.TestCase):
         self.assertEqual(self.next("long alone", ""), "alone")
         self.assertIsNone(self.next("short", "alone"))
         self.assertIsNone(self.next("alone", "short"))
+        self.assertIsNone(self.next("alone", "alone"))
+
+    def test_but_for_others_of_its_kind_on_a_large_machine(self) -> None:
+        self.assertEqual(self.next("long alone", "alone alone", alone_jobs=3), "alone")
+        self.assertIsNone(self.next("alone", "alone alone alone", alone_jobs=3))
+        self.assertIsNone(self.next("short", "alone", alone_jobs=3))
+        self.assertIsNone(self.next("alone", "short", alone_jobs=3))
 
     def test_an_unmeasured_case_gets_ample_room(self) -> None:
         self.assertEqual(self.next("new", "new"), "new")
