@@ -165,16 +165,3 @@ fn write_entry<'a>(
     }
     Ok(reply.mark() > entry_start)
 }
-
-/// The error for a request that has met `gap`.
-pub(crate) fn gap_error(gap: &LogGap) -> String {
-    match gap {
-        LogGap::Trimmed { first } => {
-            format!("TRIMMED {first} is the first position in this node's log")
-        }
-        LogGap::Rebuilt => errors::ROLE_CHANGED.to_owned(),
-        LogGap::Unreadable(_) => {
-            "TRYAGAIN this node cannot read that part of its log: ask another".to_owned()
-        }
-    }
-}

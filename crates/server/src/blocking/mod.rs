@@ -12,7 +12,6 @@ mod line;
 mod queues;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use abreast_budget::Account;
@@ -28,13 +27,14 @@ use self::line::LapseLine;
 pub(crate) use self::line::Place;
 pub(crate) use self::queues::{InVain, Next, Queues, Turn};
 use crate::Server;
-use crate::client::mailbox::Mailbox;
 use crate::client::memory::QUICK_LIMIT;
 use crate::client::registry::Entry;
+use crate::client::side::{SharedSide, Side};
 use crate::exec::jobs::Single;
 use crate::exec::runner::{Done, QUICK_CPU};
 use crate::exec::{Job, Outcome, execute};
 use crate::once::{Once, Ticket};
+use crate::refusal::Refusal;
 
 /// How long a node may refuse reads before its blocked clients are told, so that they can look for another.
 /// Refusals begin within 2 s of a cut, so those clients are told within 5 s.
@@ -46,7 +46,7 @@ const MOST_ATTEMPTS: usize = 64;
 const WORDS_AN_ATTEMPT: usize = 16;
 
 /// One run of a blocking command. If it asks to wait, its reply is a null array that must not be sent.
-pub(crate) struct BlockingJob<'a>(pub(crate) Single<'a>, pub(crate) &'a Mailbox);
+pub(crate) struct BlockingJob<'a>(pub(crate) Single<'a>, pub(crate) &'a SharedSide);
 
 impl Job for BlockingJob<'_> {
     type Effect = Option<Box<Wait>>;
@@ -82,8 +82,8 @@ impl Job for BlockingJob<'_> {
     ) -> Result<Self::Effect, Interrupted> {
         let wait = self.0.command.run_or_wait(view, &self.0.args, reply)?;
         // Its client may have gone, and the item would be lost.
-        let has_hung_up = wait.is_none() && self.1.has_hung_up.load(Relaxed);
-        if has_hung_up && self.writes() && self.0.command.would_wait(&self.0.args) {
+        let is_deserted = wait.is_none() && self.1.has_reached(Side::Deserted);
+        if is_deserted && self.writes() && self.0.command.would_wait(&self.0.args) {
             return Err(Interrupted::Aborted(Abort::ClientGone));
         }
         Ok(wait.inspect(|_| reply.null_array()))
@@ -145,7 +145,7 @@ pub(crate) enum Ending {
     TimedOut,
     /// The node cannot tell whether its keys have been written elsewhere.
     CutOff,
-    Failed(&'static str),
+    Refused(Refusal),
 }
 
 /// What came of a turn.
@@ -165,7 +165,7 @@ impl BlockedRequest {
         let words = Vec::from_iter(self.words.iter().map(Vec::as_slice));
         take(&BlockingJob(
             Single { command: self.command, args: Args::new(&words, &context) },
-            &self.entry.mailbox,
+            &self.entry.side,
         ))
     }
 

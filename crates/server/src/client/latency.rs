@@ -11,7 +11,7 @@
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use crate::exec::runner::Pause;
+use crate::pause::{Pause, Reason};
 use crate::stats::spikes;
 
 /// The buckets' upper bounds. One more bucket holds the rest.
@@ -106,15 +106,16 @@ impl PipelineWaits {
     pub(crate) fn begin(&mut self, pause: &Pause) {
         self.flush();
         self.add_lock_waits();
-        match pause {
-            Pause::Input => *self = Self::default(),
-            Pause::Lock(_) => self.current = Some((Wait::Lock, Instant::now())),
-            Pause::Disk(_) => self.current = Some((Wait::Disk, Instant::now())),
-            Pause::Overload | Pause::Memory => {
-                self.current = Some((Wait::Admission, Instant::now()));
+        let wait = match (pause, pause.reason()) {
+            (Pause::Input, _) => return *self = Self::default(),
+            (Pause::Disk(_), _) => Wait::Disk,
+            (_, Some(Reason::Lock)) => Wait::Lock,
+            (_, Some(Reason::Overload | Reason::Lease | Reason::Clock | Reason::Memory)) => {
+                Wait::Admission
             }
-            _ => {}
-        }
+            _ => return,
+        };
+        self.current = Some((wait, Instant::now()));
     }
 
     /// Notes that the session is about to work again.
@@ -181,7 +182,7 @@ mod tests {
             buckets.iter().filter(|(bound, _)| *bound > 1.0).map(|(_, count)| count).sum()
         };
         let mut waits = PipelineWaits::default();
-        waits.begin(&Pause::Overload);
+        waits.begin(&Pause::for_hold(Reason::Overload));
         waits.current.as_mut().unwrap().1 -= Duration::from_millis(1500);
         waits.end();
         for pause in [Pause::Turn, Pause::Input, Pause::Turn] {

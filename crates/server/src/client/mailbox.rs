@@ -167,8 +167,6 @@ pub(crate) struct Mailbox {
     has_mail: AtomicBool,
     /// Changed only under the lock.
     is_closed: AtomicBool,
-    /// The client has closed its side, and a request has since been held up for long.
-    pub(crate) has_hung_up: AtomicBool,
     /// Gets the connection a visit from its worker. A new worker visits it in any case.
     waker: Mutex<Option<Waker>>,
 }

@@ -9,6 +9,7 @@ pub(crate) mod output;
 pub(crate) mod plan;
 pub(crate) mod registry;
 pub(crate) mod request;
+pub(crate) mod side;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -26,7 +27,6 @@ use crate::client::monitor::Monitor;
 use crate::client::registry::Entry;
 use crate::commands::sentinel::Port;
 use crate::pubsub::subscriptions::Subscriptions;
-use crate::scripting::EarlierRuns;
 use crate::tracking::commands::Tracker;
 
 /// The longest name that a connection can make the node remember.
@@ -91,7 +91,6 @@ pub(crate) struct Client {
     pub(crate) monitor: Option<Monitor>,
     /// It has matched its own `CLIENT KILL`, whose reply is its last.
     pub(crate) killed_itself: bool,
-    pub(crate) earlier_runs: EarlierRuns,
     /// Its place, if it came in by the lobby.
     pub(crate) pass: Option<Pass>,
 }
@@ -123,7 +122,6 @@ impl Client {
             tracker: None,
             monitor: None,
             killed_itself,
-            earlier_runs: EarlierRuns::default(),
             pass: None,
         }
     }

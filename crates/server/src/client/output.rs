@@ -113,18 +113,6 @@ impl Output {
         self.unhurried = Some(self.end());
     }
 
-    /// Removes the reply at `offset`, the last one, if it is one of these errors and is not held.
-    pub(crate) fn take_back_refusal(&mut self, offset: usize, errors: &[&str]) -> bool {
-        let start = offset - self.base;
-        let is_refusal = self.holds.back().is_none_or(|hold| hold.reply.end <= offset)
-            && matches!(&self.bytes[start..], [b'-', text @ .., b'\r', b'\n']
-                if errors.iter().any(|error| error.as_bytes() == text));
-        if is_refusal {
-            self.bytes.truncate(start);
-        }
-        is_refusal
-    }
-
     /// If the last reply that is held waits for the position `own`, has it wait for `later` too.
     pub(crate) fn prolong_hold(&mut self, own: Position, later: Position) {
         if let Some(hold) = self.holds.back_mut().filter(|hold| hold.position == own) {

@@ -17,6 +17,7 @@ use tokio::task::AbortHandle;
 
 use crate::client::Settings;
 use crate::client::mailbox::Mailbox;
+use crate::client::side::SharedSide;
 
 /// One connection, as others see it.
 #[derive(Debug)]
@@ -28,6 +29,7 @@ pub(crate) struct Entry {
     pub(crate) opened: Instant,
     pub(crate) details: Mutex<Details>,
     pub(crate) mailbox: Mailbox,
+    pub(crate) side: SharedSide,
 }
 
 /// What changes during a connection's life. The texts hold no spaces or control characters.
@@ -135,6 +137,7 @@ impl Registry {
         open.last_id += 1;
         let (id, fd, opened) = (open.last_id, socket.as_raw_fd(), Instant::now());
         let entry = Arc::new(Entry {
+            side: SharedSide::default(),
             id,
             address,
             local_address,

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Server;
 use crate::client::Client;
+use crate::refusal::Refusal;
 use crate::stats::counters::count_error;
 use crate::stats::quote::{Clip, quoted, shown};
 
@@ -133,7 +134,7 @@ async fn read_backup(held: HeldBackup, file: String, offset: u64) -> Answer {
 async fn read_log(node: Arc<Node>, after: Option<&String>) -> Answer {
     let after = after.map(|json| serde_json::from_str(json)).transpose().map_err(|_| USAGE)?;
     let read = move || {
-        let piece = node.log_piece(&*node.service().ok_or(crate::errors::LOADING)?, after);
+        let piece = node.log_piece(&*node.service().ok_or(Refusal::Loading.text())?, after);
         piece.map(|piece| piece.encode()).map_err(|gap| format!("TRYAGAIN {gap}"))
     };
     tokio::task::spawn_blocking(read).await.expect("a read does not panic").map(Body::Bulk)

@@ -11,6 +11,7 @@ use crate::blocking::Ending;
 use crate::client::registry::Entry;
 use crate::client::{Client, Draft, MAX_NAME_BYTES, Settings};
 use crate::errors;
+use crate::refusal::Refusal;
 
 impl Client {
     /// Any subcommand but `KILL` and `UNBLOCK`.
@@ -70,7 +71,7 @@ impl Client {
         let ending = match words.get(1).map(|reason| keyword(reason)).as_deref() {
             _ if words.len() > 2 => return reply.error(errors::SYNTAX),
             None | Some(b"timeout") => Ending::TimedOut,
-            Some(b"error") => Ending::Failed("UNBLOCKED client unblocked via CLIENT UNBLOCK"),
+            Some(b"error") => Ending::Refused(Refusal::Unblocked),
             Some(_) => return reply.error("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR"),
         };
         let Some(id) = parse_integer(words[0]) else { return reply.error(errors::NOT_AN_INTEGER) };

@@ -19,7 +19,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, Semaphore, mpsc};
 
 use super::admin::{AdminTask, Answer, Body};
-use crate::errors;
+use crate::refusal::Refusal;
 use crate::scripting::write_libraries;
 
 /// Each export takes a core, and memory that the clients' budget does not count.
@@ -126,9 +126,9 @@ fn send(node: &Node, mut pipe: Pipe<'_>) -> io::Result<()> {
     };
     // A node that lags has been waited for. One whose data is in doubt will not do.
     match node.service().map(|service| service.may_read()) {
-        None => return pipe.send(Err(errors::LOADING.into())),
+        None => return pipe.send(Err(Refusal::Loading.text().into())),
         Some(Err(why @ Unavailable::Outvoted)) => {
-            return pipe.send(Err(errors::unavailable(why, false).into()));
+            return pipe.send(Err(Refusal::unavailable(why, false).text().into()));
         }
         Some(_) => {}
     }

@@ -8,18 +8,20 @@
 pub(crate) mod admission;
 pub(crate) mod backoff;
 pub(crate) mod expiry;
+pub(crate) mod held_back;
 pub(crate) mod jobs;
 pub(crate) mod misses;
 mod optimistic;
 mod owners_ahead;
 pub(crate) mod planner;
 pub(crate) mod runner;
+pub(crate) mod tries;
 
 use std::time::{Duration, Instant};
 
 use abreast_budget::OverBudget;
 use abreast_cluster::{ClockDoubt, ClockTrust, Moment, Service, Unavailable};
-use abreast_log::{Draft, Position, Refusal, Sequencer};
+use abreast_log::{Draft, Position, Sequencer};
 use abreast_resp::Reply;
 use abreast_store::{
     CheckpointSource, IoMode, LockSet, Misses, Store, Transaction, Undeclared, Versioned,
@@ -28,8 +30,9 @@ use abreast_view::{Interrupted, View};
 
 use crate::exec::admission::Admission;
 use crate::exec::backoff::poll_interval;
+use crate::refusal::Refusal;
+use crate::stats;
 use crate::tracking::reads::note_deadline;
-use crate::{errors, stats};
 
 /// A read that has outlasted a checkpoint this often reads the last checkpoint instead. That is no
 /// older than what its first attempt could read, and so is fresh enough.
@@ -119,42 +122,31 @@ pub(crate) enum Outcome<E> {
     Read(Position, E),
     /// It read or wrote at a position that may not be committed yet.
     Tentative(Position, E),
-    /// It was refused with this error, and wrote nothing.
-    Refused(&'static str),
-    /// It has to wait until the primary takes writes again.
-    Overloaded,
-    /// It has to wait until the node knows whether it was paused, or has lost its lease for good, which is soon.
-    Waking,
-    /// It depends on the time, and has to wait until a peer has borne the primary's clock out.
-    ClockHeld,
-    /// It sets a deadline, and has to wait until a peer has checked the clock since it came.
-    ClockUnchecked,
-    /// It was refused memory, and wrote nothing.
-    OverBudget(OverBudget),
-    /// It needs these from the disk. It wrote nothing, and holds no lock.
-    WouldBlock(Misses),
-    /// A slow request has locked one of its keys. It wrote nothing, and holds no lock.
-    Locked,
-    /// It needs a thread of its own.
-    TooSlow,
-    /// It was run as a read, and has found that it [writes](Job::writes).
-    MustWrite,
+    Refused(Refusal),
+    /// It wrote nothing, and holds no lock. It may be tried again once it has this.
+    Lacks(Lack),
 }
 
-impl<E> Outcome<E> {
-    /// Whether it gives the request its reply, and so ends its waits.
-    pub(crate) fn is_answer(&self) -> bool {
-        matches!(self, Self::Read(..) | Self::Tentative(..) | Self::Refused(_))
-    }
-
-    /// Whether it might have gone through if it had written less.
-    pub(crate) fn is_too_large(&self) -> bool {
-        matches!(
-            self,
-            Self::Refused(errors::TOO_LARGE | errors::NO_ROOM_TO_DELETE)
-                | Self::OverBudget(OverBudget::Request)
-        )
-    }
+/// What an attempt could not do without.
+pub(crate) enum Lack {
+    /// A primary that takes writes again.
+    Admission,
+    /// To know whether the node was paused, or has lost its lease for good, which is soon.
+    Lease,
+    /// A peer that bears the primary's clock out, since it depends on the time.
+    Clock,
+    /// A peer that has checked the clock since it came, since it sets a deadline.
+    ClockCheck,
+    /// Memory or CPU time.
+    Budget(OverBudget),
+    /// These, from the disk.
+    Disk(Misses),
+    /// A key that a slow request has.
+    Lock,
+    /// A thread of its own.
+    Thread,
+    /// It was run as a read, and has found that it [writes](Job::writes).
+    WriteAccess,
 }
 
 /// What a transaction is checked against, once it has run and before it commits.
@@ -183,9 +175,11 @@ pub(crate) fn execute<J: Job>(
         }
         let clock = match admission.admit(job, service, arrival) {
             Ok(clock) => clock,
-            Err(Unavailable::Overloaded) => return Outcome::Overloaded,
-            Err(why) if service.is_worth_awaiting(why, arrival) => return Outcome::Waking,
-            Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
+            Err(Unavailable::Overloaded) => return Outcome::Lacks(Lack::Admission),
+            Err(why) if service.is_worth_awaiting(why, arrival) => {
+                return Outcome::Lacks(Lack::Lease);
+            }
+            Err(why) => return Outcome::Refused(Refusal::unavailable(why, job.writes())),
         };
         let (store, now_ms) = (&*service.store, || admission.now_ms(service));
         if io_mode == IoMode::Blocking {
@@ -218,7 +212,7 @@ pub(crate) fn execute<J: Job>(
         let attempt = match (attempt, abreast_budget::check()) {
             // A transaction checks the budget before it commits, and asks for nothing afterwards.
             (Ok(Outcome::Tentative(..)), Err(_)) => unreachable!("it committed over its budget"),
-            (_, Err(why)) => Ok(Outcome::OverBudget(why)),
+            (_, Err(why)) => Ok(Outcome::Lacks(Lack::Budget(why))),
             (attempt, Ok(())) => attempt,
         };
         if !matches!(attempt, Ok(Outcome::Read(..) | Outcome::Tentative(..))) {
@@ -229,17 +223,17 @@ pub(crate) fn execute<J: Job>(
             Err(Interrupted::Locked) => {
                 // Otherwise each of its attempts would get only one shard further.
                 store.ask_for(&job.lock_set(store));
-                return Outcome::Locked;
+                return Outcome::Lacks(Lack::Lock);
             }
-            Err(Interrupted::MustWrite) => return Outcome::MustWrite,
-            Err(Interrupted::Aborted(why)) => return Outcome::Refused(errors::aborted(why)),
+            Err(Interrupted::MustWrite) => return Outcome::Lacks(Lack::WriteAccess),
+            Err(Interrupted::Aborted(why)) => return Outcome::Refused(Refusal::Aborted(why)),
             Err(why) => overtaken += usize::from(why == Interrupted::SnapshotTooOld),
         }
     }
     if io_mode == IoMode::NonBlocking {
-        Outcome::TooSlow
+        Outcome::Lacks(Lack::Thread)
     } else {
-        Outcome::Refused(errors::INTERRUPTED)
+        Outcome::Refused(Refusal::Interrupted)
     }
 }
 
@@ -277,7 +271,9 @@ fn read_from<J: Job>(
     let start = reply.mark();
     stats::attempt::begin();
     let mut effect = match job.run(&mut snapshot, reply) {
-        Err(Interrupted::WouldBlock) => return Ok(Outcome::WouldBlock(snapshot.into_misses())),
+        Err(Interrupted::WouldBlock) => {
+            return Ok(Outcome::Lacks(Lack::Disk(snapshot.into_misses())));
+        }
         ran => ran?,
     };
     let mut judged_at_ms = began_ms;
@@ -306,8 +302,8 @@ fn read_from<J: Job>(
     // The log's time stands still while nothing commits, and a backup may be fresh all the same.
     let mut overdue_ms = |deadline| (time_ms() + clock.delay_ms()).saturating_sub(deadline);
     if snapshot.valid_before_ms().is_some_and(|deadline| overdue_ms(deadline) > MAX_OVERDUE_MS) {
-        let stale = Outcome::Refused(errors::unavailable(Unavailable::Stale, false));
-        return Ok(if clock.is_long_stopped() { Outcome::ClockHeld } else { stale });
+        let stale = Outcome::Refused(Refusal::Stale);
+        return Ok(if clock.is_long_stopped() { Outcome::Lacks(Lack::Clock) } else { stale });
     }
     note_deadline(snapshot.valid_before_ms());
     Ok(Outcome::Read(snapshot.end().position, effect))
@@ -337,9 +333,9 @@ fn read<J: Job>(
 
 fn distrusted<E>(doubt: ClockDoubt) -> Outcome<E> {
     match doubt {
-        ClockDoubt::Unchecked => Outcome::ClockUnchecked,
-        ClockDoubt::Brief => Outcome::ClockHeld,
-        ClockDoubt::Lasting => Outcome::Refused(errors::CLOCKS_DISAGREE),
+        ClockDoubt::Unchecked => Outcome::Lacks(Lack::ClockCheck),
+        ClockDoubt::Brief => Outcome::Lacks(Lack::Clock),
+        ClockDoubt::Lasting => Outcome::Refused(Refusal::ClocksDisagree),
     }
 }
 
@@ -363,7 +359,7 @@ fn wait_until_readable(store: &Store, sequencer: &Sequencer, position: Position)
 }
 
 fn closed<J: Job>(job: &J) -> Outcome<J::Effect> {
-    Outcome::Refused(if job.writes() { errors::READ_ONLY } else { errors::ROLE_CHANGED })
+    Outcome::Refused(if job.writes() { Refusal::ReadOnly } else { Refusal::RoleChanged })
 }
 
 /// Commits a transaction that has run and has its locks, if `is_due` agrees at the last moment.
@@ -383,10 +379,10 @@ fn commit<J: Job>(
     let full = disks.filter(|service| service.is_full());
     if disks.is_some_and(|it| full.is_some() || it.has_just_filled(transaction.memory_bytes())) {
         if !job.only_deletes() && !job.only_wipes() {
-            return Ok(Outcome::Refused(errors::unavailable(Unavailable::Full, true)));
+            return Ok(Outcome::Refused(Refusal::DiskFull));
         }
         if full.is_none() {
-            return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
+            return Ok(Outcome::Refused(Refusal::NoRoomToDelete));
         }
     }
     // A wipe writes the system tables again, and those of `ONCE`. It may have all the room that there is
@@ -396,15 +392,17 @@ fn commit<J: Job>(
         if job.only_wipes() { service.take_room_to_wipe(bytes) } else { bytes }
     });
     if full.is_some_and(|service| !service.take_room(bytes)) {
-        return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
+        return Ok(Outcome::Refused(Refusal::NoRoomToDelete));
     }
     let committed = transaction.commit_when(is_due);
     match committed.inspect_err(|_| full.iter().for_each(|service| service.return_room(bytes))) {
         Ok(position) => Ok(Outcome::Tentative(position, effect)),
-        Err(Refusal::Closed) => Ok(closed(job)),
-        Err(Refusal::TooLarge) if full.is_some() => Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE)),
-        Err(Refusal::TooLarge) => Ok(Outcome::Refused(errors::TOO_LARGE)),
-        Err(Refusal::Outdated) => Err(Interrupted::Retry),
+        Err(abreast_log::Refusal::Closed) => Ok(closed(job)),
+        Err(abreast_log::Refusal::TooLarge) if full.is_some() => {
+            Ok(Outcome::Refused(Refusal::NoRoomToDelete))
+        }
+        Err(abreast_log::Refusal::TooLarge) => Ok(Outcome::Refused(Refusal::TooLarge)),
+        Err(abreast_log::Refusal::Outdated) => Err(Interrupted::Retry),
     }
 }
 
@@ -436,7 +434,7 @@ pub(crate) fn transact<J: Job>(
         transaction.swap_undeclared(&mut undeclared);
         let effect = match ran {
             Err(Interrupted::WouldBlock) => {
-                return Ok(Outcome::WouldBlock(transaction.into_misses()));
+                return Ok(Outcome::Lacks(Lack::Disk(transaction.into_misses())));
             }
             ran => ran?,
         };
@@ -492,7 +490,7 @@ mod tests {
             )
             .unwrap()
             {
-                Outcome::Refused(error) => error.to_owned(),
+                Outcome::Refused(error) => error.text().to_owned(),
                 _ => String::from_utf8(out).unwrap(),
             }
         };
@@ -525,7 +523,7 @@ mod tests {
         );
         let outcome =
             read(&mget, &store, Some(&sequencer), || then + 2, IoMode::Blocking, clock, reply);
-        assert!(matches!(outcome, Ok(Outcome::Refused(errors::CLOCKS_DISAGREE))));
+        assert!(matches!(outcome, Ok(Outcome::Refused(Refusal::ClocksDisagree))));
     }
 
     #[test]
@@ -554,7 +552,7 @@ mod tests {
                 sequencer.seal(Point::Plain).iter().for_each(|batch| store.publish(batch.header()));
                 assert!(store.readable().time_ms <= now_ms);
                 match outcome.unwrap() {
-                    Outcome::ClockHeld => "held".to_owned(),
+                    Outcome::Lacks(Lack::Clock) => "held".to_owned(),
                     _ => String::from_utf8(out).unwrap().trim_end().to_owned(),
                 }
             };

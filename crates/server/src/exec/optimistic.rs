@@ -30,8 +30,8 @@ use abreast_resp::Reply;
 use abreast_store::{IoMode, Reservation, Store, Transaction, Undeclared};
 use abreast_view::{Interrupted, View};
 
-use super::{Job, Limits, Outcome, backoff, commit};
-use crate::errors;
+use super::{Job, Lack, Limits, Outcome, backoff, commit};
+use crate::refusal::Refusal;
 
 #[cfg(test)]
 mod tests;
@@ -119,7 +119,9 @@ pub(super) fn transact<J: Job>(
             }
         }
         running = began.elapsed();
-        let Ok(_claim) = claim_log(limits, &transaction) else { return Ok(Outcome::Overloaded) };
+        let Ok(_claim) = claim_log(limits, &transaction) else {
+            return Ok(Outcome::Lacks(Lack::Admission));
+        };
         wait_for(allow(committing));
         let is_outdated = transaction.valid_before_ms().is_some_and(|ms| ms <= now_ms());
         let locking = Instant::now();
@@ -153,7 +155,7 @@ pub(super) fn transact<J: Job>(
             outcome => return outcome,
         }
     }
-    Ok(Outcome::Refused(errors::INTERRUPTED))
+    Ok(Outcome::Refused(Refusal::Interrupted))
 }
 
 /// Room in the reserves for a large record. On a full disk the allowance for deletions decides instead.

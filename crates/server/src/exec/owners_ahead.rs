@@ -10,8 +10,8 @@ use abreast_resp::Reply;
 use abreast_store::{IoMode, LockSet, Store, Transaction, Versioned};
 use abreast_view::{ImportBlock, Interrupted, View};
 
-use super::{Job, Limits, Outcome, optimistic, wait_until_readable};
-use crate::errors;
+use super::{Job, Lack, Limits, Outcome, optimistic, wait_until_readable};
+use crate::refusal::Refusal;
 
 const KEYS_A_RECORD: usize = 16 << 10;
 
@@ -26,7 +26,7 @@ pub(super) fn transact<J: Job>(
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     let start = reply.mark();
     let outcome = optimistic::transact(job, store, sequencer, now_ms, limits, reply)?;
-    if !matches!(outcome, Outcome::Refused(errors::TOO_LARGE))
+    if !matches!(outcome, Outcome::Refused(Refusal::TooLarge))
         || store.snapshot(IoMode::Blocking).catalog()?.claims.is_none()
     {
         return Ok(outcome);
@@ -47,7 +47,7 @@ pub(super) fn transact<J: Job>(
             Outcome::Tentative(position, ()) if wait_until_readable(store, sequencer, position) => {
             }
             Outcome::Refused(error) => return Ok(Outcome::Refused(error)),
-            _ => return Ok(Outcome::Overloaded),
+            _ => return Ok(Outcome::Lacks(Lack::Admission)),
         }
     }
     drop((keys, charge));

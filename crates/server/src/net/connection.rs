@@ -16,7 +16,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use abreast_log::Position;
 use abreast_store::{GroupPrefetch, IoMode};
@@ -24,7 +24,6 @@ use abreast_store::{GroupPrefetch, IoMode};
 use crate::client::Client;
 use crate::client::input::Input;
 use crate::commands::admin;
-use crate::exec::runner::Pause;
 use crate::net::alarm::Alarm;
 use crate::net::commit_watch::CommitWatch;
 use crate::net::inbox::Inbox;
@@ -32,11 +31,9 @@ use crate::net::link::{Link, Reading, earlier};
 use crate::net::state::State;
 use crate::net::stream::Stream;
 use crate::net::{closing, handshake};
+use crate::pause::Pause;
 use crate::session::Session;
 use crate::stats::counters::Event;
-
-/// How long an `AT` goes on waiting for a client that has stopped sending, and has probably gone.
-const ABANDONED_WAIT: Duration = Duration::from_secs(5);
 
 pub(super) type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
@@ -113,7 +110,7 @@ impl Connection {
         link.is_deposed = state.follow(visit.watch);
         link.give_up_if_stuck(&mut state.session, visit);
         if link.takes_no_input() || link.stream.has_seen_end() {
-            state.session.wait_at_most(ABANDONED_WAIT);
+            state.session.shut();
         }
         Ok(has_read || matches!(state.pause, Pause::Turn) && state.input.backlog() > 0)
     }
@@ -162,8 +159,7 @@ impl Connection {
         };
         link.note_progress(state, visit.now);
         // Whoever has seen a reply must find its command in `CLIENT LIST`.
-        let blocked =
-            matches!(state.pause, Pause::Position(..) | Pause::Backups(_) | Pause::Blocked(_));
+        let blocked = state.pause.shows_as_blocked();
         state.session.publish_activity(state.input.backlog(), blocked);
         let sent = link.send(state).or_else(|error| link.put_off(error, state).map(|()| 0))?;
         (link.reading, link.event) = (Reading::Nothing, None);

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -14,12 +13,13 @@ use abreast_log::Position;
 use crate::client::Client;
 use crate::client::memory::KEEP_BYTES;
 use crate::client::registry::Entry;
-use crate::exec::runner::{Pause, time_for_check};
+use crate::client::side::Side;
 use crate::net::closing;
 use crate::net::connection::{BoxFuture, Next, Visit};
 use crate::net::patience::Patience;
 use crate::net::state::State;
 use crate::net::stream::Stream;
+use crate::pause::{HOLD_POLL, MEMORY_POLL, Pause, Reason, Wait, WakesOn};
 use crate::session::Session;
 use crate::stats::counters::Event;
 
@@ -28,11 +28,6 @@ const ABANDONED_POP_WAIT: Duration = Duration::from_millis(500);
 /// How long a reply is held while nothing commits, if the primary has lost its lease, and at most.
 const CUT_OFF_WAIT: Duration = Duration::from_secs(5);
 const COMMIT_WAIT: Duration = Duration::from_secs(30);
-/// How soon to look again whether there is memory, or room for writes. Nothing announces it.
-const MEMORY_POLL: Duration = Duration::from_millis(25);
-const OVERLOAD_POLL: Duration = Duration::from_millis(5);
-/// How soon a request that waits for a check of the clock looks whether it is to be refused.
-const CHECK_POLL: Duration = Duration::from_millis(100);
 /// How long after it came a request still waits for that check, if its client has gone.
 const ORPHANED_CHECK_WAIT: Duration = Duration::from_secs(1);
 /// A write to the socket costs far more than giving way, so a deep pipeline's first replies wait for
@@ -157,7 +152,9 @@ impl Link {
         self.stream.look_for_end();
         let since = self.stream.has_seen_end().then(|| *self.hung_up_at.get_or_insert(now))?;
         let due = since + ABANDONED_POP_WAIT;
-        self.entry.mailbox.has_hung_up.fetch_or(now >= due, Relaxed);
+        if now >= due {
+            self.entry.side.advance_to(Side::Deserted);
+        }
         (now < due).then_some(due)
     }
 
@@ -210,7 +207,9 @@ impl Link {
     /// before that, but for the check.
     #[cold]
     pub(super) fn put_off(&mut self, error: io::Error, state: &State) -> io::Result<()> {
-        if !matches!(state.pause, Pause::Check(came) if came.elapsed() < ORPHANED_CHECK_WAIT) {
+        if !matches!(state.pause, Pause::Wait(Wait { wakes_on: WakesOn::ClockCheck(came), .. })
+            if came.elapsed() < ORPHANED_CHECK_WAIT)
+        {
             return Err(error);
         }
         (self.failure, self.reading) = (Some(error), Reading::Nothing);
@@ -241,7 +240,7 @@ impl Link {
             state.trim();
         }
         let awaits_reserve = awaits_reserve(state);
-        let deadline = earlier(deadline, awaits_reserve.then(|| visit.now + OVERLOAD_POLL));
+        let deadline = earlier(deadline, awaits_reserve.then(|| visit.now + HOLD_POLL));
         self.reading = match self.takes_no_input() {
             false if has_logged_out || awaits_reserve => Reading::Nothing,
             // A request that waits still listens a little, so as to notice when the client goes.
@@ -271,43 +270,48 @@ impl Link {
 
     /// What the paused request waits for.
     fn await_pause(&mut self, State { session, pause, .. }: &mut State, now: Instant) -> Next {
-        let mut deadline = None;
         match *pause {
             Pause::Input => self.closing = self.takes_no_input() || session.has_lost_primary(),
             Pause::Close => {
                 self.closing = true;
-                session.held_back.leave_seat_during(pause);
+                session.tries().leave_seat_during(pause);
             }
-            Pause::Memory
-                if session.account.poll_room(&Context::from_waker(&self.waker)).is_ready() =>
-            {
-                return Next::Round;
-            }
-            Pause::Output | Pause::Memory => deadline = Some(now + MEMORY_POLL),
-            Pause::Overload => deadline = Some(now + OVERLOAD_POLL),
-            Pause::Lock(_) if session.held_back.gets_seat(&self.waker) => return Next::Round,
-            Pause::Lock(until) | Pause::Backups(until) => deadline = Some(until),
-            Pause::Blocked(until) => deadline = until,
-            Pause::Position(position, until) => return Next::Wait(Some(position), until),
-            Pause::Check(arrival) => {
-                deadline = Some(now + time_for_check(arrival).min(CHECK_POLL));
-                let server = session.client.server.clone();
-                self.event = Some(Box::pin(async move { server.node.check_clock(arrival).await }));
-            }
-            Pause::Election => {
-                let server = session.client.server.clone();
-                self.event = Some(Box::pin(async move { server.primary_watch.settled().await }));
-            }
-            Pause::NextService | Pause::AdminTask(_) => {}
+            Pause::Output => return Next::Wait(None, Some(now + MEMORY_POLL)),
+            Pause::Wait(wait) => return self.await_event(session, wait),
+            Pause::AdminTask(_) => {}
             Pause::Turn | Pause::Thread | Pause::WriteThread | Pause::Disk(_) => {
                 unreachable!("these are no waits")
             }
         }
-        let context = &mut Context::from_waker(&self.waker);
-        match self.event.as_mut().map(|event| event.as_mut().poll(context)) {
-            Some(Poll::Ready(())) => Next::Round,
-            _ => Next::Wait(None, deadline),
-        }
+        Next::Wait(None, None)
+    }
+
+    /// Has what ends `wait` wake the connection, unless that has come already.
+    fn await_event(&mut self, session: &mut Session, wait: Wait) -> Next {
+        let has_come = match wait.wakes_on {
+            WakesOn::Mailbox | WakesOn::NextService => false,
+            WakesOn::Position(position) => return Next::Wait(Some(position), wait.deadline),
+            WakesOn::Room => {
+                session.account.poll_room(&Context::from_waker(&self.waker)).is_ready()
+            }
+            WakesOn::Seat => session.tries().gets_seat(&self.waker),
+            WakesOn::ClockCheck(arrival) => {
+                let server = session.client.server.clone();
+                self.has_come(Box::pin(async move { server.node.check_clock(arrival).await }))
+            }
+            WakesOn::Election => {
+                let server = session.client.server.clone();
+                self.has_come(Box::pin(async move { server.primary_watch.settled().await }))
+            }
+        };
+        if has_come { Next::Round } else { Next::Wait(None, wait.deadline) }
+    }
+
+    /// Polls `event`, and keeps it.
+    fn has_come(&mut self, mut event: BoxFuture<()>) -> bool {
+        let has_come = self.poll(&mut event).is_ready();
+        self.event = Some(event);
+        has_come
     }
 
     /// Whether something has happened that nobody will announce again.
@@ -316,7 +320,7 @@ impl Link {
         let progress = session.service.as_ref().map(|service| visit.watch.progress_of(service));
         let has_come = progress.is_some_and(|progress| match wanted {
             Some(wanted) => progress.ended || wanted <= progress.readable,
-            None => progress.ended && (!self.is_deposed || matches!(pause, Pause::NextService)),
+            None => progress.ended && (!self.is_deposed || pause.is_for(Reason::NextService)),
         });
         let can_send = self.stream.is_writable() && self.failure.is_none();
         has_come

@@ -11,8 +11,9 @@ use abreast_store::{IoMode, Misses};
 use crate::client::input::Input;
 use crate::client::memory::{CROWDED_KEEP_BYTES, KEEP_BYTES};
 use crate::exec::misses;
-use crate::exec::runner::{Pause, wait_or_refuse};
+use crate::exec::runner::wait_or_refuse;
 use crate::net::commit_watch::CommitWatch;
+use crate::pause::{Pause, Reason};
 use crate::session::Session;
 use crate::{REQUEST_LIMITS, errors};
 
@@ -94,7 +95,7 @@ impl State {
     /// could not be told from the next. The client has taken no replies for `unread_for`.
     #[inline]
     pub(super) fn account_for_input(&mut self, unread_for: Duration) -> bool {
-        if matches!(self.pause, Pause::Check(_)) && self.make_room_during_check() {
+        if self.pause.is_for(Reason::ClockCheck) && self.make_room_during_check() {
             return true;
         }
         let Self { input, session, pause } = self;
@@ -136,7 +137,7 @@ impl State {
             _ if reads_ahead && unread_for < DEADLOCKED_AFTER => session.settle(),
             Err(_) if reads_ahead => {}
             Err(wait) => *pause = wait,
-            Ok(error) => self.abandon(error),
+            Ok(refusal) => self.abandon(refusal.text()),
         }
         false
     }

@@ -58,7 +58,7 @@ impl<'a> Calls<'a> {
             false => declares_writes,
         };
         if will_write {
-            let guess = &self.request.client.earlier_runs.writes_by_guess;
+            let guess = &self.request.earlier_runs.writes_by_guess;
             self.request
                 .require_write()
                 .inspect_err(|_| guess.set(self.request.node_state.is_primary))?;
@@ -74,7 +74,7 @@ impl<'a> Calls<'a> {
         let result = run(&mut self);
         let Some(entry) = &self.entry else { return result };
         self.request.node().running.remove(entry);
-        self.request.client.earlier_runs.age.set(entry.since.elapsed());
+        self.request.earlier_runs.age.set(entry.since.elapsed());
         self.poll().map_err(E::from).and(result)
     }
 
@@ -97,7 +97,7 @@ impl<'a> Calls<'a> {
         }
         if command.access == Access::Write {
             self.script.note_write();
-            self.request.client.earlier_runs.writes_by_guess.set(false);
+            self.request.earlier_runs.writes_by_guess.set(false);
             self.request.require_write()?;
         }
         if command.locks_whole_keyspace() {

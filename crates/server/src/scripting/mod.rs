@@ -61,6 +61,7 @@ pub(crate) struct ScriptRequest<'a> {
     command: &'static Command,
     args: Args<'a>,
     client: &'a Client,
+    earlier_runs: &'a EarlierRuns,
     node_state: NodeState,
     /// When it began, if it had not paused between its runs.
     began: std::time::Instant,
@@ -73,16 +74,17 @@ impl<'a> ScriptRequest<'a> {
     pub(crate) fn new(
         command: &'static Command,
         args: Args<'a>,
-        client: &'a Client,
+        (client, earlier_runs): (&'a Client, &'a EarlierRuns),
         node_state: NodeState,
     ) -> Self {
         let id = command.script().expect("other commands have other jobs");
         let request = Self {
             id,
-            began: std::time::Instant::now() - client.earlier_runs.age.get(),
+            began: std::time::Instant::now() - earlier_runs.age.get(),
             command,
             args,
             client,
+            earlier_runs,
             node_state,
             writes: false.into(),
         };

@@ -6,7 +6,7 @@ use abreast_commands::{Command, ServerCommand};
 use super::Session;
 use crate::client::input::Input;
 use crate::client::memory;
-use crate::exec::runner::Pause;
+use crate::pause::{Pause, Reason};
 
 impl Session {
     /// Gives up the turn at the reserve, if all that the connection has there will come back
@@ -80,7 +80,7 @@ impl Session {
         };
         // A client that sends a whole pipeline first cannot read while it is the node that does not.
         let can_read = waits_for_client || input.backlog() < FREE_BYTES;
-        let is_block_waiting = matches!(pause, Pause::Memory)
+        let is_block_waiting = pause.is_for(Reason::Memory)
             || pause.repeats_request()
                 && !pause.may_be_long()
                 && self.last_command.and_then(Command::server) == Some(ServerCommand::Exec);
@@ -128,7 +128,7 @@ impl Session {
 
     /// The memory that is kept at the client's wish: for the next `EXEC`, subscriptions, prefixes and a blocked command.
     pub(super) fn block_size(&self) -> usize {
-        let parked = self.parked.as_ref().map_or(0, |parked| parked.bytes);
+        let parked = self.request.parked.as_ref().map_or(0, |parked| parked.bytes);
         let prefixes = self.client.tracker.as_ref().map_or(0, |tracker| tracker.size());
         self.queue.size()
             + self.watched.size()

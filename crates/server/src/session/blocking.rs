@@ -1,7 +1,6 @@
 //! A connection's side of a [blocking command](crate::blocking).
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use abreast_budget::FREE_BYTES;
@@ -12,14 +11,17 @@ use abreast_store::{KeyId, Written};
 use abreast_view::Abort;
 
 use super::dispatch::load_of;
-use super::{Handled, MAX_WAIT, Session};
+use super::{Answer, Handled, Session};
 use crate::blocking::{BlockedRequest, BlockingJob, Ending, InVain, Next, Place, TimedOut, Turn};
 use crate::client::request::Request;
+use crate::client::side::Side;
 use crate::exec::jobs::Single;
-use crate::exec::runner::{Done, Load, Pause, RequestFlags, wait_or_refuse};
+use crate::exec::runner::{Done, Load, RequestFlags};
 use crate::key_changes::feed::{Feed, Interest};
+use crate::pause::{Pause, Reason};
+use crate::refusal::Refusal;
 use crate::tracking::reads::note_unknown_deadlines;
-use crate::{Server, errors, key_changes, once};
+use crate::{Server, key_changes, once};
 
 /// Each attempt locks them all, and joining their queues holds a lock that others wait for.
 const MAX_AWAITED_KEYS: usize = 4096;
@@ -33,8 +35,6 @@ const TICKET_POLL: Duration = Duration::from_secs(1);
 /// it must not answer nil while there is an item for it. And how often it looks meanwhile.
 const LAST_TURNS_WAIT: Duration = Duration::from_secs(1);
 const LAST_TURNS_POLL: Duration = Duration::from_millis(5);
-const DEMOTED: &str =
-    "UNBLOCKED force unblock from blocking operation, instance state changed (master -> replica?)";
 
 /// The connection's blocked command. Dropping this takes the command out of its queues.
 pub(super) struct Parked {
@@ -55,6 +55,16 @@ pub(super) struct Parked {
     _feed: Option<Interest>,
 }
 
+/// What has come of an attempt.
+enum Found {
+    Answer(Answer),
+    /// At this position.
+    Nothing(Position, Box<Wait>),
+}
+
+/// A command's answer, unless it is still parked.
+type Step = Result<Option<Answer>, Pause>;
+
 impl Drop for Parked {
     fn drop(&mut self) {
         self.server.blocked.lock().remove(self.request.entry.id);
@@ -71,7 +81,7 @@ impl Session {
         flags: RequestFlags,
     ) -> Handled {
         let load = load_of(request);
-        if self.parked.is_none() {
+        if self.request.parked.is_none() {
             // A client that takes no replies could not take its turn, and would hold up its queue.
             if self.output.backlog() > FREE_BYTES {
                 return Err(Pause::Output);
@@ -80,54 +90,60 @@ impl Session {
                 self.outlast_lapse()?;
             }
             // The next in line goes on once this one has been answered or has joined its queues.
-            let _place = self.lapse_place.take();
+            let _place = self.request.lapse_place.take();
             let context = Context { attempt: Attempt::First, ..self.client.context() };
             let entry = Arc::clone(&self.client.entry);
-            let job = BlockingJob(
-                Single { command, args: request.args(words, &context) },
-                &entry.mailbox,
-            );
-            self.run_or_park(&job, load, flags)?;
+            let job =
+                BlockingJob(Single { command, args: request.args(words, &context) }, &entry.side);
+            if let Some(answer) = self.run_or_park(&job, load, flags)? {
+                return Ok(answer);
+            }
         }
         // The time that it has waited is no sign that the node is behind.
         let flags = RequestFlags { late: false, ..flags };
-        if self.parked.is_some() { self.resume(load, flags) } else { Ok(()) }
+        self.resume(load, flags)
     }
 
     /// Holds a new command through a lapse of the lease, and then ends it as it would one that was waiting.
     /// A worker's next pop may come at any moment.
-    fn outlast_lapse(&mut self) -> Handled {
+    fn outlast_lapse(&mut self) -> Result<(), Pause> {
         let Some(service) = self.service.as_deref().filter(|it| it.sequencer.is_some()) else {
             return Ok(());
         };
-        let has_waited = self.waiting_since.is_some();
+        let has_waited = self.request.waiting_since.is_some();
         if has_waited && self.has_gone(service) {
-            self.client.entry.mailbox.has_hung_up.store(true, Relaxed);
+            self.client.entry.side.advance_to(Side::Deserted);
         }
         let (server, is_lapse) = (&self.client.server, has_lapsed(service));
         if is_lapse {
-            self.lapse_place.get_or_insert_with(|| Place::new(server, &self.client.entry).into());
+            self.request
+                .lapse_place
+                .get_or_insert_with(|| Place::new(server, &self.client.entry).into());
         }
-        if is_lapse || server.blocked.lapse_line.has_any_before(self.lapse_place.as_deref()) {
-            self.waiting_since.get_or_insert_with(Instant::now);
-            return Err(Pause::Overload);
+        if is_lapse || server.blocked.lapse_line.has_any_before(self.request.lapse_place.as_deref())
+        {
+            self.request.waiting_since.get_or_insert_with(Instant::now);
+            return Err(Pause::for_hold(Reason::Lease));
         }
-        if has_waited && is_stale(service) { self.send_elsewhere() } else { Ok(()) }
+        if has_waited && is_stale(service) { self.send_elsewhere().map(drop) } else { Ok(()) }
     }
 
     /// Whether the client has closed its connection, or just its sending side.
     fn has_gone(&self, service: &Service) -> bool {
-        self.max_wait < MAX_WAIT && !service.has_ended() || self.client.entry.mailbox.is_closed()
+        let entry = &self.client.entry;
+        entry.side.has_reached(Side::Shut) && !service.has_ended() || entry.mailbox.is_closed()
     }
 
     /// Workers take this error, and a closed connection, as a reason to look for the primary. Others end them.
     fn send_elsewhere(&mut self) -> Handled {
-        self.error(DEMOTED).and(Err(Pause::Close))
+        self.close_after(Answer::Refused(Refusal::Demoted))
     }
 
     /// Ends the parked command, if there is one. It is false if that may have been served just before.
     pub(super) fn cancel_parked(&mut self) -> bool {
-        let Some(parked) = self.parked.take().filter(|it| it.turn.is_none()) else { return true };
+        let Some(parked) = self.request.parked.take().filter(|it| it.turn.is_none()) else {
+            return true;
+        };
         let mut queues = parked.server.blocked.lock();
         queues.release(self.client.entry.id, Ending::TimedOut);
         !matches!(
@@ -139,7 +155,7 @@ impl Session {
     /// Whether later waiters need the connection to take its parked command's turn. That goes ahead of its
     /// pushes, and does not wait for its client to read. It adds one reply at most.
     pub(super) fn holds_up_queue(&self) -> bool {
-        self.parked.as_ref().is_some_and(|it| {
+        self.request.parked.as_ref().is_some_and(|it| {
             it.request.wait.label.is_some()
                 && (it.turn.is_some()
                     || it.server.blocked.lock().is_due_a_turn(self.client.entry.id))
@@ -149,67 +165,63 @@ impl Session {
     /// Whether it has begun such a turn.
     #[inline]
     pub(super) fn is_taking_turn(&self) -> bool {
-        self.parked.as_ref().is_some_and(|parked| parked.turn.is_some())
+        self.request.parked.as_ref().is_some_and(|parked| parked.turn.is_some())
     }
 
-    /// Makes an attempt. Unless that has answered the request, it returns where it found nothing.
     fn attempt(
         &mut self,
         job: &BlockingJob<'_>,
         load: Load,
         flags: RequestFlags,
-    ) -> Result<Option<(Position, Box<Wait>)>, Pause> {
+    ) -> Result<Found, Pause> {
         let offset = self.output.end();
         match self.runner().run_unless_repeat(job, load, flags)? {
-            Some((Done { position, .. }, Some(wait))) => {
+            Ok((Done { position, .. }, Some(wait))) => {
                 self.output.retract(offset);
                 self.note_data_command(None);
-                Ok(Some((position, wait)))
+                Ok(Found::Nothing(position, wait))
             }
-            ran => self.end_attempt(offset, ran.map(|(done, _)| done)).map(|()| None),
+            ran => self.end_attempt(ran.map(|(done, _)| done)).map(Found::Answer),
         }
     }
 
-    /// Ends the command with the reply at `offset`. But one that has waited is not refused for want of a lease:
-    /// it goes on waiting through a lapse, and is then sent elsewhere.
-    fn end_attempt(&mut self, offset: usize, done: Option<Done>) -> Handled {
-        // As in Redis, a client's requests end with a command that was waiting when the client closed.
-        if self.parked.is_some()
-            && self.output.take_back_refusal(offset, &[errors::aborted(Abort::ClientGone)])
-        {
-            self.parked = None;
-            return Err(Pause::Close);
-        }
-        if let Some(service) = self.parked.as_ref().map(|parked| &parked.request.service)
-            && service.sequencer.is_some()
-            && self
-                .output
-                .take_back_refusal(offset, &[errors::NO_REPLICAS, errors::STALE, errors::READ_ONLY])
-        {
-            if service.may_write().is_ok() || has_lapsed(service) {
-                return Err(Pause::Overload);
+    /// Ends the command. But one that has waited is not refused for want of a lease: it goes on waiting
+    /// through a lapse, and is then sent elsewhere.
+    fn end_attempt(&mut self, done: Result<Done, Refusal>) -> Handled {
+        if let (Err(refusal), Some(parked)) = (done, &self.request.parked) {
+            let service = &parked.request.service;
+            // As in Redis, a client's requests end with a command that was waiting when the client closed.
+            if refusal == Refusal::Aborted(Abort::ClientGone) {
+                return Err(Pause::Close);
             }
-            self.parked = None;
-            return self.send_elsewhere();
+            if refusal.is_of_lease() && service.sequencer.is_some() {
+                return match service.may_write().is_ok() || has_lapsed(service) {
+                    true => Err(Pause::for_hold(Reason::Lease)),
+                    false => self.send_elsewhere(),
+                };
+            }
         }
-        self.parked = None;
-        self.note_data_command(done);
-        Ok(())
+        // It leaves its queues before the waiters for its writes are served.
+        self.request.parked = None;
+        Ok(self.end_data_command(done))
     }
 
-    /// Makes the first attempt on the session's service, and joins the queues if that finds nothing.
-    fn run_or_park(&mut self, job: &BlockingJob<'_>, load: Load, flags: RequestFlags) -> Handled {
-        let Some((position, mut wait)) = self.attempt(job, load, flags)? else { return Ok(()) };
+    /// Makes the first attempt on the session's service. If that finds nothing, the command joins its queues.
+    fn run_or_park(&mut self, job: &BlockingJob<'_>, load: Load, flags: RequestFlags) -> Step {
+        let (position, mut wait) = match self.attempt(job, load, flags)? {
+            Found::Answer(answer) => return Ok(Some(answer)),
+            Found::Nothing(position, wait) => (position, wait),
+        };
         let first_deadline = wait.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-        let deadline = self.parked.take().map_or(first_deadline, |parked| parked.deadline);
+        let deadline = self.request.parked.take().map_or(first_deadline, |parked| parked.deadline);
         let (Single { command, args }, mut keys) = (&job.0, 0);
         command.key_names(args, |_, _| keys += 1);
         if keys > MAX_AWAITED_KEYS {
-            return self.error(TOO_MANY_KEYS);
+            return self.error(TOO_MANY_KEYS).map(Some);
         }
         let bytes = load.bytes + keys * KEY_BYTES + args.len() * WORD_BYTES;
         if let Err(why) = self.grow_block(bytes) {
-            return self.error(wait_or_refuse(&self.account, why)?);
+            return self.wait_or_refuse(why).map(Some);
         }
         let mut words = Vec::from_iter(args.iter().map(|word| word.to_vec()));
         wait.new_words.drain(..).for_each(|(place, word)| words[place] = word);
@@ -220,7 +232,7 @@ impl Session {
             context: *args.context(),
             protocol: self.client.protocol,
             arrival: flags.arrival,
-            ticket: self.prefixes.ticket,
+            ticket: self.request.prefixes.ticket,
             is_large: load.large,
             service: self.service.clone().expect("the request has just run on it"),
             entry: Arc::clone(&self.client.entry),
@@ -229,7 +241,7 @@ impl Session {
         let _feed =
             request.service.sequencer.is_none().then(|| Interest::new(&server, Feed::Awaited));
         join_queues(&server, &request, position);
-        self.parked = Some(
+        self.request.parked = Some(
             Parked {
                 server,
                 request,
@@ -243,12 +255,13 @@ impl Session {
             }
             .into(),
         );
-        Ok(())
+        Ok(None)
     }
 
     fn resume(&mut self, load: Load, flags: RequestFlags) -> Handled {
-        let has_gone = self.parked.as_ref().is_some_and(|it| self.has_gone(&it.request.service));
-        let parked = self.parked.as_mut().expect("a command is parked");
+        let has_gone =
+            self.request.parked.as_ref().is_some_and(|it| self.has_gone(&it.request.service));
+        let parked = self.request.parked.as_mut().expect("a command is parked");
         let (request, id) = (Arc::clone(&parked.request), self.client.entry.id);
         let has_ended = request.service.has_ended();
         let overdue = parked.deadline.and_then(|it| Instant::now().checked_duration_since(it));
@@ -268,24 +281,21 @@ impl Session {
             if has_ended || has_gone || is_over {
                 queues.release(
                     id,
-                    if has_ended { Ending::Failed(DEMOTED) } else { Ending::TimedOut },
+                    if has_ended { Ending::Refused(Refusal::Demoted) } else { Ending::TimedOut },
                 );
             }
             queues.next_for(id)
         });
-        match next {
+        let answer = match next {
             Next::Wait if overdue.is_some() => {
-                return Err(Pause::Blocked(Some(Instant::now() + LAST_TURNS_POLL)));
+                return Err(Pause::for_item(Some(Instant::now() + LAST_TURNS_POLL)));
             }
             Next::Wait => {
                 let poll = request.ticket.map(|_| Instant::now() + TICKET_POLL);
-                return Err(Pause::Blocked(parked.deadline.into_iter().chain(poll).min()));
+                return Err(Pause::for_item(parked.deadline.into_iter().chain(poll).min()));
             }
-            Next::WaitForOutcome => return Err(Pause::Blocked(None)),
-            Next::Run(_) | Next::End(Ending::TimedOut) if has_gone => {
-                self.parked = None;
-                return Err(Pause::Close);
-            }
+            Next::WaitForOutcome => return Err(Pause::for_item(None)),
+            Next::Run(_) | Next::End(Ending::TimedOut) if has_gone => return Err(Pause::Close),
             Next::Run(turn) => {
                 if parked.turn.replace(turn).is_none() {
                     // Whatever memory the connection was waiting for, it can ask for again.
@@ -293,30 +303,30 @@ impl Session {
                     self.account.end_wait();
                 }
                 let flags = RequestFlags { is_turn_in_queue: true, ..flags };
-                self.take_turn_in_queue(&request, turn, load, flags)?;
+                self.take_turn_in_queue(&request, turn, load, flags)?
             }
             // A read on a backup goes on waiting, on the node's next service.
-            Next::End(Ending::Failed(DEMOTED)) if request.service.sequencer.is_none() => {
+            Next::End(Ending::Refused(Refusal::Demoted)) if request.service.sequencer.is_none() => {
                 let context = Context { attempt: Attempt::First, ..self.client.context() };
-                request.with_job(context, |job| self.run_or_park(job, load, flags))?;
+                request.with_job(context, |job| self.run_or_park(job, load, flags))?
             }
             Next::End(Ending::TimedOut) if parked.may_have_item && !is_stale(&request.service) => {
                 parked.has_timed_out = true;
-                self.take_last_look(&request, load, flags)?;
+                self.take_last_look(&request, load, flags)?
             }
             // A copy of the request may have been served, and none may be served later.
             Next::End(Ending::TimedOut) if request.ticket.is_some() => {
                 parked.has_timed_out = true;
                 let position = parked.position;
-                self.save_nil(position, load, flags)?;
+                return self.save_nil(position, load, flags);
             }
             Next::End(Ending::TimedOut) if is_stale(&request.service) => {
-                self.answer_parked(Ending::CutOff)?;
+                return self.answer_parked(Ending::CutOff);
             }
-            Next::End(ending) => self.answer_parked(ending)?,
-        }
+            Next::End(ending) => return self.answer_parked(ending),
+        };
         // It may have another turn already, but other connections come first.
-        if self.parked.is_some() { Err(Pause::Blocked(Some(Instant::now()))) } else { Ok(()) }
+        answer.ok_or_else(|| Pause::for_item(Some(Instant::now())))
     }
 
     /// Saves nil under the command's ticket. It reports the `position` at which it found nothing, as any write
@@ -324,18 +334,18 @@ impl Session {
     fn save_nil(&mut self, position: Position, load: Load, flags: RequestFlags) -> Handled {
         let offset = self.output.end();
         let ran = self.runner().run_unless_repeat(&TimedOut, load, flags)?;
-        let Some((saved, true)) = ran else {
-            return self.end_attempt(offset, ran.map(|(done, _)| done));
+        let Ok((saved, true)) = ran else {
+            return self.end_attempt(ran.map(|(done, _)| done));
         };
-        if self.prefixes.minimum.is_some() {
+        if self.request.prefixes.minimum.is_some() {
             self.output.retract(offset);
             self.reply().null_array();
             self.output.wrap(offset, position);
             self.output.hold(offset, saved.position, saved.error_if_lost());
         }
-        self.end_attempt(offset, Some(saved))?;
+        let answer = self.end_attempt(Ok(saved))?;
         self.client.position = Some(position);
-        Ok(())
+        Ok(answer)
     }
 
     /// Makes a last attempt. If there is an item, nil would be a wrong answer. If an earlier waiter is owed
@@ -345,19 +355,20 @@ impl Session {
         request: &BlockedRequest,
         load: Load,
         flags: RequestFlags,
-    ) -> Handled {
+    ) -> Step {
         let attempt = self.client.server.blocked.lock().attempt_of(self.client.entry.id);
         let context = Context { attempt, ..self.client.context() };
-        if let Some((position, wait)) =
-            request.with_job(context, |job| self.attempt(job, load, flags))?
-        {
-            if wait.behind.is_some() {
-                return self.answer_parked(Ending::Failed(errors::QUEUE_HELD_UP));
+        match request.with_job(context, |job| self.attempt(job, load, flags))? {
+            Found::Answer(answer) => Ok(Some(answer)),
+            Found::Nothing(_, wait) if wait.behind.is_some() => {
+                Ok(Some(Answer::Refused(Refusal::QueueHeldUp)))
             }
-            let parked = self.parked.as_mut().expect("it has not been answered");
-            (parked.position, parked.may_have_item) = (position, false);
+            Found::Nothing(position, _) => {
+                let parked = self.request.parked.as_mut().expect("it has not been answered");
+                (parked.position, parked.may_have_item) = (position, false);
+                Ok(None)
+            }
         }
-        Ok(())
     }
 
     fn take_turn_in_queue(
@@ -366,26 +377,31 @@ impl Session {
         turn: Turn,
         load: Load,
         flags: RequestFlags,
-    ) -> Handled {
+    ) -> Step {
         let is_unreadable = request.service.store.readable().position < turn.written_at;
         if request.command.access == Access::Read && is_unreadable && !request.service.has_ended() {
-            return Err(Pause::Position(turn.written_at, None));
+            return Err(Pause::for_commit(turn.written_at));
         }
         let context = Context { attempt: turn.attempt, ..self.client.context() };
-        if let Some((position, wait)) =
-            request.with_job(context, |job| self.attempt(job, load, flags))?
-        {
-            self.parked.as_mut().expect("it has not been answered").turn = None;
-            let mut queues = self.client.server.blocked.lock();
-            queues.end_turn(self.client.entry.id, turn, InVain { position, behind: wait.behind });
-            queues.wake_due();
+        match request.with_job(context, |job| self.attempt(job, load, flags))? {
+            Found::Answer(answer) => Ok(Some(answer)),
+            Found::Nothing(position, wait) => {
+                self.request.parked.as_mut().expect("it has not been answered").turn = None;
+                let mut queues = self.client.server.blocked.lock();
+                queues.end_turn(
+                    self.client.entry.id,
+                    turn,
+                    InVain { position, behind: wait.behind },
+                );
+                queues.wake_due();
+                Ok(None)
+            }
         }
-        Ok(())
     }
 
     fn answer_parked(&mut self, ending: Ending) -> Handled {
         let (parked, offset) =
-            (self.parked.take().expect("a command is parked"), self.output.end());
+            (self.request.parked.take().expect("a command is parked"), self.output.end());
         let BlockedRequest { service, command, context, .. } = &*parked.request;
         let done = match ending {
             Ending::Served(served) => {
@@ -397,10 +413,10 @@ impl Session {
                 Done { position: parked.position, writes: false }
             }
             Ending::CutOff if service.sequencer.is_some() => return self.send_elsewhere(),
-            Ending::CutOff => return self.error(errors::STALE),
-            Ending::Failed(error) => return self.error(error),
+            Ending::CutOff => return Ok(Answer::Refused(Refusal::Stale)),
+            Ending::Refused(refusal) => return Ok(Answer::Refused(refusal)),
         };
-        if self.prefixes.minimum.is_some() {
+        if self.request.prefixes.minimum.is_some() {
             self.output.wrap(offset, done.position);
         }
         if service.sequencer.is_some() {
@@ -413,7 +429,7 @@ impl Session {
             note_unknown_deadlines();
         }
         self.note_answer(Some(done));
-        Ok(())
+        Ok(Answer::Replied)
     }
 }
 

@@ -2,16 +2,18 @@
 
 use std::time::{Duration, Instant};
 
-use abreast_cluster::{Service, Unavailable};
+use abreast_cluster::{LogGap, Service, Unavailable};
 use abreast_log::Position;
 use abreast_store::IoMode;
 
-use super::{Handled, Session};
-use crate::change_feed::{Failure, Page, Query, gap_error};
+use super::{Answer, Handled, Session};
+use crate::change_feed::{Failure, Page, Query};
 use crate::client::memory;
 use crate::commands::sentinel::Port;
 use crate::errors;
-use crate::exec::runner::{Pause, RequestFlags, limit_work, wait_or_refuse};
+use crate::exec::runner::{RequestFlags, limit_work};
+use crate::pause::{Pause, Reason, WakesOn};
+use crate::refusal::Refusal;
 
 /// How often a request that waits checks that the node is still fresh. On a node that is cut off it
 /// must fail, so that its consumer goes to another.
@@ -34,69 +36,79 @@ pub(super) struct Waiting {
 
 impl Session {
     pub(super) fn changes(&mut self, words: &[&[u8]], flags: RequestFlags) -> Handled {
-        let handled = match Query::parse(words) {
+        match Query::parse(words) {
             _ if self.client.port == Port::Sentinel => self.error(errors::SENTINEL_ONLY),
             Ok(query) => self.run_changes(&query, flags),
             Err(error) => self.error(error),
-        };
-        self.changes.take_if(|_| handled.is_ok());
-        handled
+        }
     }
 
     fn run_changes(&mut self, query: &Query<'_>, flags: RequestFlags) -> Handled {
         self.client.server.node.note_log_consumer();
         if let Some(own_write) = self.output.last_held() {
-            return Err(Pause::Position(own_write, None));
+            return Err(Pause::for_commit(own_write));
         }
-        let Some(service) = self.service.clone() else { return self.error(errors::LOADING) };
+        let Some(service) = self.service.clone() else {
+            return Ok(Answer::Refused(Refusal::Loading));
+        };
         let verdict = if flags.misplaced { Err(Unavailable::Ended) } else { service.may_read() };
         if service.has_ended() && flags.outlasts_service {
-            return Err(Pause::NextService);
+            return Err(Pause::for_next_service());
         }
         // As after a data command, the connection closes if it came for a primary that this node no longer is.
         self.note_answer(None);
         match verdict {
             Ok(()) => {}
             Err(why) if service.is_worth_awaiting(why, flags.arrival) => {
-                return Err(Pause::Overload);
+                return Err(Pause::for_hold(Reason::Lease));
             }
-            Err(why) => return self.error(errors::unavailable(why, false)),
+            Err(why) => return Ok(Answer::Refused(Refusal::unavailable(why, false))),
         }
         let (now, readable) = (Instant::now(), service.store.readable().position);
-        let deadline = *self.deadline.get_or_insert(now + query.block.min(self.max_wait));
+        let deadline = self.deadline(now, query.block);
         let fresh =
             Waiting { read_to: query.after.unwrap_or(readable), since: now, rests_until: now };
-        let Waiting { read_to: after, since, rests_until } = *self.changes.get_or_insert(fresh);
+        let Waiting { read_to: after, since, rests_until } =
+            *self.request.changes.get_or_insert(fresh);
         if now < rests_until.min(deadline) {
-            return Err(Pause::Blocked(Some(rests_until.min(deadline))));
+            return Err(Pause::until(Reason::Changes, rests_until.min(deadline)));
         }
         let start = self.reply().mark();
         let page = match after < readable {
             true => self.read_changes(query, (&service, after), flags.patience)?,
-            false => Some(Page::write_empty(after, &mut self.reply())),
+            false => Ok(Page::write_empty(after, &mut self.reply())),
         };
         match page {
-            Some(Page { last, records: 0 }) if now < deadline => {
+            Ok(Page { last, records: 0 }) if now < deadline => {
                 self.reply().rewind(start);
                 if last > after {
                     let rests_until = now + ((now - since) / 4).clamp(MIN_REST, MAX_REST);
-                    self.changes = Some(Waiting { read_to: last, since, rests_until });
+                    self.request.changes = Some(Waiting { read_to: last, since, rests_until });
                 }
-                Err(Pause::Position(last.next(), Some(deadline.min(now + FRESHNESS_POLL))))
+                let deadline = deadline.min(now + FRESHNESS_POLL);
+                Err(Pause::wait(Reason::Changes, WakesOn::Position(last.next()), Some(deadline)))
             }
-            _ => Ok(()),
+            Ok(_) => Ok(Answer::Replied),
+            Err(Failure::OverBudget(why)) => self.wait_or_refuse(why),
+            Err(Failure::Gap(LogGap::Rebuilt)) => Ok(Answer::Refused(Refusal::RoleChanged)),
+            Err(Failure::Gap(LogGap::Trimmed { first })) => {
+                self.error(format!("TRIMMED {first} is the first position in this node's log"))
+            }
+            Err(Failure::Gap(LogGap::Unreadable(_))) => {
+                self.error("TRYAGAIN this node cannot read that part of its log: ask another")
+            }
         }
     }
 
-    /// Replies with the records after a position, or else with an error and returns none.
+    /// Replies with the records after a position, unless it fails.
     fn read_changes(
         &mut self,
         query: &Query<'_>,
         (service, after): (&Service, Position),
         patience: IoMode,
-    ) -> Result<Option<Page>, Pause> {
+    ) -> Result<Result<Page, Failure>, Pause> {
         if self.account.must_wait() {
-            return Err(Pause::Memory);
+            return Err(Pause::for_memory());
         }
         if memory::must_drain_first(&self.account, &self.output) {
             return Err(Pause::Output);
@@ -112,12 +124,6 @@ impl Session {
             let enough_time = server.max_cpu.map_or(PAGE_TIME, |limit| PAGE_TIME.min(limit / 3));
             query.answer(server.node.log_cursor(service, after), enough_time, &context, &mut reply)
         });
-        let Err(failure) = page else { return Ok(page.ok()) };
-        reply.rewind(start);
-        match failure {
-            Failure::Gap(gap) => reply.error(gap_error(&gap)),
-            Failure::OverBudget(why) => reply.error(wait_or_refuse(&self.account, why)?),
-        }
-        Ok(None)
+        Ok(page.inspect_err(|_| reply.rewind(start)))
     }
 }

@@ -8,17 +8,17 @@ use abreast_commands::{
 };
 use abreast_store::IoMode;
 
-use super::{Handled, Multi, QUICK_ARGS, QUICK_BYTES, ReplyMode, Session};
+use super::{Answer, Handled, Multi, QUICK_ARGS, QUICK_BYTES, ReplyMode, Session};
 use crate::client::Client;
 use crate::client::memory;
 use crate::client::monitor::Monitor;
 use crate::client::request::Request;
 use crate::commands::{admin, auth, config, info, sentinel};
-use crate::exec::jobs::Single;
-use crate::exec::runner::{
-    Done, Load, Pause, QUICK_CPU, RequestFlags, Runner, limit_work, wait_or_refuse,
-};
-use crate::scripting::ScriptRequest;
+use crate::exec::jobs::{Queue, Single, Watched};
+use crate::exec::runner::{Done, Load, QUICK_CPU, RequestFlags, Runner, limit_work};
+use crate::pause::Pause;
+use crate::refusal::Refusal;
+use crate::scripting::{EarlierRuns, ScriptRequest};
 use crate::tracking::commands::bytes_of_prefixes_in;
 use crate::{errors, key_changes};
 
@@ -49,8 +49,8 @@ impl Session {
         if args.len() > limits.max_args || request.bytes.len() > limits.max_request_bytes {
             return self.error(auth::NO_AUTH).and(Err(Pause::Close));
         }
-        self.dispatch(request, args, flags)?;
-        if self.client.count_strangers_request() { Ok(()) } else { Err(Pause::Close) }
+        let answer = self.dispatch(request, args, flags)?;
+        if self.client.count_strangers_request() { Ok(answer) } else { self.close_after(answer) }
     }
 
     pub(super) fn dispatch(
@@ -60,7 +60,7 @@ impl Session {
         flags: RequestFlags,
     ) -> Handled {
         let Some(command) = self.admit(request.command, args) else {
-            return if auth::is_http(args) { Err(Pause::Close) } else { Ok(()) };
+            return if auth::is_http(args) { Err(Pause::Close) } else { Ok(Answer::Failed) };
         };
         self.last_command = Some(command);
         if self.multi != Multi::No && !command.has(Flags::UNQUEUED) {
@@ -122,9 +122,9 @@ impl Session {
             ServerCommand::Once => self.once(request, args, flags),
             ServerCommand::Changes => self.changes(&args[1..], flags),
             ServerCommand::Info if info::is_only_keyspace(&args[1..]) => {
-                self.runner().run(&info::Keyspace, load_of(request), flags)?;
+                let ran = self.runner().run(&info::Keyspace, load_of(request), flags)?;
                 self.note_data_command(None);
-                Ok(())
+                Ok(ran.map_or_else(Answer::Refused, |_| Answer::Replied))
             }
             ServerCommand::Info if info::has_keyspace(&args[1..]) => {
                 self.await_own_writes()?;
@@ -141,7 +141,7 @@ impl Session {
                 self.client.reset();
                 self.reply_mode = ReplyMode::On;
                 self.reply().simple("RESET");
-                Ok(())
+                Ok(Answer::Replied)
             }
             ServerCommand::Subscribe(kind) => {
                 self.subscribe((kind, command), &args[1..], flags.patience)
@@ -157,7 +157,7 @@ impl Session {
             ServerCommand::Tracking(TrackingCommand::Switch) => {
                 match self.grow_block(bytes_of_prefixes_in(args)) {
                     Ok(()) => self.answer_locally(command, request, args, flags),
-                    Err(why) => self.error(wait_or_refuse(&self.account, why)?),
+                    Err(why) => self.wait_or_refuse(why),
                 }
             }
             ServerCommand::Monitor => {
@@ -178,16 +178,16 @@ impl Session {
                 Err(Pause::AdminTask(admin::task(&self.client.server, &self.backup, &args[1..])))
             }
             ServerCommand::Sentinel if sentinel::should_wait(&self.client.server, args) => {
-                Err(Pause::Election)
+                Err(Pause::for_election())
             }
             ServerCommand::Cluster(_) if sentinel::expects_primary(&self.client.server) => {
-                Err(Pause::Election)
+                Err(Pause::for_election())
             }
             ServerCommand::Client(ClientCommand::Info | ClientCommand::List)
             | ServerCommand::KillClients => {
                 self.publish_activity(0, false);
-                self.answer_locally(command, request, args, flags)?;
-                if self.client.killed_itself { Err(Pause::Close) } else { Ok(()) }
+                let answer = self.answer_locally(command, request, args, flags)?;
+                if self.client.killed_itself { self.close_after(answer) } else { Ok(answer) }
             }
             _ => self.answer_locally(command, request, args, flags),
         }
@@ -229,7 +229,7 @@ impl Session {
     ) -> Handled {
         let load = load_of(request);
         if self.account.must_wait() {
-            return Err(Pause::Memory);
+            return Err(Pause::for_memory());
         }
         if load.large && memory::must_drain_first(&self.account, &self.output) {
             return Err(Pause::Output);
@@ -254,12 +254,12 @@ impl Session {
             if why == OverBudget::Cpu && is_quick {
                 return Err(Pause::Thread);
             }
-            return self.error(wait_or_refuse(&self.account, why)?);
+            return self.wait_or_refuse(why);
         }
         if command.server() == Some(ServerCommand::Position) {
             self.share_last_fate(offset);
         }
-        Ok(())
+        Ok(Answer::Replied)
     }
 
     fn run_single(
@@ -272,8 +272,7 @@ impl Session {
         let context = self.context();
         let job = Single { command, args: request.args(args, &context) };
         let ran = self.runner().run_unless_repeat(&job, load_of(request), flags)?;
-        self.note_data_command(ran.map(|(done, ())| done));
-        Ok(())
+        Ok(self.end_data_command(ran.map(|(done, ())| done)))
     }
 
     fn run_script(
@@ -284,12 +283,30 @@ impl Session {
         flags: RequestFlags,
     ) -> Handled {
         let (node_state, context) = (self.prepare_scripts(), self.client.context());
-        let (runner, client) = self.runner_and_client();
-        let job = ScriptRequest::new(command, request.args(args, &context), client, node_state);
-        let (done, changes) = runner.run_unless_repeat(&job, load_of(request), flags)?.unzip();
-        changes.unwrap_or_default().apply(&self.client.server.scripting);
-        self.note_data_command(done);
-        Ok(())
+        let (runner, Rest { client, earlier_runs, .. }) = self.runner_and_rest();
+        let args = request.args(args, &context);
+        let job = ScriptRequest::new(command, args, (client, earlier_runs), node_state);
+        let done =
+            runner.run_unless_repeat(&job, load_of(request), flags)?.map(|(done, changes)| {
+                changes.apply(&self.client.server.scripting);
+                done
+            });
+        Ok(self.end_data_command(done))
+    }
+
+    /// Makes `answer` the connection's last.
+    pub(super) fn close_after(&mut self, answer: Answer) -> Handled {
+        if let Answer::Refused(refusal) = answer {
+            self.reply().error(refusal.text());
+        }
+        Err(Pause::Close)
+    }
+
+    /// [Notes](Self::note_data_command) a command that has run or been refused, and gives its answer.
+    #[inline]
+    pub(super) fn end_data_command(&mut self, done: Result<Done, Refusal>) -> Answer {
+        self.note_data_command(done.ok());
+        done.map_or_else(Answer::Refused, |_| Answer::Replied)
     }
 
     /// Ends a command that this connection has run, and serves the blocked commands that its writes allow.
@@ -320,29 +337,34 @@ impl Session {
     }
 
     pub(super) fn runner(&mut self) -> Runner<'_> {
-        self.runner_and_client().0
+        self.runner_and_rest().0
     }
 
-    fn runner_and_client(&mut self) -> (Runner<'_>, &Client) {
-        let (service, protocol) = (self.service.as_deref(), self.client.protocol);
-        let (max_cpu, prefixes) = (self.client.server.max_cpu, &self.prefixes);
-        let (account, held_back) = (&mut self.account, &mut self.held_back);
-        let (output, admission) = (&mut self.output, &mut self.admission);
-        (
-            Runner {
-                service,
-                output,
-                protocol,
-                account,
-                held_back,
-                admission,
-                max_cpu,
-                prefixes,
-                waiting_seats: &self.client.server.waiting_seats,
-            },
-            &self.client,
-        )
+    #[inline]
+    pub(super) fn runner_and_rest(&mut self) -> (Runner<'_>, Rest<'_>) {
+        let Self { client, request, queue, watched, .. } = self;
+        let runner = Runner {
+            service: self.service.as_deref(),
+            output: &mut self.output,
+            protocol: client.protocol,
+            account: &mut self.account,
+            held_back: &mut self.held_back,
+            tries: &mut request.tries,
+            admission: &mut self.admission,
+            max_cpu: client.server.max_cpu,
+            prefixes: &request.prefixes,
+            waiting_seats: &client.server.waiting_seats,
+        };
+        (runner, Rest { client, earlier_runs: &request.earlier_runs, queue, watched })
     }
+}
+
+/// The parts of a session that a job may refer to while the runner has the others.
+pub(super) struct Rest<'a> {
+    pub(super) client: &'a Client,
+    pub(super) earlier_runs: &'a EarlierRuns,
+    pub(super) queue: &'a Queue,
+    pub(super) watched: &'a Watched,
 }
 
 /// Whether it is a `CONFIG SET` of this node's own settings, which is no data command.

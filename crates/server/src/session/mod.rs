@@ -3,6 +3,7 @@
 //!
 //! This file has the session's state and its loop over the input. `dispatch` sends each request to
 //! the code that answers it, `multi` has blocks, `blocking` has commands that wait for keys,
+//! `request_state` has what a request keeps between its tries,
 //! `prefixes` has `AT` and `ONCE`, `position` has `WAIT`, `read_ahead` fetches
 //! for the coming requests, `subscribing` has subscriptions, `pushes` sends what they bring, `observe` counts and times
 //! requests, `reply_mode` has `CLIENT REPLY`, and `accounting` keeps the connection within the memory budget.
@@ -19,13 +20,14 @@ mod pushes;
 mod read_ahead;
 mod redirect;
 mod reply_mode;
+mod request_state;
 mod subscribing;
 mod sync;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use abreast_budget::Account;
+use abreast_budget::{Account, OverBudget};
 use abreast_cluster::{Moment, Service, Unavailable};
 use abreast_commands::{Command, Context, ServerCommand, Subscription};
 use abreast_log::Position;
@@ -34,6 +36,7 @@ use abreast_store::{IoMode, OwnReports};
 
 use self::multi::Multi;
 use self::reply_mode::ReplyMode;
+use self::request_state::RequestState;
 use crate::client::Client;
 use crate::client::input::Input;
 use crate::client::memory;
@@ -42,10 +45,14 @@ use crate::client::registry::Activity;
 use crate::commands::admin::HeldBackup;
 use crate::commands::sentinel;
 use crate::exec::admission::Admission;
+use crate::exec::held_back::HeldBack;
 use crate::exec::jobs::{Queue, Watched};
 use crate::exec::misses::MAX_PARKS;
-use crate::exec::runner::{HeldBack, Pause, Prefixes, RequestFlags};
-use crate::scripting::{EarlierRuns, NodeState};
+use crate::exec::runner::{self, RequestFlags};
+use crate::exec::tries::Tries;
+use crate::pause::{Pause, Reason};
+use crate::refusal::Refusal;
+use crate::scripting::NodeState;
 use crate::stats::counters::count_error;
 
 /// A request with more arguments or more bytes is too much work for a thread that
@@ -60,8 +67,6 @@ const QUICK_TURN: Duration = Duration::from_micros(400);
 const PATIENT_TURN: Duration = Duration::from_millis(1);
 /// A connection's turn also ends once it has this much more to send.
 const TURN_BYTES: usize = 256 << 10;
-/// `AT` and `WAIT` wait no longer than this, whatever they are told.
-const MAX_WAIT: Duration = Duration::from_secs(24 * 60 * 60);
 
 pub(crate) struct Session {
     pub(crate) client: Client,
@@ -79,8 +84,7 @@ pub(crate) struct Session {
     multi: Multi,
     queue: Queue,
     watched: Watched,
-    prefixes: Prefixes,
-    parked: Option<Box<blocking::Parked>>,
+    request: RequestState,
     /// The position that an invalidation was found to wait for, in this visit.
     pub(crate) push_awaits: Option<Position>,
     fence: Option<Box<subscribing::Fence>>,
@@ -88,18 +92,7 @@ pub(crate) struct Session {
     gave_up: Option<Moment>,
     backup: HeldBackup,
     sync: sync::SyncState,
-    /// When the current request, an `AT` or a `WAIT`, gives up.
-    deadline: Option<Instant>,
-    /// When it began, if it is a `WAIT`, or a blocking command that has found no lease.
-    waiting_since: Option<Instant>,
-    /// The place of such a blocking command among the others.
-    lapse_place: Option<Box<crate::blocking::Place>>,
-    /// How far it has read the log, if it is a `CHANGES`.
-    changes: Option<changes::Waiting>,
-    /// How often the current request has been parked for the disk.
-    parks: u8,
-    max_wait: Duration,
-    pub(crate) held_back: HeldBack,
+    held_back: HeldBack,
     admission: Admission,
     /// The next so many bytes of input had come by that moment. So one check of the clock serves
     /// a whole pipeline, and more input does not put it off.
@@ -118,7 +111,18 @@ pub(crate) struct Session {
     reply_mode: ReplyMode,
 }
 
-type Handled = Result<(), Pause>;
+/// How a request has been answered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Answer {
+    /// Its reply is in the output. That may be an error of its command's.
+    Replied,
+    /// The session has put an error there, and has not run it.
+    Failed,
+    /// Its error has yet to be written, so a caller may still answer otherwise.
+    Refused(Refusal),
+}
+
+type Handled = Result<Answer, Pause>;
 
 impl Session {
     pub(crate) fn new(client: Client) -> Self {
@@ -137,19 +141,12 @@ impl Session {
             multi,
             queue,
             watched,
-            prefixes: Prefixes::default(),
-            parked: None,
+            request: RequestState::default(),
             push_awaits: None,
             fence: None,
             gave_up: None,
             backup: HeldBackup::default(),
             sync: sync::SyncState::Unused,
-            deadline: None,
-            waiting_since: None,
-            lapse_place: None,
-            changes: None,
-            parks: 0,
-            max_wait: MAX_WAIT,
             held_back: HeldBack::default(),
             admission: Admission::default(),
             arrived: Default::default(),
@@ -164,7 +161,7 @@ impl Session {
     /// Answers requests from `input` until something is in the way.
     pub(crate) fn work(&mut self, input: &mut Input, patience: IoMode) -> Pause {
         let pause = self.work_until_pause(input, patience);
-        self.held_back.leave_seat_during(&pause);
+        self.tries().leave_seat_during(&pause);
         pause
     }
 
@@ -176,7 +173,7 @@ impl Session {
         let when_idle = match self.take_mail(patience) {
             Ok(()) => Pause::Input,
             Err(Pause::Output) => Pause::Output,
-            Err(Pause::Memory) if self.holds_up_queue() => Pause::Turn,
+            Err(pause) if pause.is_for(Reason::Memory) && self.holds_up_queue() => Pause::Turn,
             Err(Pause::Close) => {
                 self.abandon(crate::errors::ORPHANED);
                 return Pause::Close;
@@ -190,6 +187,7 @@ impl Session {
         let now = Instant::now();
         self.last_active = Some(now);
         self.held_back.resume(now);
+        self.request.tries.resume(now);
         self.stopwatch.resume(now);
         // The node was not short of CPU meanwhile.
         if let Some(began) = self.excused_since.take() {
@@ -198,7 +196,7 @@ impl Session {
         let late =
             self.client.settings().max_delay.is_some_and(|limit| input.behind_for(now) > limit);
         // A thread is given only for a request that needs one.
-        let (slow, may_park) = (patience == IoMode::Blocking, self.parks < MAX_PARKS);
+        let (slow, may_park) = (patience == IoMode::Blocking, self.request.parks < MAX_PARKS);
         let (misplaced, outlasts_service) = (self.is_misplaced(), false);
         let arrival = self.arrived.1;
         let flags = RequestFlags {
@@ -216,8 +214,9 @@ impl Session {
         let _reports = OwnReports::keep();
         let pause = self.take_turn(input, flags, now + turn);
         self.end_group();
-        self.held_back.pause(&pause, Instant::now);
-        let is_excused = matches!(pause, Pause::Check(_)) || pause.may_be_long();
+        self.held_back.pause(&pause);
+        self.request.tries.pause(&pause, Instant::now);
+        let is_excused = pause.is_for(Reason::ClockCheck) || pause.may_be_long();
         self.excused_since = is_excused.then(Instant::now);
         match pause {
             // Refusing outruns the network. Only after a pause does an empty socket mean anything.
@@ -272,28 +271,28 @@ impl Session {
                 Some(block) => self.run_whole_block(block, flags),
                 None => request.with_args(|args| self.handle(&request, args, flags)),
             };
+            if let Ok(Answer::Refused(refusal)) = handled {
+                self.reply().error(refusal.text());
+            }
             flags.slow = false;
             let is_answered = !handled.as_ref().is_err_and(Pause::repeats_request);
             self.observe(&request, before_last, offset, &handled);
             if is_answered {
-                self.note_if_watch(&request, offset);
+                self.note_if_watch(&request, matches!(handled, Ok(Answer::Replied)));
             }
             if self.reply_mode != ReplyMode::On && is_answered {
                 self.drop_reply(&request, offset);
             }
             self.arrived.0 -= input.skip(before_last + usize::from(is_answered));
             if is_answered {
-                self.held_back.end_request();
-                self.client.earlier_runs = EarlierRuns::default();
-                (self.deadline, self.parks, flags.may_park) = (None, 0, true);
-                (self.waiting_since, self.lapse_place) = (None, None);
+                (self.request, flags.may_park) = (RequestState::default(), true);
                 self.account.end_wait();
             }
             match handled {
-                Ok(()) if self.client.tracker.is_some() => {
+                Ok(_) if self.client.tracker.is_some() => {
                     self.end_tracked_request(command, offset, flags.patience)
                 }
-                Ok(()) => {}
+                Ok(_) => {}
                 Err(Pause::Disk(misses)) => return self.park(input, misses),
                 Err(pause) => return pause,
             }
@@ -365,8 +364,8 @@ impl Session {
             Err(Unavailable::Overloaded) => !self.held_back.is_overload_lasting(),
             verdict => verdict.is_ok(),
         });
-        if !takes_writes && self.client.earlier_runs.writes_by_guess.take() {
-            self.held_back.stop_writing();
+        if !takes_writes && self.request.earlier_runs.writes_by_guess.take() {
+            self.request.tries.must_write = false;
             self.queue.stop_writing();
         }
         NodeState { is_primary: self.is_on_primary(), is_full, takes_writes }
@@ -394,17 +393,26 @@ impl Session {
         };
     }
 
+    pub(crate) fn tries(&mut self) -> &mut Tries {
+        &mut self.request.tries
+    }
+
     pub(crate) fn reply(&mut self) -> Reply<'_> {
         self.output.reply(self.client.protocol)
     }
 
     fn error(&mut self, text: impl AsRef<[u8]>) -> Handled {
         self.reply().error(text);
-        Ok(())
+        Ok(Answer::Failed)
     }
 
     fn ok(&mut self) -> Handled {
         self.reply().ok();
-        Ok(())
+        Ok(Answer::Replied)
+    }
+
+    /// For a request that has been refused memory.
+    fn wait_or_refuse(&self, why: OverBudget) -> Handled {
+        runner::wait_or_refuse(&self.account, why).map(Answer::Refused)
     }
 }

@@ -4,16 +4,15 @@ use abreast_budget::FREE_BYTES;
 use abreast_commands::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use abreast_commands::{Access, Command, Flags, ServerCommand};
 
-use super::dispatch::load_of;
-use super::{Handled, QUICK_BLOCK_BYTES, ReplyMode, Session};
+use super::dispatch::{Rest, load_of};
+use super::{Answer, Handled, QUICK_BLOCK_BYTES, ReplyMode, Session};
 use crate::client::plan::Plan;
 use crate::client::request::Request;
 use crate::commands::sentinel::Port;
 use crate::errors;
 use crate::exec::jobs::{Block, Seen, Watch, Watched};
-use crate::exec::runner::{Done, Load, RequestFlags, Runner, wait_or_refuse};
+use crate::exec::runner::{Done, Load, RequestFlags};
 use crate::once::Ticket;
-use crate::stats::error_codes::error_in;
 
 /// Whether the connection is inside `MULTI`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,9 +94,8 @@ impl Session {
         if block.writes {
             self.queue.start_writing();
         }
-        self.prefixes.ticket = block.ticket;
+        self.request.prefixes.ticket = block.ticket;
         let handled = self.exec(Some(block.commands.clone()), flags);
-        self.prefixes.ticket = None;
         if self.multi == Multi::Open {
             for request in block.commands {
                 self.queue.push(request.command.expect("it is a data command"), &request);
@@ -122,15 +120,15 @@ impl Session {
     pub(super) fn enqueue(&mut self, command: &'static Command, request: &Request<'_>) -> Handled {
         if self.multi == Multi::Open {
             if let Err(why) = self.grow_block(self.queue.growth(request)) {
-                let error = wait_or_refuse(&self.account, why)?;
+                let refused = self.wait_or_refuse(why)?;
                 self.multi = Multi::Spoiled;
                 self.queue.clear();
-                return self.error(error);
+                return Ok(refused);
             }
             self.queue.push(command, request);
         }
         self.reply().queued();
-        Ok(())
+        Ok(Answer::Replied)
     }
 
     pub(super) fn end_block(&mut self) {
@@ -154,34 +152,20 @@ impl Session {
         }
         let (bytes, node_state) = (self.block_size(), self.prepare_scripts());
         let load = Load { bytes, large: bytes > QUICK_BLOCK_BYTES };
-        let (service, protocol) = (self.service.as_deref(), self.client.protocol);
-        let (max_cpu, prefixes) = (self.client.server.max_cpu, &self.prefixes);
-        let (client, context) = (&self.client, &self.context());
-        let (queue, watched) = (&self.queue, &self.watched);
+        let context = &self.context();
+        let (runner, Rest { client, earlier_runs, queue, watched }) = self.runner_and_rest();
         let plan = whole.unwrap_or_else(|| queue.plan());
-        let job = Block { plan, queue, watched, client, context, node_state };
-        let (account, held_back) = (&mut self.account, &mut self.held_back);
-        let (output, admission) = (&mut self.output, &mut self.admission);
-        let runner = Runner {
-            service,
-            output,
-            protocol,
-            account,
-            held_back,
-            admission,
-            max_cpu,
-            prefixes,
-            waiting_seats: &self.client.server.waiting_seats,
-        };
-        let (done, effect) = runner.run_unless_repeat(&job, load, flags)?.unzip();
-        let effect = effect.unwrap_or_default();
-        effect.scripts.apply(&self.client.server.scripting);
-        if let Some(settings) = effect.settings {
-            self.client.adopt(*settings);
-        }
-        self.note_data_command(done);
+        let job = Block { plan, queue, watched, client, earlier_runs, context, node_state };
+        let done = runner.run_unless_repeat(&job, load, flags)?.map(|(done, effect)| {
+            effect.scripts.apply(&self.client.server.scripting);
+            if let Some(settings) = effect.settings {
+                self.client.adopt(*settings);
+            }
+            done
+        });
+        let answer = self.end_data_command(done);
         self.end_block();
-        Ok(())
+        Ok(answer)
     }
 
     pub(super) fn watch(
@@ -191,7 +175,7 @@ impl Session {
         flags: RequestFlags,
     ) -> Handled {
         if let Err(why) = self.grow_block(keys.iter().copied().map(Watched::size_of).sum()) {
-            return self.error(wait_or_refuse(&self.account, why)?);
+            return self.wait_or_refuse(why);
         }
         if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
             return self.error(KEY_TOO_LONG);
@@ -199,23 +183,24 @@ impl Session {
         let context = &self.client.context();
         let ran = self.runner().run(&Watch { keys, context }, load_of(request), flags)?;
         self.note_data_command(None);
-        let Some((Done { position, .. }, (location, time_ms, lives))) = ran else { return Ok(()) };
+        let (Done { position, .. }, (location, time_ms, lives)) = match ran {
+            Ok(ran) => ran,
+            Err(refusal) => return Ok(Answer::Refused(refusal)),
+        };
         for (key, life) in keys.iter().zip(lives) {
             self.watched.add(context.database, key, Seen { position, time_ms, life, location });
         }
-        Ok(())
+        Ok(Answer::Replied)
     }
 
-    /// Notes whether `request` was refused, if it is a `WATCH`. That goes by its reply, which is at
-    /// `offset`, so it does not matter what refused it.
+    /// Notes whether `request` has `succeeded`, if it is a `WATCH`. It does not matter what refused it.
     #[inline]
-    pub(super) fn note_if_watch(&mut self, request: &Request<'_>, offset: usize) {
+    pub(super) fn note_if_watch(&mut self, request: &Request<'_>, succeeded: bool) {
         let request = request.innermost();
         if request.command.and_then(Command::server) == Some(ServerCommand::Watch)
             && request.count() > 1
             && self.multi == Multi::No
         {
-            let succeeded = error_in(self.output.since(offset)).is_none();
             let database = self.client.settings().database;
             self.watched.note_answer(database, request.words().skip(1), succeeded);
         }

@@ -9,7 +9,7 @@ use abreast_commands::{Access, Command, Database, Flags};
 use super::{Handled, Multi, Session};
 use crate::client::monitor;
 use crate::client::request::Request;
-use crate::exec::runner::Pause;
+use crate::pause::{Pause, Reason};
 use crate::stats::attempt::{self, Caller, Inner};
 use crate::stats::counters::{self, Event};
 use crate::stats::error_codes::{error_in, is_refusal};
@@ -51,14 +51,12 @@ impl Stopwatch {
         match handled {
             Err(pause) if pause.repeats_request() => {
                 self.spent = took;
-                self.runs_in_pause = matches!(
-                    pause,
-                    Pause::Disk(_)
-                        | Pause::Lock(_)
-                        | Pause::Memory
-                        | Pause::Thread
-                        | Pause::WriteThread
-                );
+                self.runs_in_pause = matches!(pause, Pause::Disk(_))
+                    || pause.is_for_thread()
+                    || matches!(
+                        pause.reason(),
+                        Some(Reason::Lock | Reason::Shrinking | Reason::Memory)
+                    );
                 None
             }
             _ => Some(took),
@@ -209,18 +207,19 @@ impl Session {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::session::Answer;
 
     #[test]
     fn a_request_is_charged_for_the_nodes_waits_and_not_for_those_it_asked_for() {
         let ms = Duration::from_millis;
-        for (pause, expected) in [(Pause::Thread, 103), (Pause::Blocked(None), 3)] {
+        for (pause, expected) in [(Pause::Thread, 103), (Pause::for_item(None), 3)] {
             let mut watch = Stopwatch::new();
             let start = watch.last_reading + ms(5000);
             watch.resume(start);
             assert_eq!(watch.stop(start + ms(1), &Err(pause)), None);
             watch.resume(start + ms(101));
-            assert_eq!(watch.stop(start + ms(103), &Ok(())), Some(ms(expected)));
-            assert_eq!(watch.stop(start + ms(104), &Ok(())), Some(ms(1)));
+            assert_eq!(watch.stop(start + ms(103), &Ok(Answer::Replied)), Some(ms(expected)));
+            assert_eq!(watch.stop(start + ms(104), &Ok(Answer::Replied)), Some(ms(1)));
         }
     }
 }

@@ -1,12 +1,12 @@
 //! What speaks of earlier commands: the reply to `POSITION`, `WAIT` and `WAITAOF`.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use super::{Handled, Session};
+use super::{Answer, Handled, Session};
 use crate::commands::wait::Question;
 use crate::errors;
 use crate::exec::backoff::{SHORTEST_PAUSE, poll_interval};
-use crate::exec::runner::Pause;
+use crate::pause::{Pause, Reason};
 
 impl Session {
     /// Holds the reply at `offset` with that of the last data command, of which it speaks.
@@ -27,27 +27,24 @@ impl Session {
         let mut count = usize::from(self.output.last_held().is_some());
         if count == 0 || question.backups > count {
             let (now, server) = (Instant::now(), &self.client.server);
-            let began = *self.waiting_since.get_or_insert(now);
+            let began = *self.request.waiting_since.get_or_insert(now);
             let since = began.max(now - SHORTEST_PAUSE);
             let holders =
                 server.holdings.count(&server.node, since, &question, self.client.written);
             count = count.max(holders);
-            let deadline = *self.deadline.get_or_insert(now + question.timeout.min(self.max_wait));
+            let deadline = self.deadline(now, question.timeout);
             let leads =
                 self.is_on_primary() && !self.service.as_ref().is_some_and(|it| it.has_ended());
             if count < question.backups && now < deadline && leads {
-                return Err(Pause::Backups(deadline.min(now + poll_interval(now - began))));
+                return Err(Pause::until(
+                    Reason::Backups,
+                    deadline.min(now + poll_interval(now - began)),
+                ));
             }
         }
         let offset = self.output.end();
         question.answer(count, &mut self.reply());
         self.share_last_fate(offset);
-        Ok(())
-    }
-
-    /// Cuts short the wait of every `AT` or `WAIT` from now on, and of one that is waiting.
-    pub(crate) fn wait_at_most(&mut self, limit: Duration) {
-        self.max_wait = limit;
-        self.deadline = self.deadline.map(|deadline| deadline.min(Instant::now() + limit));
+        Ok(Answer::Replied)
     }
 }

@@ -34,12 +34,10 @@ impl Session {
         else {
             return self.fail_prefix(errors::NOT_AN_INTEGER);
         };
-        let timeout = Duration::from_millis(timeout_ms).min(self.max_wait);
-        let deadline = *self.deadline.get_or_insert(self.stopwatch.last_reading + timeout);
-        self.prefixes.minimum = Some(Minimum { position, deadline });
-        let handled = self.dispatch(&request, &args[PREFIX_WORDS..], flags);
-        self.prefixes.minimum = None;
-        handled
+        let deadline =
+            self.deadline(self.stopwatch.last_reading, Duration::from_millis(timeout_ms));
+        self.request.prefixes.minimum = Some(Minimum { position, deadline });
+        self.dispatch(&request, &args[PREFIX_WORDS..], flags)
     }
 
     /// `ONCE client number command [arg…]`.
@@ -53,13 +51,11 @@ impl Session {
         if let Some(refusal) = self.refuse_prefix("ONCE", &request, &args[PREFIX_WORDS..], flags) {
             return refusal;
         }
-        self.prefixes.ticket = match self.ticket_of(outer) {
+        self.request.prefixes.ticket = match self.ticket_of(outer) {
             Ok(ticket) => ticket,
             Err(error) => return self.fail_prefix(error),
         };
-        let handled = self.dispatch(&request, &args[PREFIX_WORDS..], flags);
-        self.prefixes.ticket = None;
-        handled
+        self.dispatch(&request, &args[PREFIX_WORDS..], flags)
     }
 
     /// The ticket of a `ONCE`. A user who may not write needs none, and must not fill the store with them.

@@ -7,22 +7,22 @@ use abreast_commands::Command;
 use abreast_log::Position;
 use abreast_store::IoMode;
 
-use super::{Handled, Multi, Session};
+use super::{Multi, Session};
 use crate::client::mailbox::{Push, PushKind};
 use crate::client::memory;
-use crate::exec::runner::Pause;
 use crate::key_changes::newest_position;
+use crate::pause::Pause;
 
 impl Session {
     /// Moves pushes from the mailbox to the output. They wait as requests do: for the client to take
     /// what it has been sent, and for memory. Call it only between requests, or they would be taken
     /// for a part of a reply.
     #[inline]
-    pub(super) fn take_mail(&mut self, io_mode: IoMode) -> Handled {
+    pub(super) fn take_mail(&mut self, io_mode: IoMode) -> Result<(), Pause> {
         if self.client.entry.mailbox.has_mail() { self.take_pushes(io_mode) } else { Ok(()) }
     }
 
-    fn take_pushes(&mut self, io_mode: IoMode) -> Handled {
+    fn take_pushes(&mut self, io_mode: IoMode) -> Result<(), Pause> {
         let entry = Arc::clone(&self.client.entry);
         while let Some((place, push)) = entry.mailbox.peek(|position| self.is_due(position)) {
             if push.kind == PushKind::Orphaned {
@@ -51,7 +51,7 @@ impl Session {
         is_due
     }
 
-    fn copy_push(&mut self, push: &Push, io_mode: IoMode) -> Handled {
+    fn copy_push(&mut self, push: &Push, io_mode: IoMode) -> Result<(), Pause> {
         let (bytes, offset) = (push.encoded_bytes(), self.output.end());
         if !self.has_room_for(push, bytes) {
             return Err(Pause::Output);
@@ -60,9 +60,9 @@ impl Session {
         if bytes > FREE_BYTES {
             // The account has one place in the queue for memory.
             if self.is_taking_turn() && self.account.is_queued() {
-                return Err(Pause::Memory);
+                return Err(Pause::for_memory());
             }
-            self.reserve(bytes + memory::KEEP_BYTES).map_err(|_| Pause::Memory)?;
+            self.reserve(bytes + memory::KEEP_BYTES).map_err(|_| Pause::for_memory())?;
             self.account.end_wait();
         }
         let is_subscribed = self.client.is_subscribed();
@@ -108,6 +108,6 @@ impl Session {
     }
 }
 
-pub(super) fn needs_thread(is_large: bool, io_mode: IoMode) -> Handled {
+pub(super) fn needs_thread(is_large: bool, io_mode: IoMode) -> Result<(), Pause> {
     if is_large && io_mode == IoMode::NonBlocking { Err(Pause::Thread) } else { Ok(()) }
 }

@@ -10,13 +10,14 @@ use crate::client::input::Input;
 use crate::client::memory;
 use crate::exec::misses::{DryRuns, MAX_PARKS};
 use crate::exec::planner;
-use crate::exec::runner::{Pause, QUICK_CPU};
+use crate::exec::runner::QUICK_CPU;
+use crate::pause::Pause;
 
 impl Session {
     /// All the dry runs together may use as much as one quick request.
     #[cold]
     pub(super) fn park(&mut self, input: &Input, misses: Misses) -> Pause {
-        self.parks += 1;
+        self.request.parks += 1;
         Pause::Disk(Account::new(self.account.budget()).track(memory::QUICK_LIMIT, || {
             abreast_budget::limit_cpu(Some(QUICK_CPU));
             self.gather_misses(input, misses)
@@ -25,7 +26,7 @@ impl Session {
 
     /// Has the current request take a thread if it misses again.
     pub(crate) fn park_no_more(&mut self) {
-        self.parks = MAX_PARKS;
+        self.request.parks = MAX_PARKS;
     }
 
     /// Adds to the current request's `misses` those of its block, and of the rest of its group.

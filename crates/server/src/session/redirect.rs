@@ -3,14 +3,10 @@
 
 use abreast_commands::{Access, Flags};
 
-use super::{Handled, Session};
+use super::{Answer, Handled, Session};
 use crate::client::request::Request;
 use crate::commands::cluster::redirection;
-use crate::errors::{LOADING, NO_REPLICAS, READ_ONLY, ROLE_CHANGED, STALE};
 use crate::exec::runner::RequestFlags;
-
-/// The refusals which say that nothing was written, and that another node may do better.
-const WRONG_NODE: [&str; 5] = [READ_ONLY, ROLE_CHANGED, LOADING, STALE, NO_REPLICAS];
 
 impl Session {
     /// Answers a request that came in by the cluster port.
@@ -25,10 +21,9 @@ impl Session {
         if !self.is_on_primary() && self.is_for_primary(&inner) {
             self.spoil_block();
         } else {
-            let offset = self.output.end();
-            self.dispatch(request, args, flags)?;
-            if !self.output.take_back_refusal(offset, &WRONG_NODE) {
-                return Ok(());
+            match self.dispatch(request, args, flags)? {
+                Answer::Refused(refusal) if refusal.is_of_wrong_node() => {}
+                answer => return Ok(answer),
             }
         }
         let has_channel = inner.command.is_some_and(|it| it.has(Flags::SHARD_CHANNEL));

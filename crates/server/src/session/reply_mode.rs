@@ -2,7 +2,7 @@
 
 use abreast_commands::{Command, ServerCommand, keyword};
 
-use super::{Handled, Session};
+use super::{Answer, Handled, Session};
 use crate::client::request::Request;
 use crate::errors;
 
@@ -32,7 +32,7 @@ impl Session {
         let offset = self.output.end();
         self.reply().ok();
         self.share_last_fate(offset);
-        Ok(())
+        Ok(Answer::Replied)
     }
 
     /// Drops the reply to `request`, which has been answered from `offset` on. Confirmations of

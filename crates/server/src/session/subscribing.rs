@@ -12,11 +12,12 @@ use abreast_log::Position;
 use abreast_store::IoMode;
 
 use super::pushes::needs_thread;
-use super::{Handled, QUICK_ARGS, Session};
-use crate::errors;
-use crate::exec::runner::{Pause, RequestFlags, wait_or_refuse};
+use super::{Answer, Handled, QUICK_ARGS, Session};
+use crate::exec::runner::RequestFlags;
+use crate::pause::{Pause, Reason};
 use crate::pubsub::MAX_SUBSCRIBER_LAG;
 use crate::pubsub::subscriptions::subscription_bytes;
+use crate::refusal::Refusal;
 
 /// How long a `SUBSCRIBE` waits for a node that is loading.
 const LOADING_WAIT: Duration = Duration::from_secs(3);
@@ -47,8 +48,8 @@ enum Obstacle {
 impl Obstacle {
     fn pause(self) -> Pause {
         match self {
-            Self::Node => Pause::Blocked(Some(Instant::now() + NODE_POLL)),
-            Self::Feed => Pause::Blocked(Some(Instant::now() + FEED_POLL)),
+            Self::Node => Pause::until(Reason::Messages, Instant::now() + NODE_POLL),
+            Self::Feed => Pause::until(Reason::Messages, Instant::now() + FEED_POLL),
             Self::Client => Pause::Output,
         }
     }
@@ -68,16 +69,16 @@ impl Session {
         self.await_own_writes()?;
         let service = self.client.server.node.service();
         if service.is_none() && names.iter().any(|name| self.client.reads_log_for(name)) {
-            return self.wait_or_close(Obstacle::Node, LOADING_WAIT, errors::LOADING);
+            return Err(self.wait_or_close(Obstacle::Node, LOADING_WAIT, Refusal::Loading.text()));
         }
         // That is more than the subscriptions and their confirmations take together.
         let bytes = names.iter().map(|name| 2 * subscription_bytes(kind, name)).sum();
         if let Err(why) = self.grow_block(bytes) {
-            return self.error(wait_or_refuse(&self.account, why)?);
+            return self.wait_or_refuse(why);
         }
         let reply = &mut self.output.reply(self.client.protocol);
         self.client.subscribe((kind, command.name), names, service.as_deref(), reply);
-        Ok(())
+        Ok(Answer::Replied)
     }
 
     pub(super) fn unsubscribe(
@@ -91,25 +92,25 @@ impl Session {
         needs_thread(count > QUICK_ARGS, io_mode)?;
         // With no names, the confirmations take less than the subscriptions give back.
         if let Err(why) = self.grow_block(names.iter().map(|name| 2 * (name.len() + 64)).sum()) {
-            return self.error(wait_or_refuse(&self.account, why)?);
+            return self.wait_or_refuse(why);
         }
         let reply = &mut self.output.reply(self.client.protocol);
         self.client.unsubscribe((kind, command.name), names, reply);
-        Ok(())
+        Ok(Answer::Replied)
     }
 
     /// Holds a request that may end subscriptions until the earlier messages are in the output.
-    pub(super) fn await_last_messages(&mut self, flags: RequestFlags) -> Handled {
+    pub(super) fn await_last_messages(&mut self, flags: RequestFlags) -> Result<(), Pause> {
         match self.find_obstacle(flags.arrival)? {
             None => Ok(()),
             // It waits for its client as any reply does.
             Some(Obstacle::Client) => Err(Pause::Output),
-            Some(obstacle) => self.wait_or_close(obstacle, LAST_MESSAGES_WAIT, TOO_FAR_BEHIND),
+            Some(obstacle) => Err(self.wait_or_close(obstacle, LAST_MESSAGES_WAIT, TOO_FAR_BEHIND)),
         }
     }
 
     /// The same for a request that loses nothing unnoticed if it overtakes them. So it soon gives up.
-    pub(super) fn await_earlier_messages(&mut self, flags: RequestFlags) -> Handled {
+    pub(super) fn await_earlier_messages(&mut self, flags: RequestFlags) -> Result<(), Pause> {
         let is_stale = |it: &Service| it.may_read().is_err() && !it.expects_renewal();
         let Some(obstacle) = self.find_obstacle(flags.arrival)? else { return Ok(()) };
         if self.gave_up != Some(flags.arrival)
@@ -148,21 +149,22 @@ impl Session {
         Ok(self.client.entry.mailbox.has_message_from(passed).then_some(Obstacle::Client))
     }
 
-    pub(super) fn await_own_writes(&self) -> Handled {
-        self.output.last_held().map_or(Ok(()), |last| Err(Pause::Position(last, None)))
+    pub(super) fn await_own_writes(&self) -> Result<(), Pause> {
+        self.output.last_held().map_or(Ok(()), |last| Err(Pause::for_commit(last)))
     }
 
     /// Whether the request has waited for less than `limit`.
     fn may_wait(&mut self, limit: Duration) -> bool {
         let now = Instant::now();
-        now < *self.deadline.get_or_insert(now + limit)
+        now < self.deadline(now, limit)
     }
 
     /// Has the request wait. After `limit` it gets `error`, and is the connection's last.
-    fn wait_or_close(&mut self, obstacle: Obstacle, limit: Duration, error: &str) -> Handled {
+    fn wait_or_close(&mut self, obstacle: Obstacle, limit: Duration, error: &str) -> Pause {
         if self.may_wait(limit) {
-            return Err(obstacle.pause());
+            return obstacle.pause();
         }
-        self.error(error).and(Err(Pause::Close))
+        self.reply().error(error);
+        Pause::Close
     }
 }

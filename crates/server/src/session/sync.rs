@@ -7,7 +7,7 @@ use abreast_commands::keyword;
 use super::{Handled, Session};
 use crate::commands::export::Export;
 use crate::errors;
-use crate::exec::runner::Pause;
+use crate::pause::Pause;
 
 const NO_REPLICAS: &str =
     "ERR this server takes no Redis replicas: for a snapshot, send REPLCONF rdb-only 1 before SYNC";

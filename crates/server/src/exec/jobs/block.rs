@@ -16,7 +16,7 @@ use crate::client::request::Request;
 use crate::client::{Client, Settings, changed};
 use crate::commands::sentinel;
 use crate::exec::Job;
-use crate::scripting::{CacheChanges, NodeState, ScriptRequest};
+use crate::scripting::{CacheChanges, EarlierRuns, NodeState, ScriptRequest};
 use crate::stats::attempt::{Caller, note_call};
 
 /// `EXEC`: all the block's commands, as one record or on one prefix.
@@ -26,6 +26,7 @@ pub(crate) struct Block<'a> {
     pub(crate) queue: &'a Queue,
     pub(crate) watched: &'a Watched,
     pub(crate) client: &'a Client,
+    pub(crate) earlier_runs: &'a EarlierRuns,
     pub(crate) context: &'a Context,
     pub(crate) node_state: NodeState,
 }
@@ -248,7 +249,8 @@ impl Block<'_> {
             let context = &Context { database: draft.database, ..*self.context };
             request.in_context(context, |args| match command.access {
                 Access::Server if command.script().is_some() => {
-                    let script = ScriptRequest::new(command, *args, self.client, self.node_state);
+                    let caller = (self.client, self.earlier_runs);
+                    let script = ScriptRequest::new(command, *args, caller, self.node_state);
                     script.run_in_block(self.writes(), view, &mut scripts, reply)
                 }
                 Access::Server if command.server() == Some(ServerCommand::Role) => {
@@ -258,8 +260,8 @@ impl Block<'_> {
                 }
                 Access::Server => {
                     if let Some(ServerCommand::KillScript(kind)) = command.server() {
-                        let Client { server, earlier_runs, .. } = self.client;
-                        server.scripting.running.kill(kind, (kills, earlier_runs), reply);
+                        let running = &self.client.server.scripting.running;
+                        running.kill(kind, (kills, self.earlier_runs), reply);
                         kills += 1;
                     } else {
                         self.client.answer_in(view, &mut draft, (command, args), reply)?;

@@ -13,7 +13,7 @@ use abreast_vfs::sim::SimDisk;
 
 use super::*;
 use crate::exec::jobs::{Single, Watch};
-use crate::exec::{self, Job, Outcome};
+use crate::exec::{self, Job, Lack, Outcome};
 
 /// A command that counts how often it runs.
 struct Counted<'a>(Single<'a>, &'a Cell<usize>);
@@ -116,7 +116,7 @@ impl Primary {
             }
         });
         match outcome.expect("it needs no thread") {
-            Outcome::WouldBlock(misses) => Err(misses),
+            Outcome::Lacks(Lack::Disk(misses)) => Err(misses),
             _ => Ok(String::from_utf8(out).unwrap()),
         }
     }

@@ -78,7 +78,7 @@ impl Primary {
             exec::read(&job, store, Some(sequencer), now_ms, io_mode, ClockTrust::default(), reply)
         };
         match outcome {
-            Ok(Outcome::Refused(error)) => error.to_owned(),
+            Ok(Outcome::Refused(error)) => error.text().to_owned(),
             Ok(_) => String::from_utf8(out).unwrap().trim_end().replace("\r\n", " "),
             Err(why) => format!("{why:?}"),
         }
@@ -444,7 +444,7 @@ impl Primary {
         let (now_ms, mut out) = (|| self.now_ms(), Vec::new());
         let reply = &mut Reply::new(&mut out, Protocol::Resp2);
         match transact(job, &self.store, &self.sequencer, now_ms, Limits::default(), reply) {
-            Ok(Outcome::Refused(error)) => error.to_owned(),
+            Ok(Outcome::Refused(error)) => error.text().to_owned(),
             Ok(_) => String::from_utf8(out).unwrap().trim_end().replace("\r\n", " "),
             Err(why) => format!("{why:?}"),
         }
