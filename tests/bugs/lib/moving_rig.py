@@ -19,6 +19,9 @@ from scenes import no_scene as no_scene
 ABREAST = sys.argv[1]
 IS_CONTROL = sys.argv[2:3] == ["control"]
 CLUSTER_PORT, REDIS_PORT = 17100, 17150
+MARKER, NO_PROOF = "moved", "a replica whose master cannot be asked"
+# As the manual asks, so that a second run can go on after what came between the two.
+LARGE_BACKLOG = ["--repl-backlog-size", "64mb"]
 
 
 sys.excepthook = exit_without_scene
@@ -132,6 +135,41 @@ def follow(redis: Redis, *options: Any) -> Import:
     if not importer.follows():
         no_scene(f"the import does not follow: {importer.output}")
     return importer
+
+
+def expect_refusal(importer: Import, reason: str = NO_PROOF) -> None:
+    """Cuts over. The bug shows unless that exits with 1, and gives the reason."""
+    code = importer.cut_over()
+    importer.show()
+    if code != 1 or reason not in importer.output or "has caught up" in importer.output:
+        verdict(True, f"the cut-over exited with {code}, and should have said: {reason}")
+
+
+def write_marker(master: Redis) -> None:
+    """Makes the marker the master's last write, as the manual does."""
+    master("CONFIG", "SET", "min-replicas-to-write", 0)
+    last = [("MULTI",), ("SET", MARKER, 1), ("CONFIG", "SET", "min-replicas-to-write", 99), ("EXEC",)]
+    if master.pipe(last)[-1] != ["OK", "OK"]:
+        no_scene("the master refuses the marker")
+
+
+def cut_over_by_marker(
+    url: str, master: Redis, cluster: Conn, mend: Callable[[], object] = lambda: None, pause: float = 0
+) -> NoReturn:
+    """Follows again, and cuts over with a marker. That must exit with 0, and leave all the master's strings.
+
+    The cut-over begins `pause` seconds after the marker. `mend` is called once it has waited for two seconds.
+    """
+    importer = Import(url, "--follow", "--marker", MARKER)
+    if not importer.follows():
+        verdict(True, f"the import does not go on: {importer.output}")
+    write_marker(master)
+    time.sleep(pause)
+    threading.Timer(2, mend).start()
+    code = importer.cut_over()
+    importer.show()
+    wrong = [key for key in master("KEYS", "*") if master("GET", key) != cluster("GET", key)]
+    verdict(code or wrong, f"with a marker the cut-over exited with {code}, and {len(wrong)} keys differ")
 
 
 def tap(port: int, look: Callable[[bytes], None]) -> int:

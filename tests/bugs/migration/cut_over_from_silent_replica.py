@@ -6,7 +6,8 @@ usage: cut_over_from_silent_replica.py ABREAST [control|hidden]
 
 Redis goes on saying `master_link_status:up` for a minute. Once the link carries again, a cut-over must succeed.
 
-With `hidden` the importer cannot sign in to the master. In the control the link is left alone.
+With `hidden` the importer cannot sign in to the master, so it must refuse, and then succeed with a marker.
+In the control the link is left alone.
 """
 
 import socket
@@ -14,7 +15,17 @@ import sys
 import threading
 from contextlib import suppress
 
-from moving_rig import IS_CONTROL, Redis, follow, new_cluster, no_scene, verdict, wait_for
+from moving_rig import (
+    IS_CONTROL,
+    Redis,
+    cut_over_by_marker,
+    expect_refusal,
+    follow,
+    new_cluster,
+    no_scene,
+    verdict,
+    wait_for,
+)
 from proxy import start_proxy
 
 PROXY_PORT, REPLICA_PORT = 17140, 17151
@@ -40,6 +51,9 @@ if "hidden" in sys.argv:
     master("CONFIG", "SET", "requirepass", "secret")
 importer = follow(replica)
 master.pipe([("SET", f"order:{number}", number) for number in range(100)])
+if "hidden" in sys.argv:
+    expect_refusal(importer)
+    cut_over_by_marker(replica.url, master, cluster, is_open.set)
 if not importer.cut_over() and cluster("DBSIZE") != 101:
     verdict(True, f"the cut-over exited with 0, with {cluster('DBSIZE')} of 101 keys")
 importer.show()

@@ -6,6 +6,8 @@ Each of three Sentinels publishes its hello on the master every 2 s, and Redis r
 cut-over wants the replica's offset to stand still for a second, which it never does. It exits with 1, and says that
 the master "is still sending writes". So does each further run.
 
+With no proof the cut-over must be refused for that reason. With a marker it must succeed, though hellos follow it.
+
 usage: sentinels_block_cut_over.py ABREAST [control]     (the control has no Sentinels)
 """
 
@@ -15,7 +17,17 @@ import time
 from pathlib import Path
 
 from cluster import Conn
-from moving_rig import IS_CONTROL, Import, Redis, new_cluster, no_scene, verdict, wait_for
+from moving_rig import (
+    IS_CONTROL,
+    Import,
+    Redis,
+    cut_over_by_marker,
+    expect_refusal,
+    new_cluster,
+    no_scene,
+    verdict,
+    wait_for,
+)
 
 REPLICA_PORT, SENTINEL_PORTS = 17151, (17160, 17161, 17162)
 
@@ -36,11 +48,11 @@ if not IS_CONTROL:
     if not wait_for(lambda: len(Conn(SENTINEL_PORTS[0])("SENTINEL", "SENTINELS", "old")) == 2):
         no_scene("the Sentinels have not met")
 
-codes: list[int] = []
-while len(codes) < 2 and 0 not in codes:
-    importer = Import(f"redis://mover:secret@127.0.0.1:{REPLICA_PORT}", "--follow")
-    if not importer.follows() or client("GET", "first") != b"1":
-        no_scene(f"the import does not follow: {importer.output}")
-    codes.append(importer.cut_over())
-    importer.show()
-verdict(any(codes), f"with a whole copy and no writes, the cut-overs exited with {codes}")
+url = f"redis://mover:secret@127.0.0.1:{REPLICA_PORT}"
+importer = Import(url, "--follow")
+if not importer.follows() or client("GET", "first") != b"1":
+    no_scene(f"the import does not follow: {importer.output}")
+if "the cut-over will exit with 1" not in importer.output:
+    verdict(True, "the import does not say in good time that it needs a marker")
+expect_refusal(importer)
+cut_over_by_marker(url, master, client, pause=0 if IS_CONTROL else 2.5)

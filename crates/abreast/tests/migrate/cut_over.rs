@@ -88,6 +88,44 @@ fn a_replica_that_has_lost_its_master_is_no_source_to_cut_over_from() {
 }
 
 #[test]
+fn a_marker_is_no_proof_once_another_write_has_followed_it() {
+    let cluster = Cluster::start(2);
+    let master = source(&cluster, &[]);
+    let (replica, mut client) = (replica_of(&master, &cluster), master.connect());
+    write(&mut client, ["ACL SETUSER default -info", "SET brief 1"]);
+    let mut import = follow(&replica, &cluster, &["--marker", "moved"]);
+    write(&mut client, ["SET moved 1", "INCR n"]);
+    wait_until("the write has come", || cluster.connect_primary().ask("GET n") == "1");
+    assert_has(&import.signal(Signal::TERM).wait().failure(), &["\"moved\" is not the last write"]);
+
+    let mut import = follow(&replica, &cluster, &["--marker", "moved"]);
+    write(&mut client, ["INCR n", "SET moved 2 EX 900", "DEL brief"]);
+    wait_until("the deletion has come", || cluster.connect_primary().ask("EXISTS brief") == "0");
+    import.signal(Signal::TERM).wait().success();
+    assert_eq!(cluster.connect_primary().ask("GET n"), "2");
+}
+
+#[test]
+fn a_replica_that_was_reconfigured_or_promoted_but_took_no_writes_allows_the_cut_over() {
+    let cluster = Cluster::start(2);
+    let master = source(&cluster, &[]);
+    let replica = replica_of(&master, &cluster);
+    let mut import = follow(&replica, &cluster, &[]);
+    write(&mut replica.connect(), ["CONFIG SET repl-backlog-size 100mb"]);
+    crate::fill(&mut master.connect());
+    import.signal(Signal::TERM).wait().success();
+    // The comparison needs its port.
+    drop(replica);
+    crate::assert_same(&master, &cluster);
+
+    let replica = replica_of(&master, &cluster);
+    let mut import = follow(&replica, &cluster, &["--flush"]);
+    write(&mut replica.connect(), ["REPLICAOF NO ONE", "INCR n"]);
+    import.signal(Signal::TERM).wait().success();
+    assert_eq!(cluster.connect_primary().ask("GET n"), "1");
+}
+
+#[test]
 fn another_cluster_that_gets_a_nodes_address_is_left_alone() {
     let (cluster, other) = (Cluster::start(2), Cluster::start(2));
     let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());

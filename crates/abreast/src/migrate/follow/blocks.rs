@@ -8,12 +8,16 @@ use super::translate::{Step, is_any, of_redis_6, translate};
 use crate::migrate::cluster::block::{Block, NO_LIMITS, named_keys};
 use crate::migrate::cluster::lane::Destination;
 use crate::migrate::report::command_in;
+use crate::migrate::source::Offset;
+use crate::migrate::source::own_writes::Tally;
 use crate::migrate::survey::NO_SUCH_DATABASE;
 
 const MAY_HAVE_EXPIRED: &str =
     "its keys may have expired here while the import was stopped (--flush copies all again)";
 /// After a broken hold these are named even if their keys are there: renewals, and what reads other keys.
 const ALWAYS_DOUBTED: &[&str] = &["EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST", "SORT"];
+/// A master sends these even once its clients' writes have stopped: messages, and the deletions of expired keys.
+const MAY_FOLLOW_MARKER: &[&str] = &["DEL", "UNLINK", "PUBLISH", "SPUBLISH"];
 
 pub(super) struct Blocks<'a> {
     /// What has yet to be parsed.
@@ -30,10 +34,15 @@ pub(super) struct Blocks<'a> {
     /// The source's offset after the last block that was closed.
     pub(super) closed_offset: u64,
     to: Destination<'a>,
+    marker: Option<&'a str>,
+    /// Where the last write starts, if it is the marker's.
+    marker_offset: Option<u64>,
+    /// The source's counters at the cut-over.
+    pub(super) last_tally: Option<Tally>,
 }
 
 impl<'a> Blocks<'a> {
-    pub(super) fn new(state: Following, to: Destination<'a>) -> Self {
+    pub(super) fn new(state: Following, to: Destination<'a>, marker: Option<&'a str>) -> Self {
         let (input, in_transaction, open, open_database, closed, closed_bytes) = Default::default();
         let (parser, closed_offset) = (Parser::new(NO_LIMITS), state.offset.bytes);
         Self {
@@ -47,7 +56,20 @@ impl<'a> Blocks<'a> {
             closed_bytes,
             closed_offset,
             to,
+            marker,
+            marker_offset: None,
+            last_tally: None,
         }
+    }
+
+    /// Whether the last write is the marker's, and is in a block that has been closed.
+    pub(super) fn ends_with_marker(&self) -> bool {
+        self.marker_offset.is_some_and(|it| it < self.closed_offset)
+    }
+
+    /// Why the source may have taken writes of its own, once its commands have come up to `last_tally`.
+    pub(super) fn doubt_of_own_writes(&self) -> Option<&'static str> {
+        self.state.tally?.doubt(&self.last_tally?)
     }
 
     /// Takes the whole commands off the input.
@@ -78,7 +100,9 @@ impl<'a> Blocks<'a> {
     fn add(&mut self, words: &[&[u8]]) {
         let mut shortfall = None;
         let special = self.state.is_redis_6.then(|| of_redis_6(words)).flatten();
-        match special.unwrap_or_else(|| translate(words)) {
+        let step = special.unwrap_or_else(|| translate(words));
+        self.watch(words, &step);
+        match step {
             Step::Ignore => {}
             Step::Select(database) => {
                 // A block runs fastest if it stays in one database.
@@ -122,6 +146,24 @@ impl<'a> Blocks<'a> {
         }
     }
 
+    /// Keeps up what a cut-over's proofs need.
+    fn watch(&mut self, words: &[&[u8]], step: &Step<'_>) {
+        let offset = self.state.offset.bytes;
+        for tally in self.state.tally.iter_mut().chain(&mut self.last_tally) {
+            tally.count(offset, words);
+        }
+        let is_framing = matches!(
+            step,
+            Step::Ignore | Step::Select(_) | Step::BeginTransaction | Step::EndTransaction
+        );
+        if let Some(marker) = self.marker
+            && !is_framing
+            && !is_any(words[0], MAY_FOLLOW_MARKER)
+        {
+            self.marker_offset = (words.get(1) == Some(&marker.as_bytes())).then_some(offset);
+        }
+    }
+
     /// The selected database, if the cluster has one of that number.
     fn database(&self) -> Option<u8> {
         u8::try_from(self.state.database).ok().filter(|number| *number < Database::COUNT as u8)
@@ -158,10 +200,10 @@ impl<'a> Blocks<'a> {
     }
 
     fn allow_cut(&mut self) {
-        let (bytes, database) = (self.state.offset.bytes, self.state.database);
+        let Following { offset: Offset { bytes, .. }, database, tally, .. } = self.state;
         let mark = move |later: &str| {
             let mut state: Following = serde_json::from_str(later).expect("it was encoded here");
-            (state.offset.bytes, state.database) = (bytes, database);
+            (state.offset.bytes, state.database, state.tally) = (bytes, database, tally);
             state.encode()
         };
         self.open.allow_cut(self.open_database, Box::new(mark));

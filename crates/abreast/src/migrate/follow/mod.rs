@@ -20,14 +20,18 @@ use serde::{Deserialize, Serialize};
 
 use self::blocks::Blocks;
 use super::cluster::lane::{Destination, Lane, PARCEL_BYTES};
-use super::report;
+use super::report::{self, quoted};
 use super::source::backlog::{Backlog, Progress};
+use super::source::own_writes::{OWN_WRITES, Tally};
+use super::source::upstream::{End, HIDDEN_MASTER};
 use super::source::{Offset, Server};
 
 const IDLE_WAIT: Duration = Duration::from_millis(50);
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a stopping import waits for the source to tell its offset, or to send more.
 const LAST_WRITES_WAIT: Duration = Duration::from_secs(5);
+/// How long it waits for the marker.
+const MARKER_WAIT: Duration = Duration::from_secs(30);
 
 /// Lane 0's mark, once the snapshot has been loaded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +58,9 @@ pub(super) struct Following {
     /// Whether the snapshot came from a release before Redis 7.
     #[serde(default)]
     pub(super) is_redis_6: bool,
+    /// What shows whether a source that is a replica has taken writes of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) tally: Option<Tally>,
 }
 
 pub(super) fn all_databases() -> u16 {
@@ -79,16 +86,26 @@ pub(super) fn follow(
     let (progress, unsaved_since) = (&*backlog.progress, &Mutex::new(None));
     progress.saved.store(state.offset.bytes, Relaxed);
     lane.follow(replaces);
-    let sent = (state.offset.bytes, None);
-    let mut follower =
-        Follower { backlog, lane, blocks: Blocks::new(state, to), sent, unsaved_since };
+    let (sent, has_tally) = ((state.offset.bytes, None), state.tally.is_some());
+    let mut follower = Follower {
+        backlog,
+        lane,
+        blocks: Blocks::new(state, to, server.marker.as_deref()),
+        sent,
+        unsaved_since,
+    };
     std::thread::scope(|scope| {
         let (_running, ended) = mpsc::channel::<()>();
         scope.spawn(move || show_lag(progress, unsaved_since, &ended));
         while !stop.load(Relaxed) {
             follower.step()?;
         }
-        follower.finish(server)
+        let mut state = follower.finish(server, has_tally)?;
+        if let Some(why) = follower.blocks.doubt_of_own_writes() {
+            to.omissions.add(OWN_WRITES, why);
+            state.is_whole = false;
+        }
+        Ok(state)
     })
 }
 
@@ -126,11 +143,11 @@ impl Follower<'_, '_> {
     }
 
     /// Succeeds only if the server that is at the source's address now has no write that the cluster lacks.
-    fn finish(&mut self, server: &Server) -> anyhow::Result<Following> {
+    fn finish(&mut self, server: &Server, has_tally: bool) -> anyhow::Result<Following> {
         let began = Instant::now();
         let outcome = loop {
             match server.end_of_writes() {
-                Ok(goal) => break self.catch_up(&goal)?,
+                Ok(end) => break self.reach(server, end, has_tally)?,
                 Err(why) if began.elapsed() > LAST_WRITES_WAIT => break Err(why),
                 Err(_) => self.step()?,
             }
@@ -144,6 +161,42 @@ impl Follower<'_, '_> {
             );
         }
         Ok(state)
+    }
+
+    /// Applies the source's commands until they are proven to be all. The inner error says why they are not.
+    fn reach(
+        &mut self,
+        server: &Server,
+        End { offset, is_proven }: End,
+        has_tally: bool,
+    ) -> anyhow::Result<anyhow::Result<()>> {
+        let mut outcome = self.catch_up(&offset)?;
+        if outcome.is_ok() && !is_proven {
+            outcome = self.wait_for_marker(server.marker.as_deref())?;
+        }
+        if outcome.is_ok() && has_tally {
+            let Some(tally) = server.last_tally().ok().flatten() else {
+                return Ok(Err(anyhow!("the source no longer tells its statistics")));
+            };
+            self.blocks.last_tally = Some(tally);
+            outcome = self.catch_up(&Offset { bytes: tally.from, ..offset })?;
+        }
+        Ok(outcome)
+    }
+
+    fn wait_for_marker(&mut self, marker: Option<&str>) -> anyhow::Result<anyhow::Result<()>> {
+        let Some(marker) = marker else { return Ok(Err(anyhow!(HIDDEN_MASTER))) };
+        let (marker, began) = (quoted(marker.as_bytes()), Instant::now());
+        while !self.blocks.ends_with_marker() {
+            if began.elapsed() > MARKER_WAIT {
+                return Ok(Err(anyhow!(
+                    "the marker {marker} is not the last write that this run has had. Stop the \
+                    master's writes, and SET it there again"
+                )));
+            }
+            self.step()?;
+        }
+        Ok(Ok(()))
     }
 
     /// Applies the source's commands up to `goal`. The inner error says why they do not come.

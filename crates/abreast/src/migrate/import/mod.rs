@@ -23,6 +23,8 @@ use super::follow::{self, Following};
 use super::load;
 use super::report::{self, Omissions};
 use super::source::backlog::{Backlog, HISTORY_LOST};
+use super::source::own_writes::OWN_WRITES;
+use super::source::upstream::End;
 use super::source::{Server, Source, SourceArgs};
 use super::survey::{self, OnlyDatabase, Selection, Survey};
 use crate::target::Target;
@@ -132,9 +134,10 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 const OTHER_SHARDS: &str = "the keys of the other shards";
-const OWN_WRITES: &str = "what clients write to the source itself";
 const WRITABLE: &str =
     "it is a replica with `replica-read-only no`, which passes on only its master's writes";
+const NEEDS_MARKER: &str = "The source is a replica, and its master does not tell its offset. Unless that \
+    changes, the cut-over will exit with 1. Let the source's user run INFO there, or run this with --marker.";
 const UNUSABLE: &str = "cannot use the source";
 const WAITING: &str = "waiting for the source, {elapsed}";
 const UNREADABLE: &str = "nothing was imported from the source's snapshot";
@@ -197,6 +200,9 @@ impl<'a> Import<'a> {
     }
 
     fn copy_and_follow(&self, server: &Arc<Server>) -> anyhow::Result<()> {
+        if server.marker.is_none() && server.needs_marker() {
+            report::note(NEEDS_MARKER);
+        }
         let was_writable = self.name_own_writes(server);
         let earlier = if self.args.flush { None } else { self.take_over(server)? };
         let offset = self.renewing_hold(|| {
@@ -250,8 +256,11 @@ impl<'a> Import<'a> {
         ensure!(!replication.is_full, anyhow!(HISTORY_LOST).context(self.cannot_resume()));
         let history = replication.offset.history.clone();
         let backlog = Backlog::start(Arc::clone(server), replication)?;
+        if state.tally.is_none() {
+            state.tally = server.first_tally()?;
+        }
         if state.doubtful_until == Following::END_OF_DOUBT_UNKNOWN {
-            match server.end_of_writes() {
+            match server.end_of_writes().and_then(End::proven) {
                 Ok(end) => {
                     ensure!(
                         end.history == history,
@@ -282,6 +291,7 @@ impl<'a> Import<'a> {
         let waiting = report::progress(WAITING, 0);
         let mut replication = server.replicate(None)?;
         drop(waiting);
+        let tally = server.first_tally()?;
         let (file, offset) =
             (server.receive_snapshot(&mut replication.link)?, replication.offset.clone());
         let backlog = Backlog::start(Arc::clone(server), replication)?;
@@ -303,6 +313,7 @@ impl<'a> Import<'a> {
             epoch: self.to.cluster.epoch(),
             doubtful_until: 0,
             is_redis_6: snapshot.survey.is_redis_6,
+            tally,
         };
         let lane = self.end_load(&lanes, Block { mark: state.encode(), ..Block::default() })?;
         Ok((backlog, Start { lane, state }))

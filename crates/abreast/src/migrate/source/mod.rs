@@ -3,9 +3,9 @@
 pub(super) mod backlog;
 mod key_by_key;
 pub(super) mod link;
-mod lull;
+pub(super) mod own_writes;
 mod shards;
-mod upstream;
+pub(super) mod upstream;
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -21,7 +21,8 @@ use redis::{
 };
 
 use self::link::{Link, Refusal, is_absent_command};
-use super::report::{self, Omissions};
+use super::report::{self, Omissions, quoted};
+use super::survey::{self, Selection};
 use crate::access::{Access, Paused, explain};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(60);
@@ -45,6 +46,12 @@ pub(super) struct SourceArgs {
     /// Its private key, in PEM.
     #[arg(long, value_name = "FILE", requires = "source_cert", help_heading = "The source")]
     source_key: Option<PathBuf>,
+    // Off by default, since it takes a step of the operator's, and a master's offset needs none. Give it
+    // if the source is a replica whose master cannot be asked: no import from that exits with 0 otherwise.
+    // See journal/decisions/proof-of-the-last-write.md.
+    /// A new key that you SET as the last write, for a replica whose master cannot be asked how far it is.
+    #[arg(long, value_name = "KEY", help_heading = "The source")]
+    marker: Option<String>,
     /// Where a server's snapshot and its later writes are kept until they have been copied.
     #[arg(long, value_name = "FOLDER", env = "TMPDIR", default_value = "/var/tmp")]
     #[arg(help_heading = "The source")]
@@ -61,6 +68,7 @@ impl SourceArgs {
         if self.source.contains("://") {
             return self.server().map(Source::Server);
         }
+        ensure!(self.marker.is_none(), "--marker needs a server, not a file");
         let open = || {
             let mut file = File::open(&self.source)?;
             if file.metadata()?.is_file() {
@@ -107,7 +115,12 @@ impl SourceArgs {
             encrypted || !has_tls_options,
             "--source-ca and --source-cert need a rediss:// source"
         );
-        Ok(Server { address, access, spool_dir: self.spool_dir.clone() })
+        Ok(Server {
+            address,
+            access,
+            spool_dir: self.spool_dir.clone(),
+            marker: self.marker.clone(),
+        })
     }
 }
 
@@ -142,6 +155,8 @@ pub(super) struct Server {
     pub(super) address: String,
     access: Access,
     spool_dir: PathBuf,
+    /// The key that the operator writes last.
+    pub(super) marker: Option<String>,
 }
 
 /// A link on which a server has agreed to send its commands from `offset` on.
@@ -174,6 +189,7 @@ impl Server {
         only: Option<u64>,
         omissions: &Omissions,
     ) -> anyhow::Result<File> {
+        let marker = self.marker_to_find(omissions);
         let (may_be_saving, file) = (self.may_be_saving()?, spool_file(&self.spool_dir)?);
         let waiting = report::progress("waiting for the source's snapshot, {elapsed}", 0);
         let (mut link, mut answer) = self.ask_for_snapshot()?;
@@ -191,11 +207,35 @@ impl Server {
                     "The source takes no replicas ({refusal}), so it is read key by key. \
                     Writes that it takes meanwhile may be missed."
                 ));
+                // The marker must be there before the first key is read.
+                if let Some(marker) = marker {
+                    let kind: String = cmd("TYPE").arg(marker).query(&mut self.connect()?)?;
+                    ensure_marked(kind != "none", marker)?;
+                }
                 return self.read_key_by_key(only, omissions);
             }
             Err(refusal) => bail!("the source cannot send a snapshot now: {refusal}"),
         }
+        if let Some(marker) = marker {
+            let mut is_marked = false;
+            survey::each_key(&file, &Selection::ALL, &mut |_, name| {
+                is_marked |= name == marker.as_bytes();
+                Ok(())
+            })?;
+            ensure_marked(is_marked, marker)?;
+        }
         Ok(file)
+    }
+
+    /// Waits until the source has its master's writes. If nothing shows that, it returns the marker that
+    /// has to, or else names those writes as not copied.
+    fn marker_to_find(&self, omissions: &Omissions) -> Option<&str> {
+        let _waiting = report::progress("waiting for the source to catch up, {elapsed}", 0);
+        let why = self.wait_for_masters_writes().err()?;
+        if self.marker.is_none() {
+            omissions.add("any writes that have yet to reach the source", format!("{why:#}"));
+        }
+        self.marker.as_deref()
     }
 
     fn may_be_saving(&self) -> anyhow::Result<bool> {
@@ -257,9 +297,16 @@ impl Server {
         let Some(info) = ask_if_allowed(&mut self.connect()?, cmd("INFO").arg("replication"))?
         else {
             // A new replica is told the offset too. This one asks for an empty snapshot, and leaves.
-            let mut link = self.link()?;
-            drop(link.ask(&["REPLCONF", "rdb-only", "1", "rdb-filter-only", ""])?);
-            return Ok(Self::replicate_on(link, None)?.offset);
+            let ask = || {
+                let mut link = self.link()?;
+                drop(link.ask(&["REPLCONF", "rdb-only", "1", "rdb-filter-only", ""])?);
+                Self::replicate_on(link, None)
+            };
+            let Replication { mut link, offset, .. } = ask()?;
+            // Redis 6 has no empty ones, and may share an older file with its offset, as in `snapshot`.
+            let is_new = link.answer()??.starts_with("$EOF:");
+            drop(link);
+            return Ok(if is_new { offset } else { ask()?.offset });
         };
         ensure_not_cut_off(&info)?;
         Offset::of(&info).context("its INFO has no offset")
@@ -304,6 +351,16 @@ fn ask_if_allowed<T: FromRedisValue>(
             _ => Err(explain(error)),
         },
     }
+}
+
+fn ensure_marked(is_marked: bool, marker: &str) -> anyhow::Result<()> {
+    ensure!(
+        is_marked,
+        "nothing was imported, since the source lacks the marker {}. SET it on the master, and run this \
+        again once it has reached the source",
+        quoted(marker.as_bytes())
+    );
+    Ok(())
 }
 
 /// Fails if `info` is that of a replica which is not getting its master's writes.

@@ -1,77 +1,100 @@
-//! How far a cut-over has to come if the source is itself a replica, which may lag, or be cut off unawares.
+//! Where the source's writes end. If it is itself a replica, it may lag, or be cut off unawares.
+//!
+//! Nothing that a replica knows shows that it has all of its master's writes: a link that delays everything
+//! looks like a prompt one. So there are two proofs only, the master's own offset and the operator's marker.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use redis::{InfoDict, cmd};
 
-use super::lull::{Intake, Lull};
-use super::{Offset, Server, ask_if_allowed, ensure_not_cut_off, host_and_port};
+use super::{Offset, Server, ask_if_allowed, host_and_port};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a replica that is behind its master may stand still.
+const LONGEST_STALL: Duration = Duration::from_secs(15);
 const LONGEST_CHAIN: usize = 8;
-const HIDDEN_MASTER: &str = "the source is a replica whose master cannot be asked";
+pub(in crate::migrate) const HIDDEN_MASTER: &str = "the source is a replica whose master cannot be \
+    asked how far it is. Let the source's user run INFO there, or SET a new key there as the last write, \
+    and name it with --marker";
+
+/// The furthest offset that the source or any of its masters has told.
+pub(in crate::migrate) struct End {
+    pub(in crate::migrate) offset: Offset,
+    /// Whether that of the master that takes the writes is among them.
+    pub(in crate::migrate) is_proven: bool,
+}
+
+impl End {
+    pub(in crate::migrate) fn proven(self) -> anyhow::Result<Offset> {
+        self.is_proven.then_some(self.offset).context(HIDDEN_MASTER)
+    }
+}
 
 impl Server {
-    /// The end of all the writes that the source has, or has yet to get from its masters.
-    pub(in crate::migrate) fn end_of_writes(&self) -> anyhow::Result<Offset> {
-        let (mut goal, mut address) = (self.latest_offset()?, self.address.clone());
-        let request = cmd("INFO").arg("replication").clone();
-        let Some(mut info) = ask_if_allowed(&mut self.connect()?, &request)? else {
-            ensure!(
-                self.greets_with("role", "master")?,
-                "the source is a replica, which may lag, and its user needs INFO to show that it does not"
-            );
-            return Ok(goal);
+    /// The end of the writes that the source has, or has yet to get from its masters.
+    pub(in crate::migrate) fn end_of_writes(&self) -> anyhow::Result<End> {
+        let (mut offset, mut address) = (self.latest_offset()?, self.address.clone());
+        let Some(mut info) = self.replica_info()? else {
+            return Ok(End { offset, is_proven: true });
         };
         for _ in 0..LONGEST_CHAIN {
-            let Some(master) = master_of(&address, &info) else { return Ok(goal) };
-            let answer = self.ask_other::<InfoDict>(&master, &request);
+            let Some(master) = master_of(&address, &info) else { break };
+            let answer = self.ask_other::<InfoDict>(&master, cmd("INFO").arg("replication"));
             // From here that address may lead to another server, or to none.
-            let offset =
-                answer.as_ref().and_then(Offset::of).filter(|it| it.history == goal.history);
-            let Some(found) = answer.zip(offset) else { break };
-            ((info, goal), address) = (found, master);
+            let told =
+                answer.as_ref().and_then(Offset::of).filter(|it| it.history == offset.history);
+            let Some(found) = answer.zip(told) else { break };
+            ((info, offset), address) = (found, master);
         }
-        // A lull can come too early, and a master that has answered may be known to have more.
-        let in_lull = self.offset_in_lull()?;
-        Ok(if in_lull.history == goal.history && in_lull.bytes < goal.bytes {
-            goal
-        } else {
-            in_lull
-        })
+        Ok(End { offset, is_proven: !is_replica(&info) })
     }
 
-    /// Whether it is known to be a replica that lets clients write. It passes on none of those writes.
-    pub(in crate::migrate) fn is_writable_replica(&self) -> bool {
-        let info = self.ask_other::<InfoDict>(&self.address, cmd("INFO").arg("replication"));
-        info.is_some_and(|it| it.get("slave_read_only") == Some(0))
+    /// Whether only a marker could show where its writes end, as things stand.
+    pub(in crate::migrate) fn needs_marker(&self) -> bool {
+        self.replica_info().is_ok_and(|it| it.is_some())
+            && self.end_of_writes().is_ok_and(|it| !it.is_proven)
     }
 
-    /// Waits for a [`Lull`] on the source's link to its master.
-    fn offset_in_lull(&self) -> anyhow::Result<Offset> {
-        let mut lull = Lull::new(self.intake()?, Instant::now());
+    /// Waits until a snapshot would have every write that has been acknowledged by now.
+    pub(super) fn wait_for_masters_writes(&self) -> anyhow::Result<()> {
+        // The snapshot of an Abreast backup has them anyway.
+        if self.replica_info()?.is_none_or(|it| it.contains_key(&"committed_position")) {
+            return Ok(());
+        }
+        let (goal, mut last) = (self.end_of_writes()?.proven()?, (Instant::now(), 0));
         loop {
-            std::thread::sleep(POLL_INTERVAL);
-            let (asked, intake) =
-                (Instant::now(), self.intake().context("cannot watch the source")?);
-            if let Some(offset) =
-                lull.observe(intake, asked..Instant::now()).context(HIDDEN_MASTER)?
-            {
-                return Ok(offset);
+            let Offset { history, bytes } = self.latest_offset()?;
+            ensure!(history == goal.history, "the source has just failed over");
+            if bytes >= goal.bytes {
+                return Ok(());
             }
+            if bytes > last.1 {
+                last = (Instant::now(), bytes);
+            }
+            ensure!(
+                last.0.elapsed() < LONGEST_STALL,
+                "the source is a replica that stays {} bytes behind its master",
+                goal.bytes - bytes
+            );
+            std::thread::sleep(POLL_INTERVAL);
         }
     }
 
-    fn intake(&self) -> anyhow::Result<Intake> {
-        let info: InfoDict = cmd("INFO").query(&mut self.connect()?)?;
-        ensure_not_cut_off(&info)?;
-        Ok(Intake {
-            applied: Offset::of(&info).context("its INFO has no offset")?,
-            read: info.get("slave_read_repl_offset"),
-            changes: info.get("rdb_changes_since_last_save"),
-        })
+    /// What `INFO` says of its replication, unless it is a master.
+    fn replica_info(&self) -> anyhow::Result<Option<InfoDict>> {
+        let info = ask_if_allowed(&mut self.connect()?, cmd("INFO").arg("replication"))?;
+        ensure!(
+            info.is_some() || self.greets_with("role", "master")?,
+            "the source is a replica, which may lag, and its user needs INFO to show that it does not"
+        );
+        Ok(info.filter(is_replica))
     }
+}
+
+pub(super) fn is_replica(info: &InfoDict) -> bool {
+    info.get::<String>("role").is_some_and(|role| role != "master")
+        || info.contains_key(&"master_host")
 }
 
 /// The address of the master of the server at `address`, whose `INFO` this is.
