@@ -12,6 +12,7 @@ umask 022
 tree=$work/debian/tmp
 install -D --strip "$program" "$tree/usr/bin/abreast"
 install -D -m 644 -t "$tree/lib/systemd/system" deploy/*.{service,timer}
+install -D -t "$tree/usr/lib/abreast" deploy/nightly-backup
 install -D -m 644 -t "$tree/usr/share/abreast" deploy/*.{toml,env,yml,cfg}
 install -D -m 644 -t "$tree/usr/share/doc/abreast" CHANGELOG.md docs/*.md
 install -m 644 LICENSE "$tree/usr/share/doc/abreast/copyright"

@@ -173,6 +173,7 @@ class Site(Folder):
         if found:
             line = re.sub("%(.)", lambda it: {"%": "%", "i": instance}[it[1]], found[1])
             line = re.sub(r"\$\$|\$\{(\w+)\}", lambda it: variables[it[1]] if it[1] else "$", line)
+            line = line.replace("/usr/lib/abreast", f"{ROOT}/deploy")
             return shlex.split(line.replace("/usr/bin/abreast", self.program)), os.environ | variables
 
     def nightly(self, state: Path) -> tuple[bool, str]:
