@@ -1,7 +1,7 @@
 # The tests are built in the release profile, as the program is.
 # docs/testing.md describes the tests, and quicker ways to run some of them.
 
-.PHONY: up build release deb test test-programs next-release promises lint lint-text tools python test-tools
+.PHONY: up build release deb test test-programs released promises lint lint-text tools python test-tools
 
 STAGE := scripts/stage.sh
 # Where install-nextest.sh puts it, if the machine has none.
@@ -27,7 +27,7 @@ SHORT_CHECKS := check-zones check-feed check-promise-checker check-bug-runner
 .PHONY: $(SHORT_CHECKS)
 
 # The stages run in turn, since the tests of real nodes are timed. One that fails does not stop the others.
-test: test-tools test-programs next-release
+test: test-tools test-programs released
 	@status=0; \
 	$(STAGE) "Rust tests" cargo nextest run --release --locked --workspace || status=1; \
 	$(STAGE) "doc tests" cargo test --release --locked --workspace --doc --quiet || status=1; \
@@ -50,13 +50,13 @@ check-bug-runner:
 test-programs: tools
 	cargo test --release --locked --workspace --no-run --quiet
 
-# The second build in the test of rolling upgrades. The test would build it, but beside tests that are timed.
-next-release: tools python
-	scripts/build-next-release.py
+# The last release, which the tests of upgrades begin from. They would build it, but beside tests that are timed.
+released: tools
+	scripts/build-released.sh
 
 # Real nodes under load and faults, judged by the promises of tests/promises/PROMISES.md.
 SEED ?= 1
-promises: build test-tools next-release
+promises: build test-tools released
 	python3 tests/promises/promise_check.py target/release/abreast --seed $(SEED)
 	PYTHONPATH=clients/python target/test-clients/venv/bin/python tests/promises/spot_checks.py target/release/abreast
 	python3 tests/promises/feature_checks.py target/release/abreast
@@ -64,7 +64,8 @@ promises: build test-tools next-release
 	python3 tests/promises/data_checks.py target/release/abreast
 	python3 tests/promises/client_checks.py target/release/abreast
 	python3 tests/promises/keyspace_check.py target/release/abreast --seed $(SEED)
-	python3 tests/promises/feed_check.py target/release/abreast --seed $(SEED) --crowd 5000 --next target/next-release/target/quick/abreast
+	python3 tests/promises/feed_check.py target/release/abreast --seed $(SEED) --crowd 5000
+	python3 tests/promises/feed_check.py "$$(scripts/build-released.sh)" --seed $(SEED) --next target/release/abreast
 
 # Clippy has a folder of its own, so that it can run beside a build.
 lint: tools lint-text

@@ -18,4 +18,4 @@ A lane that gets this refusal drops the opening, and sends its blocks again.
 
 ## Test
 
-`tests/bugs/migration/failover_to_released_stops_load.py`, which the tester saw fail. It needs the program of 0.3.0 as `RELEASED_ABREAST`, so it is not in `cases.txt`.
+`failover_to_released_stops_load.py`, which the tester saw fail. It needed the program of 0.3.0, and was deleted when nodes of that release could no longer run beside new ones.

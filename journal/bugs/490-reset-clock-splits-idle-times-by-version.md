@@ -28,7 +28,7 @@ A `reset-clock` that has nothing to do logs nothing.
 
 ## Test
 
-`tests/bugs/clock/reset_clock_splits_idle_times_by_version.py`, which failed before the fix. It needs 0.3.0's program in `RELEASED_ABREAST`, so it is not in `cases.txt`.
+`reset_clock_splits_idle_times_by_version.py`, which failed before the fix. It needed the program of 0.3.0, and was deleted when nodes of that release could no longer run beside new ones.
 CI runs `reset_clock_ages_released_deliveries.py`, on folders in which the real 0.3.0 delivered a job after a reset. It fails on the build before the fix, which made that reset.
 `a_delivery_begins_as_release_0_3_reads_it` checks the bytes, and B292's tests pass unchanged.
 

@@ -9,4 +9,5 @@ warning. `AT` with a position from before the restore was refused even by the pr
 The cause was that the new history used the lost one's positions again. The manual told operators to restart their
 consumers, but nothing told a consumer. Now [positions jump ahead](../decisions/positions-never-repeat.md).
 
-The test is `no_restored_cluster_uses_a_position_that_an_earlier_one_has`, in `crates/abreast/tests/contract/log_archive.rs`.
+The tests are `no_restored_cluster_uses_a_position_that_an_earlier_one_has` and `positions_jump_after_an_accepted_loss_and_consumers_are_told`
+in `crates/abreast/tests/contract/log_archive.rs`, and the simulator's `leaps.rs`.

@@ -49,3 +49,35 @@ consumer whose own position the archive has: it reads values that are *at least*
 
 The Python package still needs a new `Cluster` after a restore. It refuses another cluster at a known address, and a rehearsal
 on spare machines is such a cluster. Its sessions and consumers carry their positions over.
+
+## After an accepted loss
+
+Here the log goes on, on several nodes, and almost everything assumes that a batch begins where the last one ended.
+
+| option | why not, or what it costs |
+| --- | --- |
+| Do as a restore does: give the leader's checkpoint a new position | Every other node needs a whole copy, just when few are left. |
+| Add an offset to the positions that clients see | Every position in a request or reply would be translated, on the quick path, for ever. |
+| Empty records, which level 8 can read | A batch holds 64 million. The jump is 10^14. |
+| A gap between two batches | The log, replay, the store, cursors, searches and the state machine all check that there is none. |
+| **One batch that takes up all those positions, with one empty record at its end** | Chosen. Those checks hold unchanged. Only the header and the iterator over records know of it. It is a new form, so it needs level 9. |
+
+The leap is the leader's *second* batch. The first idea was to make it the first, but `History::surely_committed` takes an
+epoch of over one position as proof that its first record is committed, and a leap that was never committed would have passed.
+So the leader takes office as usual, then leaps, and gets no lease until that is committed. Backups are fresh only on the word
+of a lease, so no node serves in between.
+
+The leader may die between taking office and the leap's commit. Rather than keep a flag in etcd, which would take another
+swap, any leader works it out: if its log has only one record for each epoch since the first office after the loss, the leap is
+still owed. The simulator cuts the leader's power at each of the first 40 ms of its office.
+
+At level 8 there is no leap, since the cluster must stay readable by the last release. `accept-loss` says so. Finishing the
+upgrade by itself there was rejected: it would take the way back from an operator in the middle of an emergency.
+
+Three old scenes (B405, B579, B701) need a lost history that is longer than the present one. At level 9 they would pass
+whatever the code did, so their clusters are now created at level 8.
+
+## What it costs
+
+Positions no longer count records across a jump. A rate that is taken from them has one spike, which the dashboard leaves out,
+and the bar of a restore that replays a leap says little.

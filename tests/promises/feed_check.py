@@ -15,7 +15,7 @@ from promise_checker import feed_judge, feed_run, feed_selftest, recording
 def arguments() -> argparse.Namespace:
     parser = recording.zone_parser(__doc__, feed_run.FAULTS)
     parser.add_argument("--zones", type=recording.layout, default="aabc", help="each node's zone")
-    parser.add_argument("--next", metavar="PROGRAM", help="also upgrade to this one, of scripts/build-next-release.py")
+    parser.add_argument("--next", metavar="PROGRAM", help="also upgrade to this one, from the release before it")
     parser.add_argument("--doctor", action="store_true", help="also test the judge, which is slow on a long record")
     return parser.parse_args()
 

@@ -19,7 +19,7 @@ BLOCK_MS = 500
 class Change(NamedTuple):
     """One record, and the keys that it wrote, deleted or expired.
 
-    `keys` is None if the database was flushed or swapped. Any key may then have changed.
+    `keys` is None if the database was flushed or swapped, or a loss was accepted. Any key may then have changed.
     A name that cannot be decoded stays `bytes`.
     """
 

@@ -278,6 +278,11 @@ fn accept_loss(
         outcome => outcome?,
     }
     println!("Going on with the best log that can be reached.");
+    if report.cluster.format_level < FormatLevel::LEAPS {
+        println!(
+            "The upgrade is unfinished, so positions will repeat. Have consumers of CHANGES scan again."
+        );
+    }
     Ok(())
 }
 

@@ -10,10 +10,13 @@
 //! | 4 | length of the body when it is unpacked |
 //! | 4 | number of records |
 //! | 1 | the [`Point`] |
-//! | 1 | the [`Codec`] in the high four bits; the lowest bit is set if any record has an [`Event`] |
+//! | 1 | the [`Codec`] in the high four bits; the lowest bit is set if any record has an [`Event`], and the next in a leap |
 //! | 2 × 2 | the start and end of the point's [`Slice`] |
 //! | 7 × 8 + 2 | the end's [`Mark`] |
 //! | the body | each record after its length; if it is shorter than that, packed by the codec |
+//!
+//! A [leap](BatchHeader::is_leap) has one record and no slice. The places of those two hold the low and
+//! the high half of the number of positions that it passes over.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -23,10 +26,13 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::buffer_pool::Arena;
-use crate::{BufferPool, Codec, Event, MAX_RECORD_BYTES, Mark, Position, Record, Slice, varint};
+use crate::{
+    BufferPool, Codec, Event, FormatLevel, MAX_RECORD_BYTES, Mark, Position, Record, Slice, varint,
+};
 
 /// In the header's byte of flags.
 const HAS_EVENTS: u8 = 1;
+const IS_LEAP: u8 = 2;
 const CODEC_SHIFT: u8 = 4;
 
 thread_local! {
@@ -84,8 +90,8 @@ pub enum BatchError {
     /// The records fail their checksum.
     #[error("a batch's records are damaged")]
     Body,
-    /// The header is sound, but names a codec or a flag that only a later version knows.
-    #[error("a batch uses a codec or a flag that this version does not know")]
+    /// The header is sound, but names a codec, a flag or a level that only a later version knows.
+    #[error("a batch uses a codec, a flag or a format level that this version does not know")]
     Unsupported,
 }
 
@@ -98,6 +104,8 @@ pub struct BatchHeader {
     pub point: Point,
     /// At least one.
     pub records: u32,
+    /// How many positions before the first record have none.
+    skipped: u64,
     codec: Codec,
     has_events: bool,
     body_len: u32,
@@ -124,20 +132,31 @@ impl BatchHeader {
             return Err(BatchError::Header);
         }
         let (body_len, body_checksum) = (rest.get_u32_le(), rest.get_u64_le());
-        let (unpacked_len, records) = (rest.get_u32_le(), rest.get_u32_le());
+        let (unpacked_len, mut records) = (rest.get_u32_le(), rest.get_u32_le());
         let (kind, flags) = (rest.get_u8(), rest.get_u8());
-        let slice = [rest.get_u16_le(), rest.get_u16_le()];
+        let (mut slice, end, mut skipped) = (rest.get_u32_le(), Mark::decode(&mut rest), 0);
+        if flags & IS_LEAP != 0 && end.level >= FormatLevel::LEAPS {
+            (skipped, records, slice) = (u64::from(slice) << 32 | u64::from(records), 1, 0);
+        }
+        let slice = [slice as u16, (slice >> 16) as u16];
         let point = Point::decode(kind, slice).ok_or(BatchError::Header)?;
         let codec = Codec::from_number(flags >> CODEC_SHIFT).ok_or(BatchError::Unsupported)?;
         let has_events = flags & HAS_EVENTS != 0;
-        let end = Mark::decode(&mut rest);
-        let header =
-            Self { end, point, records, codec, has_events, body_len, body_checksum, unpacked_len };
-        if header.flags() != flags {
+        let header = Self {
+            end,
+            point,
+            records,
+            skipped,
+            codec,
+            has_events,
+            body_len,
+            body_checksum,
+            unpacked_len,
+        };
+        if header.flags() != flags || end.level > FormatLevel::NEWEST {
             return Err(BatchError::Unsupported);
         }
-        let sensible = (1..=end.position.0).contains(&u64::from(records))
-            && end.scrub_cursor < Slice::BUCKETS
+        let sensible = (1..=end.position.0.saturating_sub(skipped)).contains(&u64::from(records))
             && body_len <= unpacked_len
             && header.batch_size() <= Batch::MAX_SIZE;
         sensible.then_some(header).ok_or(BatchError::Header)
@@ -160,21 +179,34 @@ impl BatchHeader {
         rest.put_u32_le(self.body_len);
         rest.put_u64_le(self.body_checksum);
         rest.put_u32_le(self.unpacked_len);
-        rest.put_u32_le(self.records);
-        let (kind, slice) = self.point.encode();
+        let (kind, [start, end]) = self.point.encode();
+        let (records, slice) = match self.is_leap() {
+            true => (self.skipped as u32, (self.skipped >> 32) as u32),
+            false => (self.records, u32::from(end) << 16 | u32::from(start)),
+        };
+        rest.put_u32_le(records);
         rest.put_slice(&[kind, self.flags()]);
-        slice.into_iter().for_each(|bucket| rest.put_u16_le(bucket));
+        rest.put_u32_le(slice);
         self.end.encode(&mut rest);
         checksum.copy_from_slice(&(xxh3_64(fields) as u32).to_le_bytes());
     }
 
     fn flags(&self) -> u8 {
-        (self.codec as u8) << CODEC_SHIFT | if self.has_events { HAS_EVENTS } else { 0 }
+        let flag = |flag, is_set| if is_set { flag } else { 0 };
+        (self.codec as u8) << CODEC_SHIFT
+            | flag(HAS_EVENTS, self.has_events)
+            | flag(IS_LEAP, self.is_leap())
     }
 
-    /// The position of the first record.
+    /// The first position that it takes up. That is its first record's, unless it is a leap.
     pub fn first(&self) -> Position {
-        Position(self.end.position.0 - u64::from(self.records) + 1)
+        Position(self.end.position.0 - u64::from(self.records) - self.skipped + 1)
+    }
+
+    /// Whether it takes up positions that a lost history may have used, so that this one never does.
+    /// It has one empty record, at the last of them. To a reader from before, any key may have changed.
+    pub fn is_leap(&self) -> bool {
+        self.skipped > 0
     }
 
     /// The size of the whole batch in bytes, with this header, when it is not packed. This is what
@@ -262,6 +294,19 @@ impl Batch {
         open.seal(end, point)
     }
 
+    /// Makes the [leap](BatchHeader::is_leap) from `after` to `end`. It ends in a checkpoint.
+    pub fn leap(after: Position, end: Mark) -> Self {
+        assert!(
+            end.level >= FormatLevel::LEAPS && end.position > after.next(),
+            "{end:?} after {after}"
+        );
+        let Self { header, bytes, .. } = Self::new([Record::default()], end, Point::Checkpoint);
+        Self::encode(
+            BatchHeader { skipped: end.position.0 - after.next().0, ..header },
+            bytes.into(),
+        )
+    }
+
     /// The same records as `codec` packs them, which `bytes` holds behind room for a header.
     pub(crate) fn with_body(&self, codec: Codec, bytes: BytesMut) -> Self {
         Self::encode(BatchHeader { codec, ..self.header }, bytes)
@@ -316,10 +361,13 @@ impl Batch {
     /// Each record with its position. Panics as [`Record::writes`] does.
     pub fn records(&self) -> impl Iterator<Item = (Position, Record<'_>)> {
         let mut rest = self.plain_body();
-        (self.header.first().0..=self.header.end.position.0).map(move |position| {
-            let record = varint::take_bytes(&mut rest).expect("a checksummed batch is well formed");
-            (Position(position), Record(record))
-        })
+        (self.header.first().0 + self.header.skipped..=self.header.end.position.0).map(
+            move |position| {
+                let record =
+                    varint::take_bytes(&mut rest).expect("a checksummed batch is well formed");
+                (Position(position), Record(record))
+            },
+        )
     }
 
     /// Each event with its record's position, in the log's order. A batch that has none is not unpacked.
@@ -397,6 +445,7 @@ impl OpenBatch {
             end,
             point,
             records: self.records,
+            skipped: 0,
             codec: Codec::default(),
             has_events: self.has_events,
             body_len: 0,

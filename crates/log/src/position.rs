@@ -6,6 +6,8 @@ use std::ops::Add;
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
+use crate::{FormatLevel, Slice};
+
 /// Counts records from 1. Position 0 is the empty log.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -85,6 +87,7 @@ impl Add for Totals {
 
 /// The end of a batch: a place where the store can be read, checkpointed or resumed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredMark", into = "StoredMark")]
 // The fields that every record changes come first, to share a cache line with the sequencer's lock.
 #[repr(C)]
 pub struct Mark {
@@ -104,6 +107,45 @@ pub struct Mark {
     /// Where the next [`Slice`](crate::Slice) of the scrub begins. Being in the log and in every
     /// checkpoint, the scrub keeps its place across elections and restarts.
     pub scrub_cursor: u16,
+    /// No record up to here has a form of a later level. It never goes back.
+    pub level: FormatLevel,
+}
+
+/// A mark as it is stored and sent. A batch's header and a peer's message have no room for another
+/// field, so the level shares the cursor's, and a mark of the first level is as it always was.
+#[derive(Serialize, Deserialize)]
+struct StoredMark {
+    position: Position,
+    time_ms: u64,
+    totals: Totals,
+    epoch: Epoch,
+    epoch_id: EpochId,
+    clock_offset_ms: u64,
+    /// The cursor, plus [`Slice::BUCKETS`] for each level after the first.
+    #[serde(rename = "scrub_cursor")]
+    cursor_and_level: u16,
+}
+
+const _: () =
+    assert!(FormatLevel::NEWEST.0 - FormatLevel::FIRST.0 <= (u16::MAX / Slice::BUCKETS) as u32);
+
+impl From<Mark> for StoredMark {
+    fn from(mark: Mark) -> Self {
+        let Mark { position, time_ms, totals, epoch, epoch_id, clock_offset_ms, .. } = mark;
+        let raises = (mark.level.0 - FormatLevel::FIRST.0) as u16;
+        let cursor_and_level = mark.scrub_cursor + raises * Slice::BUCKETS;
+        Self { position, time_ms, totals, epoch, epoch_id, clock_offset_ms, cursor_and_level }
+    }
+}
+
+impl From<StoredMark> for Mark {
+    fn from(mark: StoredMark) -> Self {
+        let StoredMark { position, time_ms, totals, epoch, epoch_id, clock_offset_ms, .. } = mark;
+        let scrub_cursor = mark.cursor_and_level % Slice::BUCKETS;
+        let level =
+            FormatLevel(FormatLevel::FIRST.0 + u32::from(mark.cursor_and_level / Slice::BUCKETS));
+        Self { position, time_ms, totals, epoch, epoch_id, clock_offset_ms, scrub_cursor, level }
+    }
 }
 
 impl Mark {
@@ -122,18 +164,18 @@ impl Mark {
         out.put_u64_le(self.epoch.0);
         out.put_u64_le(self.epoch_id.0);
         out.put_u64_le(self.clock_offset_ms);
-        out.put_u16_le(self.scrub_cursor);
+        out.put_u16_le(StoredMark::from(*self).cursor_and_level);
     }
 
     pub(crate) fn decode(bytes: &mut impl Buf) -> Self {
-        Self {
+        Self::from(StoredMark {
             position: Position(bytes.get_u64_le()),
             time_ms: bytes.get_u64_le(),
             totals: Totals { keys: bytes.get_i64_le(), expiring: bytes.get_i64_le() },
             epoch: Epoch(bytes.get_u64_le()),
             epoch_id: EpochId(bytes.get_u64_le()),
             clock_offset_ms: bytes.get_u64_le(),
-            scrub_cursor: bytes.get_u16_le(),
-        }
+            cursor_and_level: bytes.get_u16_le(),
+        })
     }
 }

@@ -10,8 +10,8 @@ use crossbeam_utils::CachePadded;
 use crate::append_buffer::AppendBuffer;
 use crate::batch::OpenBatch;
 use crate::{
-    Batch, BatchHeader, BufferPool, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record,
-    RecordBuilder, Totals, true_time, varint,
+    Batch, BatchHeader, BufferPool, Epoch, FormatLevel, MAX_RECORD_BYTES, Mark, Point, Position,
+    Record, RecordBuilder, Totals, true_time, varint,
 };
 
 /// Threads beyond this many share append buffers.
@@ -198,6 +198,21 @@ impl Sequencer {
             self.has_records.notify_one();
         }
         Ok(slot)
+    }
+
+    /// Has the log use `level` from the batch that is open, or else from the next. It never goes back.
+    pub fn raise_level(&self, level: FormatLevel) {
+        let end = &mut lock(&self.head).end;
+        end.level = end.level.max(level);
+    }
+
+    /// Goes on after `position`, and returns the [leap](BatchHeader::is_leap) to it. Every record so far
+    /// must be sealed, and nobody may append meanwhile.
+    pub fn leap(&self, position: Position) -> Batch {
+        let (mut sealer, mut head) = (lock(&self.sealer), lock(&self.head));
+        let after = std::mem::replace(&mut sealer.sealed, position);
+        assert_eq!(std::mem::replace(&mut head.end.position, position), after, "all are sealed");
+        Batch::leap(after, head.end)
     }
 
     /// Has records of a later time than `time_ms` wait briefly during `work`, so that one which is

@@ -144,7 +144,9 @@ function showCharts({ members, failovers }) {
 // A node that has just started knows of no position, and that is not a burst of writes.
 function rate(earlier, later, unknown = 0) {
   if (earlier.committed === 0 || later.committed < earlier.committed) return unknown;
-  return (later.committed - earlier.committed) / (later.time_ms - earlier.time_ms) * 1000;
+  const perMs = (later.committed - earlier.committed) / (later.time_ms - earlier.time_ms);
+  // Positions jump faster than any cluster writes, after a loss has been accepted.
+  return perMs > 4096 ? unknown : perMs * 1000;
 }
 
 function nodeRow(member, report) {

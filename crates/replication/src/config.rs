@@ -241,6 +241,18 @@ impl Config {
         self.accepted_loss.filter(|loss| loss.epoch > epoch)
     }
 
+    /// Whether a leader in office, whose log ends at `end`, must [leap](crate::Output::Leap) before it serves.
+    ///
+    /// After a loss, that is the first thing that any leader logs after its first record. So it has
+    /// been done if the log has more than one record an epoch since the first that took office.
+    pub(crate) fn owes_leap(&self, end: LogId) -> bool {
+        let first =
+            self.accepted_loss.and_then(|loss| self.floors().find(|it| it.epoch >= loss.epoch));
+        self.level >= FormatLevel::LEAPS
+            && first
+                .is_some_and(|first| end.position <= first.position + (end.epoch.0 - first.epoch.0))
+    }
+
     /// Notes that the present epoch was raised to go on from `kept`, which may lack any write
     /// after `after`.
     pub(crate) fn accept_loss(&mut self, kept: LogId, after: Position) {

@@ -315,6 +315,9 @@ pub enum Output {
         /// The end of the log, with all batches accepted so far, written yet or not.
         after: LogId,
     },
+    /// Append one batch that takes up every position which a lost history may have used. It comes
+    /// after an accepted loss, between the commit of a leader's first record and its first lease.
+    Leap,
     /// Take writes and serve linearizable reads while the clock is before this. It only grows. By
     /// the first after a `Lead`, the whole log is committed and readable.
     Lease(Time),

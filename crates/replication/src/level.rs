@@ -1,35 +1,16 @@
 //! Format levels, by which adjacent releases run in one cluster.
 //!
 //! A level names every format at once: peer messages, log entries, value layouts and files. The
-//! cluster has one level, in its [`Config`]. Every node writes and sends only what that level
-//! defines, whatever else its build knows.
+//! cluster decides on one level, in its [`Config`], and the primary passes that on to the log. Every
+//! node writes and sends only what the log's level defines, whatever else its build knows.
 //!
 //! Two rules keep the level readable by all. A start records the newest level that its build
 //! supports, and is refused unless the build supports the cluster's. An operator may raise the level
 //! only as far as every member has recorded. Both are swaps of the one config, so they cannot cross.
 
-use std::fmt;
-
-use serde::{Deserialize, Serialize};
+use abreast_log::FormatLevel;
 
 use crate::{Config, Member};
-
-/// One generation of formats. The numbers go on from those of the data folder's format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FormatLevel(pub u32);
-
-/// The first level, which a cluster from before there were levels moves to when its nodes start.
-impl Default for FormatLevel {
-    fn default() -> Self {
-        Self(8)
-    }
-}
-
-impl fmt::Display for FormatLevel {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
 
 /// The levels that a build can write. It reads stored data of earlier ones too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,7 +40,7 @@ pub enum LevelError {
 
 impl SupportedLevels {
     /// Those of this build.
-    pub const THIS_BUILD: Self = Self { oldest: FormatLevel(8), newest: FormatLevel(8) };
+    pub const THIS_BUILD: Self = Self { oldest: FormatLevel::FIRST, newest: FormatLevel::NEWEST };
 
     /// Whether the build can run in a cluster at `level`.
     pub fn check(self, level: FormatLevel) -> Result<(), LevelError> {

@@ -53,11 +53,12 @@ mod recovery;
 mod status;
 mod timing;
 
+pub use abreast_log::FormatLevel;
 pub use command::{Command, CommandError};
 pub use config::{AcceptedLoss, Config, Edition, Incarnation, Member};
 pub use history::{History, LogId, Stamp};
 pub use io::{Halt, Input, Install, Output, Search, Seen, Start, StorePace};
-pub use level::{FormatLevel, LevelError, SupportedLevels};
+pub use level::{LevelError, SupportedLevels};
 pub use message::{Envelope, StreamId};
 #[cfg(feature = "weakenings")]
 pub use mutation::Mutation;

@@ -115,6 +115,7 @@ impl<'a> Query<'a> {
                 let (mut keys, after) =
                     (ChangedKeys::new(&context.secret, context.database), page.last);
                 for (position, record) in batch.records().skip_while(|(at, _)| *at <= after) {
+                    let record = (!batch.header().is_leap()).then_some(record);
                     let is_listed =
                         write_entry(&mut keys, (position, record), glob.as_ref(), reply)?;
                     page = Page { last: position, records: page.records + usize::from(is_listed) };
@@ -138,9 +139,10 @@ impl<'a> Query<'a> {
 }
 
 /// Writes `[position, [key…]]`, unless the record has no key to list. Says whether it has.
+/// With no record it is a leap, which follows the loss of writes to any keys.
 fn write_entry<'a>(
     keys: &mut ChangedKeys<'a>,
-    (position, record): (Position, Record<'a>),
+    (position, record): (Position, Option<Record<'a>>),
     glob: Option<&Glob>,
     reply: &mut Reply<'_>,
 ) -> Result<bool, OverBudget> {
@@ -148,14 +150,14 @@ fn write_entry<'a>(
     reply.array(2);
     reply.integer(position.0 as i64);
     let (list_start, list, mut count) = (reply.mark(), reply.begin(Aggregate::Array), 0);
-    let changed = keys.of(record, |name| {
+    let list_name = |name: &[u8]| {
         if glob.map_or(Ok(true), |glob| glob.matches(name))? {
             reply.bulk(name);
             count += 1;
         }
         Ok(())
-    })?;
-    match changed {
+    };
+    match record.map_or(Ok(Changed::Everything), |record| keys.of(record, list_name))? {
         Changed::Everything => {
             reply.rewind(list_start);
             reply.null_array();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use abreast_log::Position;
 
-use crate::disk::State;
+use crate::disk::{Record, State};
 
 /// What can be broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +112,13 @@ impl Checker {
         });
     }
 
+    /// A node is about to replay `record`. The positions that it leaps over mean nothing.
+    pub(crate) fn pass_over(&mut self, record: Record) {
+        if self.ledger.len() as u64 + 1 == record.first.0 {
+            self.ledger.resize(record.id.position.0 as usize - 1, 0);
+        }
+    }
+
     /// A node has replayed to `state`, or shows it.
     pub(crate) fn observe(&mut self, state: State) {
         let position = state.id.position;
@@ -163,14 +170,13 @@ impl Checker {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::Record;
     use crate::settings::ms;
     use abreast_log::{Epoch, EpochId};
     use abreast_replication::LogId;
 
     fn first(write: usize) -> State {
         let id = LogId { epoch: Epoch(1), position: Position(1) };
-        State::default().after(Record { id, epoch_id: EpochId(1), write })
+        State::default().after(Record { first: id.position, id, epoch_id: EpochId(1), write })
     }
 
     /// What `then` breaks, after position 1 was properly saved and acknowledged at time zero.
@@ -205,7 +211,7 @@ mod tests {
         assert_eq!(broken_by(one_copy), Some(Promise::Saved));
         let two_meanings = |checker: &mut Checker| {
             let id = LogId { epoch: Epoch(1), position: Position(2) };
-            let record = |write| Record { id, epoch_id: EpochId(1), write };
+            let record = |write| Record { first: id.position, id, epoch_id: EpochId(1), write };
             (1..3).for_each(|write| checker.observe(first(0).after(record(write))));
         };
         assert_eq!(broken_by(two_meanings), Some(Promise::Identical));

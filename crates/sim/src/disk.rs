@@ -5,6 +5,8 @@ use abreast_replication::{Config, History, LogId, Seen, Stamp, StoreHealth};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Record {
+    /// The first position that it takes up. Only a leap takes more than its own.
+    pub(crate) first: Position,
     pub(crate) id: LogId,
     pub(crate) epoch_id: EpochId,
     /// Stands for its contents.
@@ -31,7 +33,7 @@ impl State {
     }
 
     pub(crate) fn after(self, record: Record) -> Self {
-        assert_eq!(record.id.position, self.id.position.next(), "replay leaves no gap");
+        assert_eq!(record.first, self.id.position.next(), "replay leaves no gap");
         let mixed = (self.digest.rotate_left(23) ^ record.write as u64).wrapping_add(1);
         let digest = mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         Self { id: record.id, epoch_id: record.epoch_id, digest }
@@ -85,23 +87,24 @@ impl Disk {
     }
 
     fn count_through(&self, position: Position) -> usize {
-        let count = position.0.checked_sub(self.start.position.0);
-        count.expect("the position is not trimmed") as usize
+        assert!(position >= self.start.position, "the position is not trimmed");
+        self.records.partition_point(|record| record.id.position <= position)
     }
 
     /// The records after `after`, through `through`.
     pub(crate) fn between(&self, after: Position, through: Position) -> &[Record] {
+        assert!(through <= self.end().position, "the log reaches the position");
         &self.records[self.count_through(after)..self.count_through(through)]
     }
 
     pub(crate) fn write(&mut self, record: Record) {
-        assert_eq!(record.id.position, self.end().position.next(), "the log has no gap");
+        assert_eq!(record.first, self.end().position.next(), "the log has no gap");
         self.records.push(record);
     }
 
     pub(crate) fn cut(&mut self, after: Position) {
         self.records.truncate(self.count_through(after));
-        self.synced = self.synced.min(after);
+        self.synced = self.synced.min(self.end().position);
     }
 
     pub(crate) fn trim(&mut self, through: Position) {

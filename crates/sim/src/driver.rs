@@ -321,6 +321,7 @@ impl World {
             Output::StopShipping { stream, .. } => self.stop_shipping(stream),
             Output::Cut(after) => self.queue_disk_job(machine, DiskJob::Cut(after)),
             Output::Lead { epoch, id, after } => self.lead(machine, epoch, id, after),
+            Output::Leap => self.leap(machine),
             Output::Lease(until) => self.grant_lease(machine, until),
             Output::Close => {
                 assert!(
@@ -358,6 +359,12 @@ impl World {
         self.ambush_leader();
     }
 
+    /// No history has more records than there have been writes.
+    fn leap(&mut self, machine: usize) {
+        self.append_over(machine, self.checker.copies.len() as u64);
+        self.process(machine).unanswered.clear();
+    }
+
     fn grant_lease(&mut self, machine: usize, until: Time) {
         let other =
             (0..self.machines.len()).find(|&other| other != machine && self.has_lease(other));
@@ -376,11 +383,16 @@ impl World {
 
     /// Gives a new record the next position, unless the sequencer is closed.
     pub(crate) fn append(&mut self, machine: usize) {
+        self.append_over(machine, 0);
+    }
+
+    fn append_over(&mut self, machine: usize, skipped: u64) {
         let write = self.checker.new_write();
         let process = self.process(machine);
         let Some(Stamp { id, epoch_id }) = &mut process.sequencer else { return };
-        id.position = id.position.next();
-        let record = Record { id: *id, epoch_id: *epoch_id, write };
+        let first = id.position.next();
+        id.position = first + skipped;
+        let record = Record { first, id: *id, epoch_id: *epoch_id, write };
         process.unanswered.push_back(record);
         process.unsealed.push(record);
         if process.unsealed.len() == 1 {
@@ -398,7 +410,7 @@ impl World {
     fn receive_batch(&mut self, machine: usize, stream: StreamId, record: Record) {
         let clock = self.clock(machine);
         let node = &mut self.process(machine).node;
-        if node.accept_batch(clock, stream, record.id.position, record.stamp()) {
+        if node.accept_batch(clock, stream, record.first, record.stamp()) {
             self.write(machine, record);
         }
     }
@@ -538,6 +550,7 @@ impl World {
         for &record in disk.between(process.store.id.position, process.committed) {
             process.store = process.store.after(record);
             if disk.health == StoreHealth::Sound && !disk.is_rotten {
+                self.checker.pass_over(record);
                 self.checker.observe(process.store);
             }
             if record.id.position.0 % self.settings.checkpoint_every == 0 {

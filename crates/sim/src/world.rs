@@ -373,6 +373,11 @@ impl World {
         self.machines.iter_mut().for_each(|machine| machine.shown = Position::ZERO);
     }
 
+    /// The highest position that a client has seen, and that has not been forgiven since.
+    pub fn shown(&self) -> Position {
+        self.machines.iter().map(|machine| machine.shown).max().unwrap_or_default()
+    }
+
     /// Stops holding the cluster to anything after `position`, as when a loss is accepted.
     pub fn forgive_after(&mut self, position: Position) {
         self.checker.forgive(position);

@@ -8,11 +8,13 @@ Every node is upgraded, and `finish-upgrade` is never run. etcd stops, which wri
 archive, and the old one must be able to check both. `control` leaves etcd up.
 """
 
-from deploy_rig import Site, main, next_release
+from deploy_rig import Site, main
+from released import released
 
 
-def scene(old: str, is_control: bool) -> tuple[object, str]:
-    new, site = next_release(), Site(old)
+def scene(new: str, is_control: bool) -> tuple[object, str]:
+    old = released()
+    site = Site(old)
     for name in "dcba":
         site.restart(name, new)
     if not is_control:

@@ -23,6 +23,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from archives_rig import ROOT, Cluster, Follower, SceneFailed, main, run, wait_for
+from released import released
 
 PROXY = 7050
 log_flows, copy_flows, log_is_held = threading.Event(), threading.Event(), threading.Event()
@@ -55,7 +56,8 @@ class Hidden(Cluster):
 
 
 def scene(program: str, is_control: bool) -> tuple[bool, str]:
-    cluster, archive = Hidden(program, 7000).create(), f"{ROOT}/archive"
+    # Positions repeat after a loss only while an upgrade is unfinished, so the last release creates the cluster.
+    cluster, archive = Hidden(program, 7000).create(released()), f"{ROOT}/archive"
     first = cluster.primary()
     second, third = (first + 1) % 3, (first + 2) % 3
     client = cluster.connect(first)

@@ -10,11 +10,13 @@ back to the old program, which must then check and restore the archive. `control
 
 from typing import Any
 
-from deploy_rig import Site, main, need, next_release, wait_for
+from deploy_rig import Site, main, need, wait_for
+from released import released
 
 
-def scene(old: str, is_control: bool) -> tuple[object, str]:
-    new, site = next_release(), Site(old)
+def scene(new: str, is_control: bool) -> tuple[object, str]:
+    old = released()
+    site = Site(old)
     archive = site.dir / "week-02"
 
     def follow(program: str, log: str) -> Any:

@@ -12,11 +12,13 @@ With `control`, the links are not slow, so nothing is lost.
 import os
 import time
 
+from released import released
 from zones_rig import Cluster, Err, NoScene, main, sh, wait_for
 
 
 def scene(binary: str, control: bool) -> tuple[object, str]:
-    cluster = Cluster(binary, dict.fromkeys("abcd"), etcd=True)
+    # Positions repeat after a loss only while an upgrade is unfinished, so the last release creates the cluster.
+    cluster = Cluster(binary, dict.fromkeys("abcd"), etcd=True, creator=released())
     if cluster.settle() != "a":
         raise NoScene("a is not the primary")
     links = [] if control else ["v3", "v4"]

@@ -128,8 +128,8 @@ class Cluster:
         self.links = [Link(base + 20 + i, base + 10 + i) for i in self.nodes if has_links]
         self.members = ",".join(f"n{i}=127.0.0.1:{base + (20 if has_links else 10) + i}" for i in self.nodes)
 
-    def create(self) -> "Cluster":
-        code, text = run(self.program, "init", "--coordinator", self.url, "--members", self.members)
+    def create(self, creator: str | None = None) -> "Cluster":
+        code, text = run(creator or self.program, "init", "--coordinator", self.url, "--members", self.members)
         if code:
             raise SceneFailed(text)
         return self.start_all()

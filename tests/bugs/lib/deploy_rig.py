@@ -9,7 +9,6 @@ import shutil
 import signal
 import socket
 import subprocess
-import sys
 import tempfile
 import time
 import urllib.request
@@ -30,12 +29,6 @@ def shipped(name: str) -> str:
 
 def host(name: str) -> str:
     return f"127.0.0.{NAMES.index(name) + 1}"
-
-
-def next_release() -> str:
-    """The stand-in for the next release: NEXT_ABREAST, or what scripts/build-next-release.py builds."""
-    build = [sys.executable, f"{ROOT}/scripts/build-next-release.py"]
-    return os.environ.get("NEXT_ABREAST") or subprocess.check_output(build, text=True).split()[-1]
 
 
 def wait_for(condition: Callable[..., Any], seconds: float = 30) -> Any:

@@ -85,8 +85,9 @@ class Cluster:
         etcd: bool = False,
         memory: str = "64MiB",
         extra: Sequence[str] = (),
+        creator: str | None = None,
     ) -> None:
-        """`zones` gives each member's zone, or None. The first member starts as primary."""
+        """`zones` gives each member's zone, or None. The first member starts as primary. `creator` runs `init`."""
         self.binary, self.zones, self.memory, self.extra = binary, dict(zones), memory, list(extra)
         self.dir = memory_folder()
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
@@ -101,7 +102,8 @@ class Cluster:
         if etcd:
             self.start_etcd()
         members = ",".join(f"{name}={self.host(name)}:7100" for name in zones)
-        wait_for(lambda: self.run("init", "--coordinator", self.url, "--members", members)[0] == 0, 20, "init")
+        init = [creator or binary, "init", "--coordinator", self.url, "--members", members]
+        wait_for(lambda: subprocess.run(init, capture_output=True, timeout=60).returncode == 0, 20, "init")
         for name in zones:
             self.start(name)
 

@@ -10,11 +10,13 @@ import os
 import signal
 import time
 
+from released import released
 from zones_rig import Cluster, NoScene, main, wait_for
 
 
 def scene(binary: str, control: bool) -> tuple[bool, str]:
-    cluster = Cluster(binary, dict.fromkeys("abcd"), extra=["--rebuild-rate", "1MiB"])
+    # Positions repeat after a loss only while an upgrade is unfinished, so the last release creates the cluster.
+    cluster = Cluster(binary, dict.fromkeys("abcd"), extra=["--rebuild-rate", "1MiB"], creator=released())
     cluster.conn(cluster.settle()).pipe([("SET", f"photo{n}", os.urandom(100_000)) for n in range(120)])
     cluster.cli("verify", "a")
     cluster.kill("c", "d")

@@ -1,11 +1,13 @@
-# no case: it needs a released program, in RELEASED_ABREAST
-"""Upgrades four loaded nodes with etcd from the last release, one at a time, and rolls them back.
+# case: mixed mended
+# nodes may exit: the last release is refused once the upgrade is finished
+"""Upgrades four loaded nodes with etcd from the last release, one at a time, rolls them back, and upgrades for good.
 
-usage: upgrade_and_roll_back.py ABREAST      (needs RELEASED_ABREAST)
+usage: upgrade_and_roll_back.py ABREAST
 
 It follows docs/upgrading.md. After each restart `status` must show no trouble, and `verify` must pass. Half way in each
 direction the primary is killed too. Every acknowledged block must be there once and in order, and no refused one.
 Each read must be of one prefix, not older than that node's last, and not over 2 s stale.
+After `finish-upgrade` the load goes on through one more crash, and the last release must refuse to start.
 """
 
 import os
@@ -19,8 +21,9 @@ from itertools import pairwise
 from clients_rig import Network
 from cluster import Err
 from moving_rig import verdict, wait_for
+from released import released
 
-NEW, OLD, NODES, WRITERS = sys.argv[1], os.environ["RELEASED_ABREAST"], range(4), range(6)
+NEW, OLD, NODES, WRITERS = sys.argv[1], released(), range(4), range(6)
 cluster = Network(OLD, 7000, n=4, memory="256MiB")
 cluster.ready()
 is_over, faults, reads = threading.Event(), list[str](), [0 for _ in NODES]
@@ -90,7 +93,7 @@ threads += [threading.Thread(target=read, args=[it], daemon=True) for it in NODE
 for thread in threads:
     thread.start()
 programs = dict.fromkeys(NODES, OLD)
-for program in NEW, OLD:
+for program in NEW, OLD, NEW:
     for step in NODES:
         primary = cluster.primary()
         restart(min((it for it in NODES if programs[it] != program), key=primary.__eq__), program)
@@ -99,6 +102,16 @@ for program in NEW, OLD:
             other = next(it for it in NODES if programs[it] == program)
             switch_to(other)
             restart(other, program, is_crash=True)
+if (said := cluster.cli("finish-upgrade", cluster.primary()))[0] or "level 9" not in said[1]:
+    faults.append(said[1])
+time.sleep(2)
+victim = cluster.primary()
+cluster.kill(victim)
+cluster.bin = OLD
+cluster.start(victim)
+if cluster.p[victim].wait(30) != 1 or "a later version of Abreast wrote it" not in cluster.log(victim):
+    faults.append(f"the last release was not refused: {cluster.log(victim)}")
+restart(victim, NEW, is_crash=True)
 is_over.set()
 for thread in threads:
     thread.join()

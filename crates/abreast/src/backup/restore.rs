@@ -77,7 +77,7 @@ pub(super) fn restore(args: Args) -> anyhow::Result<()> {
     describe(&copy, &of_copy);
     if records > 0 {
         let (seconds, time) = (began.elapsed().as_secs_f64(), TimeOfDay::of(end.mark));
-        println!("That copy and the {records} records after it took {seconds:.1} s, and give:");
+        println!("That copy and the log after it took {seconds:.1} s, and give:");
         println!("position {until}: {} keys at {time}", end.keys);
         println!("digest {}", end.digest);
     }

@@ -71,14 +71,14 @@ impl Archive {
         cli(&["check-backup", &self.folder])
     }
 
+    /// The last position that it covers.
+    fn last(&self) -> i64 {
+        let report = self.check().success();
+        word_after(report.split(", and the times").next().unwrap(), " to ").parse().unwrap()
+    }
+
     fn wait_for(&self, position: i64) {
-        wait_until("the archive has the position", || {
-            let report = self.check().success();
-            word_after(report.split(", and the times").next().unwrap(), " to ")
-                .parse::<i64>()
-                .unwrap()
-                >= position
-        });
+        wait_until("the archive has the position", || self.last() >= position);
     }
 
     /// Two nodes that have not been started, and what the restore said.
@@ -297,6 +297,59 @@ fn a_plain_backup_can_be_followed_until_the_log_is_trimmed() {
     archive.start(&cluster, 0);
     assert!(archive.end(None).failure().contains("has been trimmed"));
     assert!(archive.restore(&[]).1.success().contains(": 1 keys at "));
+}
+
+/// B713.
+#[test]
+fn positions_jump_after_an_accepted_loss_and_consumers_are_told() {
+    let mut cluster = Cluster::start(3);
+    let mut archive = Archive::following(&cluster, 0);
+    let kept = position_of(&mut cluster.connect_primary(), "SET k kept");
+    archive.wait_for(kept);
+    archive.end(Some(Signal::TERM)).success();
+    cluster.connect(2).ask(&format!("AT {} 9000 GET k", archive.last())).list();
+    cluster.kill(2);
+    let primary = &mut cluster.connect_primary();
+    let lost = [(); 20].map(|()| position_of(primary, "SET k lost"))[19];
+    for node in 0..2 {
+        cluster.kill(node);
+        fs::remove_dir_all(cluster.node_dir(node)).unwrap();
+    }
+    (0..3).for_each(|node| cluster.start_node(node));
+    wait_for_status(&cluster, 2, "accept the loss");
+    wait_until("it is accepted", || {
+        cli(&["accept-loss", &cluster.address(2), "--yes"]).status.success()
+    });
+    cluster.wait_ready();
+    let own = position_of(&mut cluster.connect_primary(), "SET own 1");
+    assert!(lost < own && own < 1 << 53, "{own} after {lost}");
+
+    // The leap is read back from disk, and is not made again.
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.start_all();
+    let later = position_of(&mut cluster.connect_primary(), "SET later 1");
+    assert!(later < own + 100, "{later} after {own}");
+    cluster.admin("verify", &[]).success();
+    for node in 0..3 {
+        let client = &mut cluster.connect(node);
+        assert_eq!(client.ask(&format!("AT {lost} 0 GET k")).list()[1], "kept");
+        for after in [kept, lost] {
+            let reply = client.ask(&format!("CHANGES {after}"));
+            // The emptied nodes may have been given a copy, and no log from before it.
+            if node == 2 || reply.code() != "TRIMMED" {
+                let keys = reply.list()[1].list().iter().map(|record| record.list()[1].to_string());
+                assert_eq!(Vec::from_iter(keys), [&Value::Nil.to_string(), "[own]", "[later]"]);
+            }
+        }
+    }
+
+    // This follower has nothing that was lost, so it goes on across the leap.
+    archive.start(&cluster, 2);
+    archive.wait_for(later);
+    archive.end(Some(Signal::TERM)).success();
+    assert!(archive.restore(&[]).1.success().contains(": 3 keys at "));
+    let refusal = archive.restore(&["--until", &lost.to_string()]).1.failure();
+    assert!(refusal.contains("after a loss was accepted"), "{refusal}");
 }
 
 #[test]

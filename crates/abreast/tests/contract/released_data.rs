@@ -40,7 +40,7 @@ fn assert_holds(cluster: &Cluster, recording: &Path) {
     }
 }
 
-/// The same for a recording of 0.3, which also has requests that only the primary takes.
+/// The same for a recording of 0.3 or later, which also has requests that only the primary takes.
 fn assert_holds_all(cluster: &Cluster, point: &str) {
     assert_holds(cluster, &cluster.dir().join(point));
     assert_answers(cluster, cluster.primary(), &cluster.dir().join(format!("{point}-primary")));
@@ -81,7 +81,7 @@ fn a_value_that_was_lost_before_the_upgrade_is_recovered_from_such_a_folder() {
     let mut cluster = unpack("0.2.0");
     lose_value(&cluster);
     let members = [0, 1, 2].map(|it| cluster.member(it)).join(",");
-    recover(&cluster, 1, &["--members", &members]).success();
+    recover(&cluster, 1, &["--members", &members, "--nothing-was-put-back"]).success();
     cluster.start_all();
     assert_holds(&cluster, &cluster.dir().join("final"));
 }
@@ -108,15 +108,33 @@ fn an_archive_is_checked_and_restored() {
     assert_holds(&cluster, &cluster.dir().join("archived"));
 }
 
+fn assert_archives_are_restored(release: &str) {
+    assert_holds_all(&restored(release, "archive"), "archived");
+    assert_holds_all(&restored(release, "followed"), "final");
+}
+
 #[test]
 fn plain_and_followed_archives_of_0_3_are_checked_and_restored() {
-    assert_holds_all(&restored("0.3.0", "archive"), "archived");
-    assert_holds_all(&restored("0.3.0", "followed"), "final");
+    assert_archives_are_restored("0.3.0");
+}
+
+#[test]
+fn plain_and_followed_archives_of_the_last_release_are_checked_and_restored() {
+    assert_archives_are_restored("9608effa");
 }
 
 #[test]
 fn folders_of_0_3_open_after_a_crash_and_go_on() {
-    let mut cluster = unpack("0.3.0");
+    assert_folders_open_and_go_on("0.3.0");
+}
+
+#[test]
+fn folders_of_the_last_release_open_after_a_crash_and_go_on() {
+    assert_folders_open_and_go_on("9608effa");
+}
+
+fn assert_folders_open_and_go_on(release: &str) {
+    let mut cluster = unpack(release);
     (0..3).for_each(|node| cluster.start_node(node));
     // They are copies of the folders of killed nodes, so the cluster cannot tell that they are whole.
     wait_until("it is told to go on", || {
@@ -125,6 +143,7 @@ fn folders_of_0_3_open_after_a_crash_and_go_on() {
     cluster.wait_ready();
     assert_holds_all(&cluster, "final");
 
+    assert!(cluster.admin("finish-upgrade", &[]).success().contains("format level 9"));
     (0..3).for_each(|node| cluster.kill(node));
     cluster.start_all();
     assert_holds_all(&cluster, "final");

@@ -1,5 +1,6 @@
-//! Two builds in one cluster: this one, and the stand-in that `scripts/build-next-release.py` makes.
+//! Two builds in one cluster: the last release, as `scripts/build-released.sh` builds it, and this one.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -12,8 +13,21 @@ const WRITERS: usize = 8;
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 
 fn builds() -> (PathBuf, PathBuf) {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-next-release.py");
-    (env!("CARGO_BIN_EXE_abreast").into(), run(&mut Command::new(script)).success().trim().into())
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-released.sh");
+    (run(&mut Command::new(script)).success().trim().into(), env!("CARGO_BIN_EXE_abreast").into())
+}
+
+/// A running cluster that `program` has created. It is in memory, so that no gap is a busy disk's.
+fn cluster_of(program: &Path) -> Cluster {
+    let mut cluster = Cluster::create_in("/dev/shm".as_ref(), NODES);
+    fs::remove_dir_all(cluster.dir().join("coordinator")).unwrap();
+    let members = Vec::from_iter((0..NODES).map(|node| cluster.member(node))).join(",");
+    let url = cluster.coordinator();
+    run(Command::new(program).args(["init", "--coordinator", &url, "--members", &members]))
+        .success();
+    cluster.program = program.to_owned();
+    cluster.start_all();
+    cluster
 }
 
 /// The steps of docs/upgrading.md, for one node.
@@ -76,9 +90,7 @@ fn upgrade(cluster: &mut Cluster, (old, new): (&Path, &Path), let_load_run: impl
 #[test]
 fn an_upgrade_under_load_loses_no_write_and_stops_nobody_for_a_second() {
     let (old, new) = builds();
-    // In memory, so that the gaps are the upgrade's and not a busy disk's.
-    let mut cluster = Cluster::create_in("/dev/shm".as_ref(), NODES);
-    cluster.start_all();
+    let mut cluster = cluster_of(&old);
     let nodes = Vec::from_iter((0..NODES).map(|node| cluster.ports.client(node)));
     let (done, writes, reads) = (AtomicBool::new(false), AtomicUsize::new(0), AtomicUsize::new(0));
     let (written, (_, read_gap)) = std::thread::scope(|scope| {
@@ -112,27 +124,64 @@ fn an_upgrade_under_load_loses_no_write_and_stops_nobody_for_a_second() {
 #[test]
 fn the_old_build_reads_everything_until_the_upgrade_is_finished_and_is_refused_afterwards() {
     let (old, new) = builds();
-    let mut cluster = Cluster::start(NODES);
+    let mut cluster = cluster_of(&old);
     assert_eq!(cluster.connect_primary().ask("SET a 1"), "OK");
     (0..NODES).for_each(|node| restart_as(&mut cluster, node, &new));
     let archive_and_check_with_old_build = |cluster: &Cluster, name: &str| {
         let folder = cluster.dir().join(name);
         run(Command::new(&new).args(["backup", &cluster.address(1)]).arg(&folder)).success();
-        cli(&["check-backup", folder.to_str().unwrap()])
+        run(Command::new(&old).arg("check-backup").arg(folder))
     };
     archive_and_check_with_old_build(&cluster, "before").success();
+    assert!(cluster.terminate(2).success());
     cluster.admin("finish-upgrade", &[]).success();
     let refusal = archive_and_check_with_old_build(&cluster, "after").failure();
     assert!(refusal.contains("a later version of Abreast wrote it"), "{refusal}");
 
-    // The coordinator refuses it at first, and once the node has started again its folder does too.
-    for reason in ["too new for this version", "a later version of Abreast wrote it"] {
-        cluster.terminate(2);
+    // Node 2 has missed that, so only the coordinator refuses it. The folder of node 1 does too.
+    for (node, reason) in
+        [(2, "too new for this version"), (1, "a later version of Abreast wrote it")]
+    {
+        if cluster.running().contains(&node) {
+            assert!(cluster.terminate(node).success());
+        }
+        let contents = |cluster: &Cluster| {
+            let mut find = Command::new("find");
+            run(find.arg(cluster.node_dir(node)).args(["-type", "f", "-exec", "cksum", "{}", "+"]))
+                .success()
+        };
+        let before = contents(&cluster);
         cluster.program = old.clone();
-        let refusal = run(&mut cluster.node_command(2)).failure();
+        let refusal = run(&mut cluster.node_command(node)).failure();
         assert!(refusal.contains(reason), "{refusal}");
+        assert_eq!(contents(&cluster), before);
         cluster.program = new.clone();
         cluster.start_all();
-        assert_eq!(cluster.connect(2).ask("GET a"), "1");
+        assert_eq!(cluster.connect(node).ask("GET a"), "1");
     }
+}
+
+/// The format level in the log of `node`, as an archive of its data is labelled with.
+fn logged_level(cluster: &Cluster, node: usize) -> u64 {
+    let shelf = tempfile::tempdir().unwrap();
+    let folder = shelf.path().join("archive");
+    cli(&["backup", &cluster.address(node), folder.to_str().unwrap()]).success();
+    let manifest = fs::read(folder.join("backup.json")).unwrap();
+    serde_json::from_slice::<serde_json::Value>(&manifest).unwrap()["format"].as_u64().unwrap()
+}
+
+#[test]
+fn the_level_is_in_the_log_of_a_new_cluster_and_of_nodes_that_restart_or_are_rebuilt() {
+    let (old, new) = builds();
+    assert_eq!(logged_level(&cluster_of(&new), 1), 9);
+    let mut cluster = cluster_of(&old);
+    (0..NODES).for_each(|node| restart_as(&mut cluster, node, &new));
+    assert_eq!(logged_level(&cluster, 1), 8);
+    // A backup makes the change, and the primary has to hear of it.
+    cli(&["finish-upgrade", &cluster.address(cluster.backups()[0])]).success();
+    assert_eq!(logged_level(&cluster, 1), 9);
+    (0..NODES).for_each(|node| cluster.kill(node));
+    fs::remove_dir_all(cluster.node_dir(2)).unwrap();
+    cluster.start_all();
+    (0..NODES).for_each(|node| assert_eq!(logged_level(&cluster, node), 9));
 }

@@ -10,7 +10,6 @@
 //! pieces, a follower's [`log_writer`] adds those, and a restore can [`roll_forward`] to any position.
 
 pub(crate) mod coverage;
-mod level;
 mod log_files;
 pub(crate) mod log_reader;
 pub(crate) mod log_source;
@@ -27,7 +26,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use abreast_log::{Mark, Position};
-use abreast_replication::{FormatLevel, LogId, Name};
+use abreast_replication::{LogId, Name};
 use abreast_store::{Digest, Export, ExportedFile, Inspection, Store};
 use abreast_vfs::Open;
 use abreast_view::HashSecret;
@@ -41,7 +40,7 @@ use crate::runtime::shared::Shared;
 use crate::transfer::send::wait_until_mended;
 use crate::{Error, RequestError, Storage, Verification, clock};
 
-/// An archive's format is the format level of the cluster that it was taken from.
+/// An archive's format is the format level at its checkpoint.
 const FORMATS: RangeInclusive<u32> = format::since(6);
 /// Written last, so a folder that has one is whole.
 const MANIFEST: &str = "backup.json";
@@ -82,6 +81,18 @@ pub enum BackupError {
     /// A restore was asked for a point that the archive does not have.
     #[error("the backup does not cover {0}. It covers {1}")]
     NotCovered(Until, Coverage),
+    /// A restore was asked for a position that the log has leapt over.
+    #[error(
+        "the backup has no position {until}: after a loss was accepted, its log went on from {from} to {to}"
+    )]
+    LeaptOver {
+        /// That position.
+        until: Position,
+        /// The last record before the leap.
+        from: Position,
+        /// The leap's own.
+        to: Position,
+    },
     /// A follower takes only a folder that is empty, or is a backup.
     #[error("it is not empty, and is no finished backup: it has `{0}` but no {MANIFEST}")]
     Occupied(String),
@@ -128,7 +139,6 @@ pub struct Manifest {
 
 impl Manifest {
     pub(crate) fn new(
-        level: FormatLevel,
         (mark, digest): (Mark, Digest),
         confirmed_by: Vec<String>,
         hash_secret: HashSecret,
@@ -136,7 +146,7 @@ impl Manifest {
     ) -> Self {
         let (cluster, true_time, checksum) = (None, None, None);
         Self {
-            format: level.0,
+            format: mark.level.0,
             mark,
             digest,
             confirmed_by,
@@ -326,11 +336,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
                 continue;
             }
             let sizes = files.iter().map(|file| (file.name.clone(), file.size)).collect();
-            let asker = Arc::clone(shared);
-            let level = tokio::task::spawn_blocking(move || level::through(&asker, mark.position));
-            let Some(level) = level.await.map_err(io::Error::other)? else { continue };
-            let manifest =
-                Manifest::new(level, (mark, digest), confirmed_by, shared.hash_secret, sizes);
+            let manifest = Manifest::new((mark, digest), confirmed_by, shared.hash_secret, sizes);
             let cluster = Some(shared.identity.cluster);
             let true_time = Some(time).filter(|time| *time != manifest.time());
             return Ok(Archive {

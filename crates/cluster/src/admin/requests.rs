@@ -19,7 +19,7 @@ use crate::runtime::shared::Shared;
 use crate::wal::probe::probe_disk;
 use crate::{Moment, RequestError, Service, clock};
 
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {

@@ -93,6 +93,9 @@ fn remember(shared: &Shared, seen: Seen) -> std::io::Result<u64> {
     let config = shared.evidence.config.lock().clone();
     let mut saved = shared.evidence.saved_config.lock();
     let new = config.as_ref().filter(|_| *saved != config);
+    if let Some(new) = new.filter(|new| saved.as_ref().is_none_or(|old| old.level < new.level)) {
+        shared.folder.raise_label(vfs, new.level)?;
+    }
     let copy = new.map(|config| (&**config, &shared.options.coordinator));
     shared.folder.remember(vfs, shared.identity.cluster, copy, seen)?;
     *saved = config;

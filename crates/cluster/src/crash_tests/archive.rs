@@ -32,7 +32,6 @@ pub(super) fn manifest_of(files: &[(String, Vec<u8>)]) -> Manifest {
         abreast_store::inspect(&*storage.engine, dir, &Member::first().hash_secret).unwrap();
     let sizes = files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64));
     Manifest::new(
-        Member::first().config.level,
         (found.mark, found.digest),
         Vec::new(),
         Member::first().hash_secret,

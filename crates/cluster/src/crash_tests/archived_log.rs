@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use abreast_log::{Batch, Draft, Epoch, Mark, Point, Position, Record, Sequencer};
+use abreast_log::{Batch, Draft, Epoch, FormatLevel, Mark, Point, Position, Record, Sequencer};
 use abreast_vfs::sim::{Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
 use abreast_vfs::{Open, Vfs};
 
@@ -147,6 +147,26 @@ fn a_restored_folder_has_the_state_of_its_position_and_survives_a_power_loss() {
         source.heir.start(&disk.restart(Restart::PowerLoss { survival: 0.0 }).vfs()).unwrap();
     let start = Mark { position: LEAP, ..mark(5) };
     assert_eq!((node.checkpoint, node.writer.end()), (start, start));
+}
+
+#[test]
+fn a_log_with_a_leap_is_restored_to_either_side_of_it_and_not_into_it() {
+    const TO: u64 = 1 << 40;
+    let (source, disk) = (Source::new(), SimDisk::new(1));
+    let mut writer = source.start_follower(&disk.vfs()).unwrap();
+    append(&mut writer, 1).unwrap();
+    let raised = |position| Mark { level: FormatLevel::LEAPS, ..mark(position) };
+    let model = batch(4, Point::Plain);
+    let write = Batch::new(model.records().map(|it| it.1), raised(TO + 1), Point::Plain);
+    writer.append(&piece(3, vec![Batch::leap(Position(3), raised(TO)), write])).unwrap();
+    writer.commit().unwrap();
+    let restore = |until| source.restore(&disk.restart(Restart::Kill).vfs(), until);
+    for (until, state) in [(3, 3), (TO, 3), (TO + 1, 4)] {
+        assert_eq!(restore(until).unwrap(), manifest_of(&checkpoint_files(state)).digest);
+    }
+    for until in [4, TO - 1] {
+        assert!(matches!(restore(until), Err(BackupError::LeaptOver { .. })));
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use abreast_replication::{Config, Name};
+use abreast_replication::{Config, FormatLevel, Name};
 use abreast_vfs::Vfs;
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use super::seen::SeenFile;
 use super::{DataDir, OWNER, SEEN, format};
 use crate::Error;
 
-/// A folder's format is the cluster's format level at its node's last start. It keeps out an earlier
+/// A folder's format is the highest format level that its node has known the cluster to have. It keeps out an earlier
 /// release, which would take newer files for damaged.
 const FORMATS: RangeInclusive<u32> = format::since(7);
 
@@ -76,6 +76,15 @@ impl Label {
 }
 
 impl DataDir {
+    /// Brings a running node's label up to `level`. It writes through `vfs`, as [`Self::set_seen`] does.
+    pub(crate) fn raise_label(&self, vfs: &Arc<dyn Vfs>, level: FormatLevel) -> io::Result<()> {
+        let path = self.dir.join(OWNER);
+        let found = Label::read(vfs, &path).map_err(io::Error::other)?;
+        let Some(label) = found.filter(|it| it.owner.format < level.0) else { return Ok(()) };
+        let owner = Owner::new(level.0, label.owner.cluster, label.owner.name);
+        write_json(vfs, &path, &Label { owner, ..label })
+    }
+
     /// Refuses another member's folder, and brings the label up to date. If the label is lost and
     /// nothing shows that the data is this member's, the data is set aside.
     pub(super) fn check_label(

@@ -144,6 +144,7 @@ impl Driver {
                 self.peers.configure(shared.name, &config, |to, notes| {
                     (self.senders.notes)(shared, to, notes)
                 });
+                self.leadership.iter_mut().for_each(|it| it.raise_level(config.level));
                 shared.evidence.note_config(config);
             }
             Output::RaiseWatermark(to) => {
@@ -173,6 +174,7 @@ impl Driver {
                 shared.disk.queue_cut(position);
             }
             Output::Lead { epoch, id, after } => self.lead(shared, epoch, id, after),
+            Output::Leap => self.leap(shared),
             Output::Lease(until) => self.renew_lease(shared, until),
             Output::Close => {
                 self.leadership.as_mut().expect("only a leader closes").close();
@@ -251,7 +253,8 @@ impl Driver {
         assert_eq!(after, self.end.into(), "the state machine and the log agree on the end");
         tracing::info!(%epoch, position = %after.position, "elected");
         shared.events.digests.lock().elected(after.position);
-        let end = Mark { epoch_id, ..self.end };
+        let level = self.end.level.max(self.machine.config().level);
+        let end = Mark { epoch_id, level, ..self.end };
         self.update_clock(shared);
         let (store_bytes, clock) = (self.store.disk_bytes(), Arc::clone(&shared.clock));
         let leadership = Leadership::begin(end, epoch, store_bytes, shared.options.tuning, clock);
@@ -260,6 +263,13 @@ impl Driver {
         self.log(shared, first);
         shared.disk.wake_writer.notify_one();
         shared.sealing.wake_sealer.notify_one();
+    }
+
+    fn leap(&mut self, shared: &Shared) {
+        let leap = self.leadership.as_mut().expect("only a leader leaps").leap();
+        self.log(shared, leap);
+        tracing::warn!(position = %self.end.position, "positions jump ahead, since a loss was accepted");
+        shared.disk.wake_writer.notify_one();
     }
 
     fn renew_lease(&mut self, shared: &Shared, until: Time) {

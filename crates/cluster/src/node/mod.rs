@@ -334,7 +334,15 @@ impl Node {
     pub async fn finish_upgrade(&self) -> Result<FormatLevel, RequestError> {
         let request = Request::Command(Command::FinishUpgrade);
         requests::ask(&self.shared, self.shared.name, request).await?;
-        Ok(self.shared.machine(|it| it.config().level))
+        let level = self.shared.machine(|it| it.config().level);
+        // It is decided, and any later primary logs it first of all. So this is no reason to fail.
+        let logged = async {
+            while self.shared.store().readable().level < level {
+                tokio::time::sleep(requests::POLL_INTERVAL).await;
+            }
+        };
+        _ = tokio::time::timeout(2 * self.shared.options.tuning.timing.silence, logged).await;
+        Ok(level)
     }
 
     /// Goes on with the best log that can be reached, when [`Status::troubles`] offers that.

@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{Batch, BatchHeader, Draft, Epoch, Mark, Point, Position, Sequencer, Slice};
+use abreast_log::{
+    Batch, BatchHeader, Draft, Epoch, FormatLevel, Mark, Point, Position, Sequencer, Slice,
+};
 use abreast_replication::Time;
 use abreast_store::Bottleneck;
 
@@ -27,6 +29,10 @@ pub(crate) struct Leadership {
     /// From the first lease on. Before that, commits are replayed as on a backup.
     pub(crate) service: Option<Arc<Service>>,
     cluster_clock: Arc<ClusterClock>,
+    /// The end of the log that it took over.
+    inherited: Mark,
+    /// A level that the cluster has decided on, and that the next seal brings into the log.
+    new_level: Option<FormatLevel>,
     closed: bool,
     /// It has been closed, and the state machine is yet to hear that the log has every record.
     closing: bool,
@@ -105,6 +111,8 @@ impl Leadership {
             sequencer,
             service: None,
             cluster_clock,
+            inherited: end,
+            new_level: None,
             closed: false,
             closing: false,
             uncommitted: VecDeque::new(),
@@ -123,6 +131,24 @@ impl Leadership {
             admission: Admission::default(),
             written: end.position,
         }
+    }
+
+    /// Has the log go on at `level`, if that is a later one.
+    pub(crate) fn raise_level(&mut self, level: FormatLevel) {
+        self.new_level =
+            self.new_level.max(Some(level).filter(|it| *it > self.sequencer.end().level));
+    }
+
+    /// Makes the batch that passes every position which a lost history may have used. Returns [`Self::unlogged`].
+    pub(crate) fn leap(&mut self) -> Vec<Batch> {
+        assert!(self.service.is_none(), "no client has been given a position");
+        self.new_level.take().into_iter().for_each(|level| self.sequencer.raise_level(level));
+        let Mark { time_ms, clock_offset_ms, .. } = self.inherited;
+        let now_ms = self.cluster_clock.time_of_day().as_millis() as u64;
+        let end = self.sealed.leap(time_ms.saturating_sub(clock_offset_ms), now_ms);
+        self.unlogged.push_back(self.sequencer.leap(end));
+        self.sealed = end;
+        self.unlogged()
     }
 
     /// Whether records are waiting for the next seal.
@@ -178,7 +204,8 @@ impl Leadership {
     pub(crate) fn begin_seal(&mut self, now: Time) -> Seal {
         let mut tick_ms = None;
         if let Some(service) = self.service.as_ref().filter(|_| !self.closed) {
-            if self.is_checkpoint_due(service, now) {
+            let new_level = self.new_level.take().inspect(|it| self.sequencer.raise_level(*it));
+            if new_level.is_some() || self.is_checkpoint_due(service, now) {
                 self.due = self.due.max(Point::Checkpoint);
             }
             if self.due != Point::Verify && self.is_scrub_due(service, now) {

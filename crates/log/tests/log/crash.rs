@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use abreast_log::{Batch, Epoch, Mark, Point, Position, RecordBuilder, Write, Writer};
+use abreast_log::{Batch, Epoch, FormatLevel, Mark, Point, Position, RecordBuilder, Write, Writer};
 use abreast_vfs::sim::{
     Fault, Outcome, Restart, SimDisk, crash_at_every_operation, crash_during_recovery,
     for_each_seed,
@@ -61,6 +61,17 @@ impl Model {
             batches.push(batch);
         }
         writer.append(&batches)?;
+        self.ends = vec![end];
+        Ok(())
+    }
+
+    fn leap(&mut self, writer: &mut Writer, position: Position, epoch: Epoch) -> Outcome {
+        let (before, time_ms) = (writer.end(), self.written.len() as u64);
+        let end = Mark { position, epoch, time_ms, level: FormatLevel::LEAPS, ..before };
+        let batch = Batch::leap(before.position, end);
+        self.written.push((before, batch.clone()));
+        self.ends.push(end);
+        writer.append(&[batch])?;
         self.ends = vec![end];
         Ok(())
     }
@@ -155,6 +166,26 @@ fn every_crash_leaves_a_prefix_with_all_that_was_confirmed() {
         let workload = |vfs: &_, model: &mut _| workload(seed, vfs, model);
         crash_at_every_operation(seed, &Model::empty(), workload, recover)
     });
+}
+
+/// The first leap is cut, as when its leader dies. Later segments begin beyond the second.
+#[test]
+fn every_crash_leaves_a_leap_and_its_level_whole_or_not_at_all() {
+    let workload = |vfs: &Arc<dyn Vfs>, model: &mut Model| {
+        let mut writer = model.open(vfs)?;
+        model.append(&mut writer, &[5000, 100], Epoch(1))?;
+        let kept = writer.end();
+        model.leap(&mut writer, Position(1 << 47), Epoch(2))?;
+        model.cut(&mut writer, kept)?;
+        model.leap(&mut writer, Position(1 << 48), Epoch(3))?;
+        model.append(&mut writer, &[9000; 3], Epoch(3))?;
+        let within = model.open(vfs)?.log().read_past(Position(1 << 47))?;
+        assert!(within[0].header().is_leap() && within[0].follows(kept));
+        model.trim(&writer, writer.end().position)?;
+        assert_eq!(model.open(vfs)?.end().level, FormatLevel::LEAPS);
+        Ok(())
+    };
+    for_each_seed(2, |seed| crash_at_every_operation(seed, &Model::empty(), workload, recover));
 }
 
 /// After a failed sync the page cache shows a group that the disk lacks, and syncing again saves nothing.

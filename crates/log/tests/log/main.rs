@@ -6,6 +6,7 @@ mod crash;
 mod disk;
 mod events;
 mod fuzz;
+mod levels;
 mod old_segments;
 mod packing;
 mod remains;

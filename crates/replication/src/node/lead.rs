@@ -29,6 +29,7 @@ pub(super) struct Leader {
     /// Since when it has been ready to take office.
     pub(super) ready: Option<Time>,
     /// The record with which its sequencer last opened: `first`, unless a handover has failed.
+    /// After an accepted loss, it moves on to the leap.
     pub(super) opened: Position,
     pub(super) handover: Option<Handover>,
     pub(super) witnesses: Witnesses,
@@ -213,6 +214,10 @@ impl Node {
     fn advance_lease(&mut self, opened: Position) {
         if self.log.committed.min(self.log.readable) < opened {
             return;
+        }
+        if self.leader_mut().lease == Time::ZERO && self.config.owes_leap(self.log.end()) {
+            self.leader_mut().opened = self.log.end().position.next();
+            return self.outbox.push_back(Output::Leap);
         }
         let until =
             self.backed(Mutation::LeaseFromOwnZone, Peer::backs_lease_until).unwrap_or_default();

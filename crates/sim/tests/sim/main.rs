@@ -9,6 +9,7 @@ mod handovers;
 mod laggards;
 mod last_copies;
 mod lasting;
+mod leaps;
 mod losses;
 mod rebuilds;
 mod rollbacks;

@@ -3,13 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{Batch, Log, Mark, Position};
-use abreast_replication::SupportedLevels;
+use abreast_log::{Batch, FormatLevel, Log, Mark, Position};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::coverage::TimeOfDay;
-use super::level;
 use crate::Service;
 use crate::runtime::shared::Shared;
 use crate::service::MAX_LAG;
@@ -96,7 +94,7 @@ impl LogPiece {
     pub fn decode(bytes: Vec<u8>) -> Option<Self> {
         let line_end = bytes.iter().position(|byte| *byte == b'\n')?;
         let piece: Self = serde_json::from_slice(&bytes[..line_end]).ok()?;
-        if piece.format > SupportedLevels::THIS_BUILD.newest.0 {
+        if piece.format > FormatLevel::NEWEST.0 {
             return Some(Self { after: Err(CannotFollow::NewerRelease), ..piece });
         }
         let batches = Batch::decode_all(Bytes::from(bytes).slice(line_end + 1..)).ok()?;
@@ -121,7 +119,7 @@ pub(crate) fn read(
     let readable = service.store.readable();
     let after = after.unwrap_or(readable);
     let mut piece = LogPiece {
-        format: status.format_level.0,
+        format: readable.level.0,
         cluster: shared.identity.cluster,
         hash_fingerprint: shared.identity.hash_fingerprint,
         addresses: status.members.into_iter().filter_map(|it| it.client_address).collect(),
@@ -143,10 +141,7 @@ pub(crate) fn read(
     while cursor.position() < readable.position && encoded_size(&piece.batches) < ENOUGH_BYTES {
         piece.batches.extend(cursor.read_readable()?);
     }
-    match level::through(shared, cursor.position()) {
-        Some(level) => piece.format = level.0,
-        None => return Ok(LogPiece { is_fresh: false, batches: Vec::new(), ..piece }),
-    }
+    piece.format = piece.batches.last().map_or(piece.format, |last| last.end().level.0);
     if cursor.position() >= readable.position {
         piece.complete_at = lag.map(|lag| TimeOfDay(now.saturating_sub(lag).as_millis() as i64));
     }

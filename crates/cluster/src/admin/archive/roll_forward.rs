@@ -101,7 +101,12 @@ fn feed(
     for batch in log.batches()?.take_while(|_| go_on()) {
         let mut batch = batch?;
         let is_last = batch.end().position >= until;
-        if is_last {
+        if batch.header().is_leap() {
+            let (from, to) = (Position(batch.header().first().0 - 1), batch.end().position);
+            if until < to {
+                return Err(BackupError::LeaptOver { until, from, to });
+            }
+        } else if is_last {
             replay.finish();
             batch = cut_at(store, &batch, until)?;
         } else if batch.header().point > Point::Checkpoint {

@@ -1,0 +1,35 @@
+//! The format level: one number for the forms of records, values, files and messages.
+//!
+//! The cluster decides on a level in its metadata, and the primary then puts it in the log. Every
+//! [`Mark`](crate::Mark) carries it, so all nodes change at one position, and a checkpoint, a copy or
+//! an archive knows its own. Code that writes asks the mark that it builds on, and uses a form only
+//! from that form's level on. Code that reads takes every form that it knows.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// One generation of formats. The numbers go on from those of the data folder's format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FormatLevel(pub u32);
+
+impl FormatLevel {
+    /// What data from before there were levels counts as.
+    pub const FIRST: Self = Self(8);
+    /// The log may [leap](crate::BatchHeader::is_leap).
+    pub const LEAPS: Self = Self(9);
+    /// The last that this build knows.
+    pub const NEWEST: Self = Self(9);
+}
+
+impl Default for FormatLevel {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for FormatLevel {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
