@@ -1,4 +1,4 @@
-# B131: two damaged logs can still lose records that have a sound copy (mended in part)
+# B131: two damaged logs can still lose records that have a sound copy
 
 Admitted by the fix for [B87](087-records-behind-damage.md), and shown by a tester of that fix.
 
@@ -152,3 +152,8 @@ The last second is no longer silent. Each write has [a witness](../decisions/wit
 `two_last_writes_that_vanish_without_a_trace_stop_the_cluster` loses a write on every seed without that. A write that had no witness, since only two nodes and no coordinator answered, can still go silently.
 
 A group's padding could hold stronger checks for nothing, and that would mend the small batch of `shredded`. It was weighed, and not built: a batch that fills its blocks has no padding, so the bug would stay, behind a new format.
+
+## A limit, and no longer an open bug
+
+Every copy is damaged, so this lies outside [the fault model](../../docs/guarantees.md#the-fault-model)'s promise to keep the write, and inside its promise to stop and say why. A write with no witness is now refused, which ends the one silent case.
+`join_is_missed.py shredded` now passes only if the cluster stops, names a position just before the write, and has all that came before it once the loss is accepted.

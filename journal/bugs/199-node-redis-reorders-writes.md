@@ -1,6 +1,6 @@
-# B199: node-redis swaps commands that were not awaited in turn (open)
+# B199: node-redis swaps commands that were not awaited in turn
 
-Found by a tester of the clients.
+Found by a tester of the clients. The fault is the library's, so [the manual](../../docs/clients.md#settings-for-each-client) lists it, and not the known issues.
 
 ## How it shows
 
@@ -32,4 +32,4 @@ The first command awaited `#reset()`, an async function that awaits the scan, an
 
 ## Test
 
-`tests/bugs/clients/node_redis_reorders_writes.py` is expected to fail with the stock library, and must pass with `patched`.
+`tests/bugs/clients/node_redis_reorders_writes.py` shows the fault with the stock library. Its cases are the two ways round it, `patched` and `multi`.

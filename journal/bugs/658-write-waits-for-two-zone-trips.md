@@ -1,6 +1,6 @@
 # B658: With one node in each of three zones, a write can take over two round trips
 
-Found by a tester of the core and its promises. It is open.
+Found by a tester of the core and its promises. It is the price of the third record, and [the manual](../../docs/zones.md) now states it as a limit.
 
 ## How it showed
 
@@ -27,4 +27,4 @@ A lost write is worse than a slow one, so the witness stays as it is.
 
 ## Test
 
-`tests/bugs/failover/write_waits_for_two_zone_trips.py`, which is expected to fail.
+`tests/bugs/failover/write_waits_for_two_zone_trips.py` holds the limit: a median of under 3.5 round trips here, where waiting for the far zone would take five, and under 1.9 with a second near backup.

@@ -1,6 +1,6 @@
 # B689: after a change of primary, ioredis 5's cluster client reads from backups
 
-Found by a tester of clients. It is open. The fault is the library's, and its release 6.2 does not have it.
+Found by a tester of clients. It is listed in the manual, and not among the known issues. The fault is the library's, and its release 6.2 does not have it.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ One line in the application keeps the library from sending `READONLY`, so that b
 
 ## Test
 
-`tests/bugs/clients/ioredis5_cluster_reads_backups.py` is expected to fail, and did in 8 runs of 8. It passed 8 of 8 with that line on both releases, and on 6.2 without it.
+`tests/bugs/clients/ioredis5_cluster_reads_backups.py` showed the fault in 8 runs of 8. It passed 8 of 8 with that line on both releases, and on 6.2 without it. Those three are its cases.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # B704: node-redis's cluster client stays with a primary that is cut off
 
-Found by a tester of clients. It is open.
+Found by a tester of clients. The fault is the library's, so it is listed in the manual, and not among the known issues.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ An application can make a new client after `CLUSTERDOWN`, or use Sentinel mode. 
 
 ## Test
 
-`tests/bugs/clients/node_redis_cluster_stays_on_cut_off_primary.py` is expected to fail. With `anew` it makes a new client, and must pass.
+`tests/bugs/clients/node_redis_cluster_stays_on_cut_off_primary.py` shows the fault. Its case is `anew`, which makes a new client.
 
 ## Cost
 

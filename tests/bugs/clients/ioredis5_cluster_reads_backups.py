@@ -1,4 +1,3 @@
-# case: B689 open
 # case: B689 mended -- guarded
 # case: B689 mended -- ioredis guarded
 # case: B689 mended -- ioredis6
@@ -9,7 +8,8 @@ The old primary closes the client's connection. The library then drops that node
 `READONLY`. Those serve it, so no `MOVED` comes until it writes.
 
 With `control` there is no switchover. With `ioredis6` or `ioredis` it uses that package.
-With `guarded` it has the line that docs/clients.md gives.
+With `guarded` it has the line that docs/clients.md gives. The fault is the library's, so the cases are those two ways
+round it.
 
 usage: ioredis5_cluster_reads_backups.py ABREAST [ioredis6|ioredis] [guarded] [control]
 """

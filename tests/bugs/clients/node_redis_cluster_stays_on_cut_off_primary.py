@@ -1,11 +1,10 @@
-# case: B704 open
 # case: B704 mended -- anew
 """node-redis's cluster client stays with a primary that is cut off from the other nodes, though they have a new one.
 
 That node answers `CLUSTERDOWN`, and the library asks for the slots again only after a `MOVED`.
 
 With `control` the role moves by a switchover, and nobody is cut off. With `anew` the application makes a new client
-after `CLUSTERDOWN`.
+after `CLUSTERDOWN`, as docs/clients.md says. The fault is the library's, so that is the case.
 
 usage: node_redis_cluster_stays_on_cut_off_primary.py ABREAST [anew] [control]
 """

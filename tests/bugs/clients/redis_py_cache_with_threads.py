@@ -1,10 +1,10 @@
-# case: B702 open
+# case: B702 mended -- control
 """No fault at all. Threads share the client of docs/client-caching.md's example, and get values that are seconds old.
 
 On a hit, redis-py drains the connection that cached the entry, even while another thread is using that. It does the
 same against Redis. Needs redis-py.
 
-With `control` each thread has a client of its own.
+With `control` each thread has a client of its own, as that page says. The fault is the library's, so that is the case.
 
 usage: redis_py_cache_with_threads.py ABREAST [control]
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # case: B131 mended -- turns last
 # case: B131 mended -- sectors
-# case: B131 open -- shredded
+# case: B131 mended -- shredded
 # case: B219 mended -- tail last
 # case: B220 mended -- line last
 # case: B221 mended -- three
@@ -16,13 +16,14 @@ cross: one of those bursts covers the line's column, in a later row.
 beside: the other log has bursts on both sides of one of the line's flips, and eight more.
 turns: a bad data line strikes 12 rows of the two logs by turns.
 sectors: each sector of a large value is garbage in one log or the other, as are the batch's header, its checks and the padding.
-shredded: each byte of the value is garbage in one log or the other, at random. No checks that the log can afford would join these.
+shredded: each byte of the value is garbage in one log or the other, at random. No checks that the log can afford would join these,
+  so the cluster must stop and name the position before the write, and go on from just there once the loss is accepted.
 three: three logs. Two have 64 bytes of garbage and a flipped bit, and the third has two flipped bits. In `control` the garbage sorts last.
 Should: the value is served. With `control` the one bit is elsewhere (tail) or the line has 8 rows.
 With `large` the value of `tail` has 100 KiB more noise. With `last` the write is the log's last, and the nodes die before their disks have noted it as committed.
 usage: join_is_missed.py ABREAST tail|line|bursts|cross|beside|turns|sectors|shredded|three [control] [last] [large]   (exit 1: the bug shows)"""
 
-import glob, random, struct
+import glob, random, re, struct
 
 import segments
 from rewind import *
@@ -87,12 +88,27 @@ def lose_sector(block):
     block[512:1024] = bytes(512)
 
 
+def stops_between(before, position):
+    """Whether the cluster stops, and gives up only what lies after `before`, and says so of the write at `position`."""
+    end = time.time() + 40
+    while not (named := re.search(r"lost data .* after position (\d+)", status := cl.cli("status", 0)[1])):
+        if time.time() > end:
+            return print(status)
+        time.sleep(0.2)
+    while cl.primary(1) is None and time.time() < end:
+        print(cl.cli("accept-loss", 0, "--yes", "--after", named[1])[1])
+    return before <= int(named[1]) < position and (served(cl, key="album"), served(cl)) == (b"old", b"new")
+
+
 def shows():
     cl.ready()
     save(cl, "old", "album"), save(cl, "new")
     time.sleep(1.5)
     put_notes_back = hold_notes(cl)
-    save(cl, VALUE, "album")
+    if "shredded" in sys.argv:
+        (before, _), (position, _) = cl.conn(cl.primary()).pipe([("AT", 0, 0, "GET", "album"), ("AT", 0, 0, "SET", "album", VALUE)])
+    else:
+        save(cl, VALUE, "album")
     if not is_last:
         save(cl, "newer"), save(cl, "new")
     while "three" in sys.argv and any(cl.conn(i)("STRLEN", "album") != len(VALUE) for i in NODES):
@@ -124,6 +140,8 @@ def shows():
     start(cl, *NODES)
     value = served(cl, 10, "album")
     print("the cluster has stopped" if value is None else "the value is right" if value == VALUE else f"GET gives {value[:20]}")
+    if "shredded" in sys.argv and value is None:
+        return not stops_between(before, position)
     return value != VALUE
 
 

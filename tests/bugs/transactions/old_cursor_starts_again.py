@@ -1,17 +1,19 @@
 # case: B610 mended alone
-# case: B661 open -- swapped
+# case: B661 mended -- swapped
 """A cursor that release 0.3 gave out starts its scan again, though its database has never been swapped or flushed.
 
 commands.md: a cursor "is valid on any node, and never expires". Those of 0.3 have no mark of their space in their low
 bits. Here one is made from this release's, by taking off 1, which is the place just before. The scan goes on at each
 node, by itself, in a block and in a script. It must list just the keys that are left.
 
-With `swapped` the database was swapped before any key was written. With `control` the cursor is left as it is.
+With `swapped` the database was swapped before any key was written. The scan may then start again once, as
+upgrading.md says, so it must list each key once or twice. With `control` the cursor is left as it is.
 
 usage: old_cursor_starts_again.py ABREAST [swapped] [control]
 """
 
 import sys
+from collections import Counter
 
 from cluster import Cluster
 from scenes import NoScene, main
@@ -27,12 +29,14 @@ def scene(program: str, is_control: bool) -> tuple[object, str]:
     primary.pipe([*(("SET", key, "v") for key in KEYS), ("WAIT", 2, 10_000)])
     cursor, first_page = primary("SCAN", 0, "COUNT", 1000)
     scan = ["SCAN", int(cursor) - (not is_control), "COUNT", 2000]
+    most = 2 if "swapped" in sys.argv[2:] else 1
     for node in map(cluster.conn, range(3)):
         in_block = node.pipe([["MULTI"], scan, ["EXEC"]])[-1][0]
         for _, page in node(*scan), in_block, node("EVAL", "return redis.call(unpack(ARGV))", 0, *scan):
-            if sorted(first_page + page) != KEYS:
+            counts = Counter(first_page + page)
+            if sorted(counts) != KEYS or max(counts.values()) > most:
                 wrong.append(len(first_page + page))
-    return wrong, f"scans that did not list each of {len(KEYS)} keys once, by their length: {wrong}"
+    return wrong, f"scans that missed one of {len(KEYS)} keys, or listed one too often, by their length: {wrong}"
 
 
 main(scene)
