@@ -12,7 +12,7 @@ Nothing but those two disks knew of it. This is what remains of B2.
 None is possible. Having every node save what it has heard of the others' disks narrowed it. [B2's journal](002-two-old-disks.md#what-remains) shows why it cannot be closed without a third durable record before each acknowledgement.
 
 ## Test
-`tests/bugs/data_loss/old_disks_lose_writes_after_watermark.py`, which is expected to fail.
+`tests/bugs/data_loss/old_disks_lose_writes_after_watermark.py`, which failed until the last section.
 
 ## Narrowed
 Folders that are put back from file copies are now noticed: [the decision](../decisions/copied-folders.md), which also proves that the rest cannot be.
@@ -27,3 +27,8 @@ A tester also showed that a primary which wrote its value back after a restore l
 
 ## The last attempts
 Three more rules were built. Each broke a promise, and none both took the write and kept it. [The decision](../decisions/witness.md#the-proof) has them, with the proof that no rule can.
+
+## Under the fault model
+
+It is mended. The proof rested on the promise that two nodes take writes without the coordinator, and [the fault model](../decisions/fault-model.md) gives that promise up: a write with no witness is refused.
+The script now asserts that refusal and its reason, that two old disks stop the cluster once the write has been saved, and that the real disks bring it back. It fails on `9608effa`, which acknowledges the write.

@@ -1,6 +1,6 @@
 # B460: a hidden restore of etcd still loses writes, with a frozen node or a later member
 
-Found by a tester of the fix for [B350](350-leases-hide-restored-etcd.md). 0.3.0 has it too. The frozen node is mended, and the later member is open.
+Found by a tester of the fix for [B350](350-leases-hide-restored-etcd.md). 0.3.0 has it too. The frozen node was mended first, and the rest as the last section says.
 
 ## How it shows
 
@@ -42,4 +42,9 @@ The second form was left unfinished for lack of time, and is worth finishing. Th
 
 ## Test
 
-`frozen_node_hides_restored_etcd.py`, plain and with `added`. The first passes, and failed without the fix. The second is expected to fail. So is `added control`, whose restore is not hidden at all. That fails on 0.3.0 too.
+`frozen_node_hides_restored_etcd.py`, plain and with `added`. The first passes, and failed without the fix. The second failed until the next section. So did `added control`, whose restore is not hidden at all. That fails on 0.3.0 too.
+
+## Under the fault model
+
+It is mended. By [the fault model](../decisions/fault-model.md), a member is added only once two nodes with data have that on disk, so one of them objects to the old value. The other scenes needed an election on a guess, and none is made now.
+`added` and `added control` assert that the addition is refused while b is frozen. They then add c with b's knowledge, and go through the old scene: the cluster stops, says why, and has every write once the runbook is followed. Both lose the writes on `9608effa`.

@@ -1,6 +1,6 @@
 # B582: a member that has lost data can count as a check on a rolled-back etcd
 
-Found by a tester of the fixes to elections and recovery. The old copy is mended, and the newcomer is open.
+Found by a tester of the fixes to elections and recovery. The old copy was mended first, and the newcomer as the last section says.
 
 ## How it showed
 
@@ -26,5 +26,10 @@ A newcomer that has lost its disk is the same as one that never started. So this
 
 ## Test
 
-`tests/bugs/data_loss/known_lost_disk_counts_as_heard.py`, which failed before. With c on 0.3.0 it still shows, since that node elects itself. With `newcomer` it is expected to fail.
+`tests/bugs/data_loss/known_lost_disk_counts_as_heard.py`, which failed before. With c on 0.3.0 it still shows, since that node elects itself. With `newcomer` it failed until the next section.
 In `sim/tests/sim/rollbacks.rs`, `HearOldCopy` loses a write.
+
+## Under the fault model
+
+It is mended. By [the fault model](../decisions/fault-model.md), an empty member counts as empty even if it never had data, so two empty domains stop a restart.
+The script now also asserts the reason, and that the writes come back with c's real disk. `newcomer` loses them on `9608effa`.

@@ -22,3 +22,8 @@ To the two that is this very scene. Telling a refused connection from a silent o
 
 `tests/bugs/failover/short_etcd_outage_blocks_failover.py`, which failed before. It also passed with the primary, and with a backup, on 0.3.0.
 In `sim/tests/sim/coordinator.rs`, a minute without etcd or any network and a stall of both backups each stop the cluster under `DoubtAfterOutage`. Two nodes that slept for long still wait.
+
+## Under the fault model
+
+The fix above was a guess, and [the fault model](../decisions/fault-model.md) withdraws it. With a member down and etcd away for over 5 s, the others wait for the two that are missing, or for `abreast resume`, which loses nothing.
+The script asserts that wait, its reason, and both ways out. It also asserts a plain failover if no other member is down, or if etcd was away for only 1 s.

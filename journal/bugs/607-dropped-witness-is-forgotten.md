@@ -23,3 +23,8 @@ Keeping the backup in the sync set was rejected: the cluster could then not surv
 ## Cost
 
 One optional field, which is absent while writes have witnesses. A node of 0.3.0 ignores it, and drops it when it changes the value.
+
+## Under the fault model
+
+By [the fault model](../decisions/fault-model.md), a primary never stops waiting for a witness, so it never drops the only one, and nothing sets `saved` any more.
+The script asserts that the later write is refused, that the old disks do not serve, and that c gives the first write back.

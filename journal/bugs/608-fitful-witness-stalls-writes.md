@@ -24,3 +24,8 @@ The simulator has `a_witness_that_answers_only_now_and_then_counts_as_none`, whi
 ## Cost
 
 For 5 s after the second of two close outages, a write may be acknowledged a moment before its witness has it.
+
+## Under the fault model
+
+By [the fault model](../decisions/fault-model.md), writes no longer go on without a witness, so the probation is gone, and writes go at the pace of a fitful witness.
+The script now asserts that each acknowledged write is under a watermark, that the others are refused, that `status` says why, and that writes resume.

@@ -26,6 +26,7 @@ from spot_checks import expect, refused
 Bed = Any  # spot_checks.Bed, which has no annotations
 Scene = Callable[[Bed], None]
 SPIN = "redis.call('set', 'trace', 1) while true do pcall(function() while true do end end) end"
+RECOVERED = "has lost its record of the newest writes"
 LIBRARY = (
     "#!lua name=lib\nredis.register_function{function_name='f', flags={'no-writes'}, callback=function() return 7 end}"
 )
@@ -165,6 +166,12 @@ def copied_folders(bed: Bed) -> None:
     expect("P157", found == [b"2"] * 4, f"accept-loss then loses nothing: {found}")
 
 
+def resumes(bed: Bed, reason: str) -> bool:
+    """Whether the cluster waits for that reason, until an operator confirms that nothing was put back."""
+    waits = wait_for(lambda: reason in bed.cli("status", 0)[1], 30) and not bed.writer(3)
+    return bool(waits and bed.cli("resume", 0, "--nothing-was-put-back")[0] == 0)
+
+
 def restore_etcd(bed: Bed, snapshot: str) -> None:
     etcd, peer = bed.etcd, f"http://127.0.0.1:{bed.etcd.ports[0] + 1}"
     etcd.processes[0].kill()
@@ -196,8 +203,43 @@ def restored_etcd(bed: Bed) -> None:
     waits = wait_for(lambda: "restored" in bed.cli("status", 0)[1], 30) and not bed.writer(3)
     expect("P54", waits, "the nodes that lack the last write wait, and status says why")
     bed.start_missing()
+    expect("P54", resumes(bed, RECOVERED), "once every member has started, it waits for a confirmation")
     found = everywhere(bed, "GET", "last")
-    expect("P54", found == [b"1"] * 4, f"once every member has started: {found}")
+    expect("P54", found == [b"1"] * 4, f"and then: {found}")
+
+
+@scene(coordinator="etcd1")
+def waits_of_the_fault_model(bed: Bed) -> None:
+    etcd = bed.etcd.processes[0]
+    assert bed.client()("SET", "a", 1) == "OK"
+    bed.stop(bed.members)
+    for slot in 0, 1, 2:
+        bed.start(slot)
+    expect("P126", resumes(bed, "only they would know"), "a restart waits for the fourth member, or for a confirmation")
+
+    (primary,) = bed.writer(30)
+    backup, other = (slot for slot in (0, 1, 2) if slot != primary)
+    bed.stop([other])
+    assert bed.writer(30)
+    etcd.send_signal(signal.SIGSTOP)
+    *_, write, read = (bed.access.ask(primary, *words, timeout=5) for words in [("SET", "b", 1)] * 2 + [("GET", "a")])
+    is_explained = "so writes are refused" in bed.cli("status", primary)[1]
+    held = str(write).startswith("NOREPLICAS") and read == b"1" and is_explained
+    expect("P51", held, f"two nodes without etcd refuse writes, serve reads, and say why: {write}, {read}")
+    etcd.send_signal(signal.SIGCONT)
+    expect("P51", bed.writer(15), "writes resume once etcd is back")
+
+    bed.stop([backup])
+    code, text = bed.cli("member add", primary, bed.member(4))
+    expect("P56", code and "two nodes with data" in text, f"a lone node adds no member: {text}")
+
+    bed.stop([primary])
+    bed.etcd.call("kv/deleterange", key="/abreast/albums")
+    assert bed.run("recover", "--coordinator", bed.url, "--dir", bed.dir(primary))[0] == 0
+    bed.start_missing()
+    expect("P53", resumes(bed, RECOVERED), "a recovered value waits for a confirmation")
+    found = everywhere(bed, "GET", "a")
+    expect("P53", found == [b"1"] * 4, f"and then: {found}")
 
 
 @scene()

@@ -10,13 +10,14 @@ With `barred` n0's calls to n1 are refused too. Controls: with `right` all clock
 With `refusals` it is also a bug that no lock is given out while the link is slow (B213)."""
 
 from links import *
+from waits import go_on_without_the_others
 
 TTL, DELAY = 6, float(sys.argv[-1]) if sys.argv[-1][0].isdigit() else 1.8
 try:
     cl = Linked(sys.argv[1], late={} if "right" in sys.argv else {2: DELAY})
     cl.lead(0)
     cl.kill(1), time.sleep(3), cl.kill(0), cl.kill(2), time.sleep(DELAY + 1)
-    cl.start(0), cl.start(2), cl.lead(0)
+    cl.start(0), cl.start(2), go_on_without_the_others(cl, 0), cl.lead(0)
     client = cl.conn(0)
     print("before n1 starts:", client("SET", "probe", 1, "PX", 1000))
     delays[1, 0] = 0 if "prompt" in sys.argv else DELAY

@@ -11,6 +11,7 @@ import time
 
 from clocks_rig import Clocked, judge, wait_until
 from cluster import Err
+from waits import go_on_without_the_others
 
 HOUR, ERROR = 3600, 900
 
@@ -30,6 +31,7 @@ def shows(binary: str, is_control: bool) -> object:
     cluster.set_wall(1, 0 if is_control else -ERROR)
     cluster.start(0)
     cluster.start(1)
+    go_on_without_the_others(cluster, 0)
     primary = cluster.ready()
     taken, job = (
         time.monotonic(),

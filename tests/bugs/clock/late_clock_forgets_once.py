@@ -10,6 +10,7 @@ import time
 
 from clocks_rig import Clocked, judge, wait_until
 from cluster import Err
+from waits import go_on_without_the_others
 
 HOUR, ERROR = 3600, 900
 WRITE = ("ONCE", "checkout", 1, "INCRBY", "charged", 100)
@@ -29,6 +30,7 @@ def shows(binary: str, is_control: bool) -> object:
     cluster.set_wall(1, 0 if is_control else -ERROR)
     cluster.start(0)
     cluster.start(1)
+    go_on_without_the_others(cluster, 0)
     primary = cluster.ready()
     time.sleep(1)
     # The sweep runs once a minute, and skips the first minute of a primary.

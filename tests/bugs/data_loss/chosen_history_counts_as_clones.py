@@ -2,10 +2,10 @@
 # nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """The runbook "Choosing between two histories" ends in a refusal: the folder that `recover` read "cannot be checked".
 
-c is added after a snapshot of etcd, and saves a write with a. etcd is rolled back, a loses its disk, and a and b go
-on without that write. To keep c's history, the operator follows the runbook: empty a and b, `recover` on c's folder,
-start all, accept the loss. The last step is refused, since the recovered value has the epoch id of the history that
-is given up.
+c is added after a snapshot of etcd and b, and saves a write with a. Those two are rolled back, a loses its disk, and a
+and b go on without that write. To keep c's history, the operator follows the runbook: empty a and b, `recover` on c's
+folder, start all, accept the loss. The last step is refused, since the recovered value has the epoch id of the history
+that is given up.
 
 With `control`, c's history has had more changes of primary than the other.
 """
@@ -13,6 +13,7 @@ With `control`, c's history has had more changes of primary than the other.
 import signal
 import time
 
+from rewind import copy
 from zones_rig import Cluster, NoScene, main, sh, wait_for
 
 
@@ -22,9 +23,13 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
     cluster.etcd.send_signal(signal.SIGSTOP)
     sh(f"cd {cluster.dir} && cp -a --sparse=always etcd old-etcd")
     cluster.etcd.send_signal(signal.SIGCONT)
-    cluster.kill("b")
+    cluster.nodes["b"].send_signal(signal.SIGSTOP)
+    copy(cluster, "b", "old-b")
+    cluster.nodes["b"].send_signal(signal.SIGCONT)
     cluster.zones["c"] = None
-    cluster.cli("member add", primary, f"c={cluster.host('c')}:7100")
+    if (addition := cluster.cli("member add", primary, f"c={cluster.host('c')}:7100"))[0]:
+        raise NoScene(addition[1])
+    cluster.kill("b")
     cluster.start("c")
     for _ in range(3 if control else 0):
         cluster.cli("switchover", cluster.settle())
@@ -35,7 +40,7 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
     cluster.kill("a", "c")
     cluster.etcd.kill()
     cluster.etcd.wait()
-    sh(f"cd {cluster.dir} && rm -r a etcd && mv old-etcd etcd")
+    sh(f"cd {cluster.dir} && rm -r a b etcd && mv old-b b && mv old-etcd etcd")
     cluster.start_etcd()
     cluster.start("a")
     cluster.start("b")
@@ -47,8 +52,7 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
     cluster.wipe("a")
     cluster.wipe("b")
     cluster.nodes["c"].wait()
-    if (recovery := cluster.run("recover", "--dir", f"{cluster.dir}/c", "--coordinator", cluster.url))[0]:
-        raise NoScene(recovery[1])
+    cluster.recover("c")
     for name in "abc":
         cluster.start(name)
     if not wait_for(cluster.primary, 7):

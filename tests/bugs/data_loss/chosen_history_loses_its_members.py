@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 # case: B408 mended
 # nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
-"""The machines of a and b, with the coordinator, are rolled back to before d and e were added, and go on. c halts,
-and `status` names it. The operator keeps c's history, by "Choosing between two histories". But `recover` on c's
-folder takes the members from the history that was given up, since its epoch is higher. So d and e refuse to start,
-and the cluster goes on without the chosen history's newest writes, which they hold.
+"""The machines of a and b, with the coordinator, are rolled back to before d and e were added, and are told to go
+on. c halts, and `status` names it. The operator keeps c's history, by "Choosing between two histories". But
+`recover` on c's folder takes the members from the history that was given up, since its epoch is higher. So d and e
+refuse to start, and the cluster goes on without the chosen history's newest writes, which they hold.
 Should: the chosen history is kept whole.
 usage: chosen_history_loses_its_members.py ABREAST [control]   (control: d and e were added before the snapshots)"""
 
@@ -13,6 +13,7 @@ import signal
 import time
 
 import rewind
+from waits import go_on_without_the_others
 from zones_rig import Cluster, NoScene, main, wait_for
 
 WRITES = 100
@@ -61,6 +62,7 @@ def scene(binary: str, control: bool) -> tuple[bool, str]:
         os.rename(f"{cluster.dir}/{name}.old", f"{cluster.dir}/{name}")
     for name in "ab":
         cluster.start(name)
+    go_on_without_the_others(cluster, "a")
     cluster.cli("switchover", cluster.settle())
     for name in "cde":
         cluster.start(name)
@@ -70,7 +72,7 @@ def scene(binary: str, control: bool) -> tuple[bool, str]:
     cluster.kill("a", "b")
     for name in "ab":
         cluster.wipe(name)
-    print(cluster.run("recover", "--coordinator", cluster.url, "--dir", f"{cluster.dir}/c")[1])
+    print(cluster.recover("c"))
     for name in "abcde":
         cluster.start(name)
     time.sleep(3)

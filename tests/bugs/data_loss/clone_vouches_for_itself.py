@@ -52,8 +52,7 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
 
     sh(f"cd {cluster.dir} && rm -r b c etcd && mv clone c")
     cluster.start_etcd()
-    recover = "recover", "--dir", f"{cluster.dir}/a", "--coordinator", cluster.url
-    wait_for(lambda: cluster.run(*recover)[0] == 0, 20, "recovery")
+    cluster.recover("a")
     cluster.start("b")
     cluster.start("c")
     time.sleep(7)

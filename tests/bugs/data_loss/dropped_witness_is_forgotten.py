@@ -5,6 +5,8 @@ The coordinator takes no watermark, as for an etcd user without the cluster's pr
 A later write finds no witness, so the primary stops waiting for one, and drops c. The disks of a and b then go back,
 as by block-level snapshots. They should not serve without the first write, which had a witness.
 
+Should: the later write is refused, and `status` says why. The old disks wait for c, which gives the first write back.
+
 With `control`, there is no later write, and c stays in the sync set.
 """
 
@@ -12,6 +14,7 @@ import glob
 import signal
 import time
 
+from waits import LOST_DATA, NO_WITNESS, says
 from zones_rig import Cluster, NoScene, main, sh, wait_for
 
 
@@ -36,18 +39,24 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
     save(cluster, "balance", "new")
     cluster.kill("c")
     if not control:
-        save(cluster, "other", "later")
-        cluster.settle()
+        reply = cluster.ask("a", "SET", "other", "later", timeout=15)
+        if not reply.startswith(("UNCERTAIN", "NOREPLICAS")) or not says(cluster, "a", NO_WITNESS):
+            return True, f"a write with no witness got {reply}"
+        # Long enough for the primary to drop c, if it would.
+        time.sleep(3)
 
     cluster.kill("a", "b")
     sh(f"cd {cluster.dir} && rm -r a b {watermarks} && mv old-a a && mv old-b b")
     for name in "ab":
         cluster.start(name)
-    if primary := wait_for(cluster.primary, 5):
-        value = cluster.ask(primary, "GET", "balance", timeout=5)
-        return value != b"new", f"GET gives {value}"
-    wait_for(lambda: "there is no primary" in cluster.status("a"), 20, "reason")
-    return False, "the cluster stops, and says why"
+    if not wait_for(cluster.primary, 5):
+        wait_for(lambda: "there is no primary" in cluster.status("a"), 20, "reason")
+        cluster.start("c")
+        # c may remember that the other two disks had more.
+        if not wait_for(cluster.primary, 10) and says(cluster, "c", LOST_DATA):
+            cluster.cli("accept-loss", "c", "--yes")
+    value = cluster.ask(wait_for(cluster.primary, 15, "primary"), "GET", "balance", timeout=5)
+    return value != b"new", f"GET gives {value}"
 
 
 main(scene)

@@ -7,11 +7,11 @@
 # nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """A real etcd is restored from a snapshot, with its old addresses and token. Or it only lives its ordinary life.
   stale     The snapshot names an old sync set, one disk is lost, and the two nodes of that set start first (B85).
-            Should: they wait and say why. Once every member has started, nothing is lost, with no operator.
+            Should: they wait and say why. Once every member has started they ask for a confirmation, and lose nothing.
   young     The same, but another user takes 100 leases before the nodes start. Those Raft entries made the restored log
             as long as that of the new etcd had been, so the restore did not show, and a write was lost (B254).
   again     etcd is restored, a snapshot is taken at once, and later that is restored and etcd restarted (B254).
-            Should: the nodes notice the second restore too, and go on with no operator.
+            Should: the nodes notice the second restore too, and go on after a confirmation.
   serving   The nodes keep running, and one is down. Should: the primary goes on in its epoch, and can fail over later.
   ordinary  An etcd of three, busy with another user's writes, is restarted, changes its leader, has a member lag, is
             compacted and defragmented, and has every member replaced. Should: no node takes any of that for a restore.
@@ -33,6 +33,7 @@ from typing import Any
 
 from cluster import Cluster
 from rewind import judge, save, served, start, stop
+from waits import RECOVERED, resumes
 
 CLIENT_PORT, PEER_PORT = 2379, 2479
 
@@ -150,9 +151,10 @@ def stale(leases: int = 0) -> bool:
     print("the first two serve:", early := served(cl, 8))
     print(status := cl.cli("status", 1)[1])
     start(cl, 2, 3)
+    is_confirmed = resumes(cl, 1, RECOVERED)
     print("all four serve:", late := served(cl, 30))
     is_explained = "restored from a snapshot" in status and "restored from a snapshot" in cl.log(0, 99) + cl.log(1, 99)
-    return bool(early is not None or not is_explained or late != b"new")
+    return bool(early is not None or not is_explained or not is_confirmed or late != b"new")
 
 
 def again() -> bool:
@@ -161,6 +163,7 @@ def again() -> bool:
     stop(cl, 0, 1, 2)
     etcd.restore()
     start(cl, 0, 1, 2)
+    assert resumes(cl, 0, RECOVERED)
     cl.ready()
     etcd.snapshot()
     assert cl.cli("switchover", cl.primary())[0] == 0
@@ -171,7 +174,7 @@ def again() -> bool:
         etcd.kill(0)
         etcd.start(0)
     start(cl, 0, 1, 2)
-    return bool(served(cl, 30) != b"new" or not all(map(cl.alive, range(3))))
+    return bool(not resumes(cl, 0, RECOVERED) or served(cl, 30) != b"new" or not all(map(cl.alive, range(3))))
 
 
 def serving() -> bool:

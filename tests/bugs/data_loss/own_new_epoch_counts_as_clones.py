@@ -29,8 +29,7 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
     shutil.rmtree(f"{cluster.dir}/etcd")
     cluster.wipe("b")
     cluster.start_etcd()
-    recover = "recover", "--dir", f"{cluster.dir}/a", "--coordinator", cluster.url
-    wait_for(lambda: cluster.run(*recover)[0] == 0, 20, "recovery")
+    cluster.recover("a")
 
     sh("tc qdisc add dev v2 root tbf rate 40mbit burst 64kb latency 20ms")  # b's copy takes 8 s.
     cluster.start("a")

@@ -45,9 +45,9 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
                 del waiting[name]
             elif not cluster.alive(name):
                 del waiting[name]
-    code, said = cluster.run("recover", "--force", "--coordinator", cluster.url, "--dir", f"{cluster.dir}/a")
-    if code or waiting:
-        raise NoScene(f"{waiting} {said}")
+    if waiting:
+        raise NoScene(f"{waiting} did not restart")
+    cluster.recover("a", "--force")
     for name in paused:
         cluster.nodes[name].send_signal(signal.SIGCONT)
     time.sleep(2)

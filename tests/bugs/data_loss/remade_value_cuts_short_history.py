@@ -20,6 +20,7 @@ import glob
 import re
 
 from rewind import *
+from waits import confirm_when_asked
 
 if "files" in sys.argv:
     copy = copy_files
@@ -49,6 +50,7 @@ def shows():
     shutil.rmtree(f"{cl.dir}/n0")
     copy(cl, "snapshot", "coord")
     if "restored" in sys.argv:
+        confirm_when_asked(cl, [1])
         start(cl, 0, 1)
         cl.primary(8)
     else:

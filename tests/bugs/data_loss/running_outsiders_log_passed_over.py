@@ -1,10 +1,12 @@
 # case: B645 mended
+# nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """After a rollback of etcd, an election passes over the log of a running backup that has the acknowledged writes.
 
 etcd's disk is snapshotted while c is cut off, so the sync set is a and b. c rejoins, b is cut off from everything, and
 100 writes are acknowledged on a and c. a loses its disk, etcd is rolled back, and a is started a few times, which
 takes the old value's version past c's. b and c have run all along. They meet again, and b reaches etcd before c does.
 Since B583's fix the two vouch for the value, so nobody is unheard, and the longer log of c is no longer looked at.
+Should: no node serves without the writes. If c objects and halts, `status` says so, and the runbook brings them back.
 
 With `control`, etcd is only restarted.
 """
@@ -15,6 +17,7 @@ import threading
 import time
 from pathlib import Path
 
+from waits import OLDER_STATE, says
 from zones_rig import Cluster, Err, NoScene, main, sh, wait_for
 
 WRITES = 100
@@ -94,9 +97,12 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
     time.sleep(12)
     cluster.heal()
     time.sleep(6)
-    primary = cluster.primary()
+    if not (primary := cluster.primary()) and says(cluster, "b", OLDER_STATE):
+        primary = cluster.undo_rollback("c")
+    if primary:
+        seen.add(cluster.conn(primary)("GET", "counter"))
     said = f"after {WRITES} acknowledged INCRs and {starts} starts of a, the nodes served {seen or 'nothing'}"
-    return None in seen or not primary, f"{said}; the primary is {primary}"
+    return seen != {b"%d" % WRITES} or not primary, f"{said}; the primary is {primary}"
 
 
 main(scene)

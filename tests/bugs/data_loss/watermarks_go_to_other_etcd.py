@@ -3,7 +3,8 @@
 """Two nodes have etcd as their witness. Their second endpoint is mistyped, and is another etcd's. Their own etcd is
 restarted. The primary's watermarks then go to the other etcd for good, and count as witnessed there. Seconds later both
 disks are rolled back, and the cluster serves without an acknowledged write.
-Should: the write is there, or the cluster stops. With `control` their etcd is not restarted.
+Should: no write is acknowledged while their etcd is down, and `status` says why. In the end the write is there, or the
+cluster stops. With `control` their etcd is not restarted.
 usage: watermarks_go_to_other_etcd.py ABREAST [control]   (exit 1: the bug shows)"""
 
 import atexit
@@ -14,6 +15,7 @@ import time
 from cluster import Cluster
 from rewind import copy, save, served, start, stop
 from scenes import main, memory_folder
+from waits import NO_WITNESS, says
 from zones_rig import wait_for
 
 OWN, OTHER = 27150, 27160
@@ -35,7 +37,7 @@ def scene(binary: str, is_control: bool) -> tuple[bool, str]:
     atexit.register(shutil.rmtree, folder, ignore_errors=True)
     own, _ = start_etcd(folder, OWN), start_etcd(folder, OTHER)
     cluster = Cluster(binary, 27100, n=2, url=f"etcd://127.0.0.1:{OWN},127.0.0.1:{OTHER}/test")
-    cluster.ready()
+    primary = cluster.ready()
 
     def write_for(seconds: float) -> None:
         end = time.time() + seconds
@@ -47,7 +49,13 @@ def scene(binary: str, is_control: bool) -> tuple[bool, str]:
     if not is_control:
         own.terminate()
         own.wait()
-        write_for(2)
+        end = time.time() + 2
+        while time.time() < end:
+            if cluster.conn(primary)("SET", "balance", "old") == "OK":
+                return True, "a write was acknowledged with no witness but the other etcd"
+            time.sleep(0.05)
+        if not says(cluster, primary, NO_WITNESS):
+            return True, "writes are refused, and `status` does not say why"
         start_etcd(folder, OWN)
     write_for(5)
     # The folders come to rest.

@@ -11,6 +11,7 @@ import glob, struct, traceback
 
 import segments
 from cluster import *
+from waits import UNHEARD, resumes
 
 SECRET = bytes.fromhex(
     "b8fe6c3923a44bbe7c01812cf721ad1cded46de9839097db7240a4a4b7b3671fcb79e64eccc0e578825ad07dccff7221"
@@ -75,7 +76,7 @@ def main():
     json.dump(value, open(f"{cl.dir}/coord/{version}", "w"))
     for i in range(3):
         cl.start(i)
-    if sys.argv[2:] and cl.primary(20) is None and all(cl.alive(i) for i in range(3)):
+    if not resumes(cl, 0, UNHEARD, 20) and cl.primary(10) is None and all(cl.alive(i) for i in range(3)):
         print(f"no primary for 20 s after {last} epochs", cl.cli("status", 0)[1], cl.log(0), sep="\n")
         return 1
     primary = cl.ready()

@@ -9,6 +9,7 @@ import glob
 
 from cluster import *
 from many_epochs_stop_elections import add_epochs, run
+from waits import UNHEARD, resumes
 
 
 def main():
@@ -37,7 +38,8 @@ def main():
         with open(path, "r+b") as log:
             os.pwrite(log.fileno(), bytes([mark[0] ^ 1]), log.read().index(mark))
         cl.start(i)
-    primary = cl.primary(20)
+    # The nodes ask about n3 only once their logs are whole.
+    primary = cl.primary(5) if resumes(cl, 0, UNHEARD, 20) else None
     if primary is None:
         print("no primary for 20 s", cl.cli("status", 0)[1], cl.log(0), cl.cli("accept-loss", 0, "--yes")[1], sep="\n")
     value = cl.conn(cl.primary())("GET", "k")

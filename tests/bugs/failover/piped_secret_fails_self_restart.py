@@ -14,6 +14,7 @@ import sys
 import time
 
 from operator_rig import Rig, run, verdict, wait_for
+from waits import NOTHING_WAS_PUT_BACK
 
 SECRET = "0123456789abcdef0123456789abcdef\n"
 
@@ -35,7 +36,7 @@ def main() -> None:
     rig = Piped(sys.argv[1])
     rig.put("secret", SECRET)
     rig.up()
-    recover = [rig.bin, "recover", "--force", "--dir", rig.folder(0), "--coordinator", rig.url]
+    recover = [rig.bin, "recover", "--force", "--dir", rig.folder(0), "--coordinator", rig.url, NOTHING_WAS_PUT_BACK]
     subprocess.run(recover, check=True, capture_output=True)
     time.sleep(5)
     is_back = wait_for(lambda: rig.in_sync() == 3 and rig.report(0)["epoch"] > 1_000_000, 20)

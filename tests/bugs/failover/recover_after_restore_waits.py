@@ -13,6 +13,7 @@ import shutil
 import time
 
 import archives_rig as rig
+from waits import NOTHING_WAS_PUT_BACK
 
 KEYS = 2000
 
@@ -37,7 +38,9 @@ def scene(program: str, is_control: bool) -> tuple[object, str]:
     if is_control:
         restored.wait_until_serving()
     shutil.rmtree(f"{restored.dir}/coordinator", ignore_errors=True)
-    must(*rig.run(program, "recover", "--dir", f"{restored.dir}/n0", "--coordinator", restored.url))
+    must(
+        *rig.run(program, "recover", "--dir", f"{restored.dir}/n0", "--coordinator", restored.url, NOTHING_WAS_PUT_BACK)
+    )
     try:
         keys = restored.connect(restored.primary(40))("DBSIZE")
     except rig.SceneFailed:

@@ -35,8 +35,7 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
     cluster.etcd.wait()
     shutil.rmtree(f"{cluster.dir}/etcd")
     cluster.start_etcd()
-    recover = ["recover", "--coordinator", cluster.url, "--dir", f"{cluster.dir}/a"]
-    wait_for(lambda: cluster.run(*recover)[0] == 0, 30, "recovery")
+    cluster.recover("a")
     for name in "de":
         if not cluster.alive(name):
             cluster.start(name)

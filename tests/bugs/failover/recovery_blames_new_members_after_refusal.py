@@ -58,8 +58,7 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
         cluster.start("b")
         wait_for(lambda: all(has_started(it) for it in "ab"), 30, "start on the old value")
 
-    recover = "recover", "--coordinator", cluster.url, "--dir", f"{cluster.dir}/c"
-    wait_for(lambda: cluster.run(*recover)[0] == 0, 30, "recovery")
+    cluster.recover("c")
 
     def has_recovered() -> bool:
         for name in "abcde":

@@ -1,4 +1,4 @@
-# case: B710 open
+# case: B710 mended
 """A failover never happens while the survivors stall for 1 s after each 1.3 s, if two members are away.
 
 B646 makes such a failover wait for 1.5 s after a node's last break, and every stall begins that wait again.

@@ -15,7 +15,7 @@ With `control`, c's folder is emptied first.
 import shutil
 import time
 
-from zones_rig import Cluster, NoScene, main, sh, wait_for
+from zones_rig import Cluster, main, sh, wait_for
 
 
 def scene(binary: str, control: bool) -> tuple[object, str]:
@@ -26,8 +26,7 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
     cluster.kill("a", "b")
     real, cluster.url = cluster.url, cluster.url + "-rehearsal"
     sh(f"cd {cluster.dir} && mkdir real && mv a b real && cp -a real/a real/b .")
-    if cluster.run("recover", "--force", "--dir", f"{cluster.dir}/a", "--coordinator", cluster.url)[0]:
-        raise NoScene("recover failed")
+    cluster.recover("a", "--force")
     cluster.start("a")
     cluster.start("b")
     if not wait_for(cluster.primary, 4):

@@ -3,6 +3,7 @@
 import traceback
 
 from cluster import *
+from waits import NOTHING_WAS_PUT_BACK, confirm_when_asked
 
 
 def freeze(cl, *nodes):
@@ -41,6 +42,20 @@ def copy(cl, source, target):
     copy_files(cl, source, target)
     for name in names:
         os.replace(f"{cl.dir}/link-{name}", f"{cl.dir}/{target}/{name}")
+
+
+def put_back(cl, prefix, *names, copier=copy):
+    """Puts each copy `PREFIX-NAME` in its folder's place. Returns a function that brings the real folders back."""
+    for name in names:
+        os.rename(f"{cl.dir}/{name}", f"{cl.dir}/real-{name}")
+        copier(cl, f"{prefix}-{name}", name)
+
+    def undo():
+        for name in names:
+            shutil.rmtree(f"{cl.dir}/{name}")
+            os.rename(f"{cl.dir}/real-{name}", f"{cl.dir}/{name}")
+
+    return undo
 
 
 def hold_notes(cl):
@@ -110,26 +125,30 @@ def serve_old_value(cl, nodes=(0, 1)):
         time.sleep(0.1)
 
 
-def recover(cl, node=0):
+def recover(cl, node=0, is_confirmed=True):
     """Runs `abreast recover` on that node's folder, as docs/runbooks.md says."""
     members = ",".join(f"n{i}=127.0.0.1:{cl.base + 10 + i}" for i in range(cl.n))
-    subprocess.run([cl.bin, "recover", "--coordinator", cl.url, "--dir", f"{cl.dir}/n{node}", "--members", members], check=True)
+    words = ["recover", "--coordinator", cl.url, "--dir", f"{cl.dir}/n{node}", "--members", members]
+    subprocess.run([cl.bin, *words, *[NOTHING_WAS_PUT_BACK] * is_confirmed], check=True)
 
 
-def remake_value(cl):
+def remake_value(cl, node=0, is_confirmed=True):
     """The coordinator loses its value. It is recovered if the script has the argument `recover`. Otherwise it is made by
-    hand, as release 0.2 had operators do: such values must still work."""
+    hand, as release 0.2 had operators do: such values must still work. The operator confirms, truly or not, that no disk
+    was put back."""
     if "recover" in sys.argv:
         shutil.rmtree(f"{cl.dir}/coord")
-        return recover(cl)
+        return recover(cl, node, is_confirmed)
     shutil.rmtree(f"{cl.dir}/coord")
     members = ",".join(f"n{i}=127.0.0.1:{cl.base + 10 + i}" for i in range(cl.n))
     subprocess.run([cl.bin, "init", "--coordinator", cl.url, "--members", members], check=True, capture_output=True)
-    value, node = json.load(open(f"{cl.dir}/coord/1")), json.load(open(f"{cl.dir}/n0/node.json"))
+    value, node = json.load(open(f"{cl.dir}/coord/1")), json.load(open(f"{cl.dir}/n{node}/node.json"))
     config = value["config"]
     value["hash_secret"] = node["hash_secret"]
     config.update(cluster=node["cluster"], epoch=int(time.time()), sync_set=[m["name"] for m in config["members"]])
     json.dump(value, open(f"{cl.dir}/coord/1", "w"))
+    if is_confirmed:
+        confirm_when_asked(cl, range(cl.n))
 
 
 def judge(shows):

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from cluster import Cluster
 from rewind import stop, wait_for_sync_set
+from waits import go_on_without_the_others
 
 RIGHT, WRONG = b"1000000007654321", b"9000000007654321"
 HASH_SECRET = "8-2-3"
@@ -83,6 +84,8 @@ def plant_values(cl: Cluster, primary: int, wrong: dict[int, bytes]) -> None:
         Path(f"{cl.dir}/n{i}/store/health.json").unlink(missing_ok=True)
         Path(f"{cl.dir}/n{i}/store/digests.json").write_text(f'{{"overruled": {position}}}')
         cl.start(i)
+    if len(nodes) < cl.n:
+        go_on_without_the_others(cl, nodes[0])
     cl.ready()
 
 

@@ -17,6 +17,7 @@ from typing import Any
 from scenes import NoScene as NoScene
 from scenes import main as main
 from scenes import memory_folder
+from waits import NOTHING_WAS_PUT_BACK
 
 HERE = "10.77.0.1"  # The clients' address, and etcd's.
 
@@ -207,6 +208,26 @@ class Cluster:
 
     def settle(self, seconds: float = 40) -> Any:
         return wait_for(self.settled, seconds, "healthy cluster")
+
+    def recover(self, name: str, *words: str) -> str:
+        """Runs `abreast recover` on the member's folder, once etcd answers, and confirms that no disk was put back."""
+        command = "recover", "--coordinator", self.url, "--dir", f"{self.dir}/{name}", NOTHING_WAS_PUT_BACK, *words
+        return str(wait_for(lambda: (done := self.run(*command))[0] == 0 and done[1], 30, "recovery"))
+
+    def undo_rollback(self, objector: str) -> Any:
+        """Starts a member that knows etcd to be old, and follows the runbook. Gives the primary, if any."""
+        self.start(objector)
+        if not wait_for(lambda: not self.alive(objector), 30) or "an older state" not in self.log(objector):
+            return print(f"{objector} did not object:\n{self.log(objector)}")
+        self.recover(objector)
+
+        def primary_of_all() -> Any:
+            for name in self.zones:
+                if not self.alive(name):
+                    self.start(name)
+            return wait_for(self.primary, 2)
+
+        return wait_for(primary_of_all, 30) or print(self.status(objector))
 
     def log(self, name: str, lines: int = 10) -> str:
         with open(f"{self.dir}/{name}.log", errors="replace") as log:

@@ -5,12 +5,14 @@ n0 and n1, the whole sync set, come back with sound disks. They elect nobody for
 full: n2's disk is full, reserve and all, so its start waits for room. This needs root, for unshare -m.
 hung: n2's reads of its log hang. This needs cc.
 loop: n2 is killed and started again every 3 s, as by the OOM killer and a supervisor, before it has opened its log. This needs cc.
-Should: there is a primary within seconds (P43). With `control` no write is torn.
+Should: as after any restart, they ask about n2, and no more. There is a primary within seconds of the operator's word, though n2's process is still there (P126).
+With `control` no write is torn.
 usage: torn_write_waits_for_outsider.py ABREAST full|hung|loop [control]   (exit 1: the bug shows)"""
 
 import glob
 
 from rewind import *
+from waits import UNHEARD, resumes
 
 if "full" in sys.argv and not os.environ.get("INSIDE"):
     sys.exit(subprocess.call(["unshare", "-m", sys.executable, "-u", *sys.argv], env={**os.environ, "INSIDE": "1"}))
@@ -71,6 +73,8 @@ def shows():
         os.environ["LD_PRELOAD"] = f"{cl.dir}/shim.so"
     start(cl, 0, 1, 2)
     began = time.time()
+    if "full" not in sys.argv and not resumes(cl, 1, UNHEARD):
+        return True
     while (value := served(cl, 3)) is None and time.time() < began + 40:
         if "loop" in sys.argv:
             cl.kill(2), cl.start(2)

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::common::{Cluster, cli, run, wait_until};
-use crate::losses::{copy_files, save, wait_for_status};
+use crate::losses::{RECOVERED, confirm, copy, copy_files, save, wait_for_status};
 
 fn beside(cluster: &Cluster, node: usize) -> PathBuf {
     cluster.dir().join(format!("copy{node}"))
@@ -23,23 +23,23 @@ fn copy_over(from: &Path, to: &Path) {
 }
 
 #[test]
-fn two_folders_that_are_put_back_stop_the_cluster_though_the_coordinator_missed_their_writes() {
+fn two_folders_that_are_put_back_stop_the_cluster_though_the_coordinator_went_back_too() {
     for put_back in [copy_files, copy_over] {
         let mut cluster = Cluster::start(2);
         save(&cluster, "old");
         let files = [0, 1].map(|node| cluster.node_dir(node).join("seen.json"));
         let seen = |node: usize| fs::read(&files[node]).unwrap_or_default();
         wait_until("both have a record", || (0..2).all(|node| !seen(node).is_empty()));
-        let (coordinator, away) = (cluster.dir().join("coordinator"), cluster.dir().join("away"));
-        fs::rename(&coordinator, &away).unwrap();
+        let (coordinator, old) = (cluster.dir().join("coordinator"), cluster.dir().join("old"));
         (0..2).for_each(|node| cluster.pause(node));
+        copy(&coordinator, &old);
         (0..2).for_each(|node| copy_files(&cluster.node_dir(node), &beside(&cluster, node)));
         let copied = [0, 1].map(seen);
         (0..2).for_each(|node| cluster.resume(node));
         save(&cluster, "new");
         wait_until("both have written on", || (0..2).all(|node| seen(node) != copied[node]));
         power_cut(&mut cluster);
-        fs::rename(&away, &coordinator).unwrap();
+        copy(&old, &coordinator);
         (0..2).for_each(|node| put_back(&beside(&cluster, node), &cluster.node_dir(node)));
 
         // A second start has not forgotten.
@@ -66,7 +66,10 @@ fn a_cluster_that_was_stopped_cleanly_starts_from_copies() {
             copy_files(&folder, &beside(&cluster, 0));
             copy_files(&beside(&cluster, 0), &folder);
         }
-        cluster.start_all();
+        (0..3).for_each(|node| cluster.start_node(node));
+        // The copy of the coordinator counts as a restore.
+        confirm(&cluster, 0, RECOVERED);
+        cluster.wait_ready();
         assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
     }
 }

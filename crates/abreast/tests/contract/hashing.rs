@@ -7,6 +7,7 @@ use std::net::TcpStream;
 use serde_json::{Value as Json, json};
 
 use crate::common::{Cluster, Value, cli, run, wait_until};
+use crate::losses::{RECOVERED, confirm};
 use crate::{after, write};
 
 /// Unkeyed XXH3 gives all these keys one hash.
@@ -93,7 +94,9 @@ fn the_secret_outlives_the_coordinator() {
     assert!(run(&mut cluster.node_command(0)).failure().contains("hash_secret is not the one"));
 
     edit_coordinator(&cluster, |value| value["hash_secret"] = label["hash_secret"].clone());
-    cluster.start_all();
+    (0..2).for_each(|node| cluster.start_node(node));
+    confirm(&cluster, 0, RECOVERED);
+    cluster.wait_ready();
     assert_eq!([0, 1].map(|node| orders(&cluster, node)), [before.clone(), before]);
 }
 

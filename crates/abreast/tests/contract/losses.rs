@@ -12,6 +12,19 @@ pub(crate) fn wait_for_status(cluster: &Cluster, node: usize, words: &str) {
     wait_until(words, || cli(&["status", &cluster.address(node)]).stdout.contains(words));
 }
 
+/// The operator's word.
+pub(crate) const CONFIRMED: &str = "--nothing-was-put-back";
+/// What `status` says while members are away after a restart.
+pub(crate) const UNHEARD: &str = "only they would know if the coordinator has been rolled back";
+/// And while a recovered value waits for that word.
+pub(crate) const RECOVERED: &str = "has lost its record of the newest writes";
+
+/// Waits until the cluster has stopped for `reason`, and confirms that nothing was put back.
+pub(crate) fn confirm(cluster: &Cluster, node: usize, reason: &str) {
+    wait_for_status(cluster, node, reason);
+    assert!(cli(&["resume", &cluster.address(node), CONFIRMED]).success().contains("Resumed"));
+}
+
 /// Runs `abreast recover` on the folder of `node`.
 pub(crate) fn recover(cluster: &Cluster, node: usize, more: &[&str]) -> Finished {
     let (url, dir) = (cluster.coordinator(), cluster.node_dir(node));
@@ -30,7 +43,7 @@ fn after_the_recovery_of_a_lost_value_two_empty_disks_still_stop_the_cluster() {
     assert_eq!(cluster.connect_primary().ask("SET a saved"), "OK");
     (0..2).for_each(|node| cluster.kill(node));
     lose_value(&cluster);
-    recover(&cluster, 0, &[]).success();
+    recover(&cluster, 0, &[CONFIRMED]).success();
     // So only the floor can show it.
     drop(fs::remove_file(cluster.node_dir(2).join("seen.json")));
 
@@ -154,7 +167,7 @@ fn a_node_halts_on_an_older_value_of_the_same_epoch_and_recover_mends_it() {
     cluster.start_node(ignorant);
     wait_for_status(&cluster, ignorant, "the coordinator holds an older state");
     cluster.kill(ignorant);
-    recover(&cluster, witness, &[]).success();
+    recover(&cluster, witness, &[CONFIRMED]).success();
     cluster.start_all();
     assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
 }
@@ -227,6 +240,7 @@ fn a_node_whose_epoch_an_old_value_has_used_again_keeps_its_data_and_stops_the_c
 
     folders.iter().zip(&copies).for_each(|(folder, old)| copy(old, folder));
     (0..2).for_each(|node| cluster.start_node(node));
+    confirm(&cluster, 0, UNHEARD);
     while epoch(&cluster) < true_epoch {
         cluster.admin("switchover", &[]);
     }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::common::{Cluster, abreast, cli, eventually, run, wait_until};
-use crate::losses::{lose_value, recover, save, wait_for_status};
+use crate::losses::{CONFIRMED, RECOVERED, confirm, lose_value, recover, save, wait_for_status};
 
 fn members(cluster: &Cluster, size: usize) -> String {
     (0..size).map(|node| cluster.member(node)).collect::<Vec<_>>().join(",")
@@ -15,28 +15,32 @@ fn stop_all(cluster: &mut Cluster) {
 
 #[test]
 fn running_nodes_restart_in_place_on_a_recovered_value() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start(4);
     save(&cluster, "saved");
     assert!(recover(&cluster, 1, &[]).success().contains("Nothing was changed"));
-    cluster.kill(2);
+    cluster.kill(3);
     lose_value(&cluster);
     wait_for_status(&cluster, 0, "run `abreast recover`");
-    assert!(run(&mut cluster.node_command(2)).failure().contains("run `abreast recover`"));
+    assert!(run(&mut cluster.node_command(3)).failure().contains("run `abreast recover`"));
     save(&cluster, "later");
 
-    assert!(recover(&cluster, 1, &[]).success().contains("n0, n1, n2"));
-    for node in 0..2 {
+    assert!(recover(&cluster, 1, &[]).success().contains("n0, n1, n2, n3"));
+    for node in 0..3 {
         wait_for_status(&cluster, node, "start every member");
         assert!(cluster.log(node).contains("start every member"));
     }
     assert!(recover(&cluster, 0, &[]).success().contains("already been recovered"));
-    cluster.start_all();
+    cluster.start_node(3);
+    wait_for_status(&cluster, 0, RECOVERED);
+    assert!(cli(&["resume", &cluster.address(0)]).failure().contains("nothing was done"));
+    confirm(&cluster, 0, RECOVERED);
+    cluster.wait_ready();
     assert_eq!(cluster.connect_primary().ask("GET a"), "later");
     cluster.admin("verify", &[]).success();
 
-    assert!(recover(&cluster, 0, &["--force"]).success().contains("Recovered"));
+    assert!(recover(&cluster, 0, &["--force", CONFIRMED]).success().contains("Recovered"));
     let has_restarted = |node| cluster.log(node).contains("has been recovered: starting again");
-    wait_until("the third node has restarted", || has_restarted(2));
+    wait_until("the fourth node has restarted", || has_restarted(3));
     cluster.wait_ready();
     assert_eq!(cluster.connect_primary().ask("GET a"), "later");
 }
@@ -55,7 +59,7 @@ fn a_stale_folder_will_do_though_a_member_was_added_since() {
     fs::remove_dir_all(cluster.node_dir(0)).unwrap();
     lose_value(&cluster);
 
-    assert!(!recover(&cluster, 2, &[]).success().contains("n3"));
+    assert!(!recover(&cluster, 2, &[CONFIRMED]).success().contains("n3"));
     // It is no member of that value, but its folder knows better.
     cluster.start_node(3);
     wait_for_status(&cluster, 3, "start every member");
@@ -81,7 +85,7 @@ fn a_folder_without_a_sound_copy_of_the_value_needs_the_list_of_members() {
     let said = run(configured.args(["recover", "--coordinator", &cluster.coordinator()])).failure();
     assert!(said.contains("--members"), "the founding members need not be the current ones");
     assert!(recover(&cluster, 0, &["--members", "x=a:1,y=a:2"]).failure().contains("including n0"));
-    recover(&cluster, 0, &["--members", &members(&cluster, 2)]).success();
+    recover(&cluster, 0, &["--members", &members(&cluster, 2), CONFIRMED]).success();
     cluster.start_all();
     assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
 }
@@ -102,7 +106,7 @@ fn another_clusters_value_is_replaced_only_if_no_node_has_used_it() {
     lose_value(&cluster);
     cli(&["init", "--coordinator", &cluster.coordinator(), "--members", &members(&cluster, 2)])
         .success();
-    recover(&cluster, 0, &[]).success();
+    recover(&cluster, 0, &[CONFIRMED]).success();
     cluster.start_all();
     assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
 }

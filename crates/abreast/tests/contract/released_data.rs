@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use crate::common::{Cluster, cli, run, wait_until};
-use crate::losses::{lose_value, recover};
+use crate::losses::{CONFIRMED, lose_value, recover};
 
 /// Where the recorded cluster's first node listened for its peers.
 const RECORDED_PEER_PORT: usize = 19100;
@@ -81,7 +81,7 @@ fn a_value_that_was_lost_before_the_upgrade_is_recovered_from_such_a_folder() {
     let mut cluster = unpack("0.2.0");
     lose_value(&cluster);
     let members = [0, 1, 2].map(|it| cluster.member(it)).join(",");
-    recover(&cluster, 1, &["--members", &members, "--nothing-was-put-back"]).success();
+    recover(&cluster, 1, &["--members", &members, CONFIRMED]).success();
     cluster.start_all();
     assert_holds(&cluster, &cluster.dir().join("final"));
 }
