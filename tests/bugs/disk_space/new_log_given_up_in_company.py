@@ -5,6 +5,8 @@ Of four nodes, n1 and n3 were left behind. n2 fails, and n1 begins a new log whi
 acknowledged by n0 and n1. Then both lose power. n1 and n3 start, and n0 does 10 s later. No disk was harmed. But n1 has
 set the acknowledged log aside and counts as having lost data, so three nodes of four elect nobody.
 
+Should: they ask only about n2, as after any restart, and go on at the operator's word with every write.
+
 With `control` n0 starts at once, and with `alone` n3 starts only with n0.
 """
 
@@ -16,6 +18,7 @@ import time
 import new_log_is_given_up as earlier
 
 from storage_rig import need, run, wait_for
+from waits import NOTHING_WAS_PUT_BACK, UNHEARD
 
 
 class Four(earlier.SlowToN1):
@@ -50,6 +53,8 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     def writer() -> list[int]:
         return [i for i in range(cluster.count) if cluster.ask(i, "SET", "x", 2) == "OK"]
 
+    if wait_for(lambda: UNHEARD in cluster.command("status", 1)[1], 15):
+        cluster.command("resume", 1, NOTHING_WAS_PUT_BACK)
     seen = "writes went on"
     if is_stuck := not wait_for(writer, 15):
         seen = f"no primary after 15 s:\n{cluster.command('status', 1)[1]}\n"
