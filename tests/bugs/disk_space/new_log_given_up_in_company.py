@@ -18,7 +18,6 @@ import time
 import new_log_is_given_up as earlier
 
 from storage_rig import need, run, wait_for
-from waits import NOTHING_WAS_PUT_BACK, UNHEARD
 
 
 class Four(earlier.SlowToN1):
@@ -53,8 +52,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     def writer() -> list[int]:
         return [i for i in range(cluster.count) if cluster.ask(i, "SET", "x", 2) == "OK"]
 
-    if wait_for(lambda: UNHEARD in cluster.command("status", 1)[1], 15):
-        cluster.command("resume", 1, NOTHING_WAS_PUT_BACK)
+    earlier.go_on_without_n2(cluster)
     seen = "writes went on"
     if is_stuck := not wait_for(writer, 15):
         seen = f"no primary after 15 s:\n{cluster.command('status', 1)[1]}\n"

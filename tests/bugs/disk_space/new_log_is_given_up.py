@@ -11,7 +11,8 @@ having lost data. So the two never elect a primary, and `status` tells the opera
 
 `other` starts n2 in place of n0. Its store and n1's new log hold everything, yet they elect nobody either. The script
 then accepts the loss, and counts the acknowledged writes that are gone.
-`restarted` also kills n1, and starts it at once. `control` starts the node at once.
+`restarted` also kills n1, and starts it at once. As after any restart of all nodes, they should then ask about n2, and
+go on at the operator's word. `control` starts the node at once.
 
 Promises: P2, P39, P41. Needs root, for unshare -m.
 """
@@ -28,6 +29,7 @@ from typing import Any
 
 from proxy import hang_up, start_proxy
 from storage_rig import Cluster, need, run, wait_for
+from waits import NOTHING_WAS_PUT_BACK, UNHEARD
 
 WRITES = 200
 
@@ -78,6 +80,11 @@ def leave_n1_behind(program: str) -> SlowToN1:
     return cluster
 
 
+def go_on_without_n2(cluster: SlowToN1) -> None:
+    if wait_for(lambda: UNHEARD in cluster.command("status", 1)[1], 15):
+        cluster.command("resume", 1, NOTHING_WAS_PUT_BACK)
+
+
 def scene(program: str, is_control: bool) -> tuple[bool, str]:
     cluster = leave_n1_behind(program)
     cluster.kill(2)
@@ -97,6 +104,8 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     def writer() -> list[int]:
         return [i for i in (back, 1) if cluster.ask(i, "SET", "x", 2) == "OK"]
 
+    if "restarted" in sys.argv[2:]:
+        go_on_without_n2(cluster)
     seen = "writes went on"
     if is_stuck := not wait_for(writer, 25):
         status = cluster.command("status", back)[1]
