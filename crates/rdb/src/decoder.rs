@@ -8,7 +8,7 @@ use abreast_budget::Charge;
 use crate::codes::{self, Version};
 use crate::input::{Buffer, Input};
 use crate::packed::Items;
-use crate::packed::Packing::{self, Intset, Listpack, Ziplist};
+use crate::packed::Packing::{self, Intset, Listpack, Ziplist, Zipmap};
 use crate::part::{Sink, TOO_LONG};
 use crate::{Error, Omission, Part, Result, ensure, stream};
 
@@ -64,6 +64,7 @@ impl<R: BufRead> Decoder<R> {
             codes::HASH => self.repeat(|it| it.row(Rows::Fields, sink)),
             codes::ZSET_2 => self.repeat(|it| it.row(Rows::Scored, sink)),
             codes::ZSET => self.repeat(|it| it.row_with_text_score(sink)),
+            codes::HASH_ZIPMAP => self.packed(Zipmap, Rows::Fields, false, sink),
             codes::LIST_ZIPLIST => self.packed(Ziplist, Rows::Elements, false, sink),
             codes::SET_INTSET => self.packed(Intset, Rows::Members, false, sink),
             codes::ZSET_ZIPLIST => self.packed(Ziplist, Rows::Scored, false, sink),

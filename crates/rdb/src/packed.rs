@@ -1,4 +1,4 @@
-//! Listpacks, ziplists and intsets: the small arrays that Redis saves as it keeps them in memory.
+//! Listpacks, ziplists, zipmaps and intsets: the small arrays that Redis saves as it keeps them in memory.
 
 use std::ops::Deref;
 
@@ -7,7 +7,7 @@ use arrayvec::{ArrayString, ArrayVec};
 
 use crate::{Error, Result};
 
-const MALFORMED: Error = Error::Damaged("a listpack, ziplist or intset is malformed");
+const MALFORMED: Error = Error::Damaged("a listpack, ziplist, zipmap or intset is malformed");
 const TERMINATOR: u8 = 0xff;
 /// Its size in four bytes, and its number of items in two.
 const LISTPACK_HEADER_BYTES: usize = 6;
@@ -18,6 +18,8 @@ const ZIPLIST_HEADER_BYTES: usize = 10;
 pub(crate) enum Packing {
     Listpack,
     Ziplist,
+    /// Small hashes, until Redis 2.6.
+    Zipmap,
     Intset,
 }
 
@@ -51,6 +53,8 @@ pub(crate) struct Items<'a> {
     rest: &'a [u8],
     /// The bytes in each item of an intset.
     width: usize,
+    /// Whether a zipmap's next item is a value.
+    is_at_value: bool,
 }
 
 impl<'a> Items<'a> {
@@ -64,11 +68,13 @@ impl<'a> Items<'a> {
         let rest = match packing {
             Packing::Listpack => after_header(LISTPACK_HEADER_BYTES),
             Packing::Ziplist => after_header(ZIPLIST_HEADER_BYTES),
+            // Its first byte is a count, which gives up at 254.
+            Packing::Zipmap => bytes[1..].strip_suffix(&[TERMINATOR]),
             Packing::Intset => bytes.get(8..).filter(|rest| {
                 matches!(width, 2 | 4 | 8) && word(4).map(|count| count * width) == Some(rest.len())
             }),
         };
-        Ok(Self { packing, rest: rest.ok_or(MALFORMED)?, width })
+        Ok(Self { packing, rest: rest.ok_or(MALFORMED)?, width, is_at_value: false })
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -81,6 +87,7 @@ impl<'a> Items<'a> {
         let item = match self.packing {
             Packing::Listpack => self.listpack_item(),
             Packing::Ziplist => self.ziplist_item(),
+            Packing::Zipmap => self.zipmap_item(),
             Packing::Intset => self.signed(self.width),
         };
         item.ok_or(MALFORMED)
@@ -142,6 +149,19 @@ impl<'a> Items<'a> {
             small @ 0xf1..=0xfd => Some(Item::of_number((small - 0xf1).into())),
             _ => None,
         }
+    }
+
+    fn zipmap_item(&mut self) -> Option<Item<'a>> {
+        let len = match self.byte()? {
+            len @ ..0xfe => len.into(),
+            0xfe => u32::from_le_bytes(self.rest.split_off(..4)?.try_into().ok()?),
+            TERMINATOR => return None,
+        };
+        // A value says how many unused bytes follow it.
+        let unused = if self.is_at_value { self.byte()? } else { 0 };
+        self.is_at_value = !self.is_at_value;
+        let item = self.bytes(len as usize)?;
+        self.rest.split_off(..usize::from(unused)).and(Some(item))
     }
 
     fn byte(&mut self) -> Option<u8> {

@@ -9,7 +9,7 @@ use crate::decoder::Decoder;
 use crate::input::{Buffer, Input};
 use crate::{Error, Output, Part, Result, Version, codes, ensure};
 
-/// A payload whose checksum is right.
+/// A payload whose checksum is right, if it has one.
 #[derive(Clone, Copy, Debug)]
 pub struct Payload<'a> {
     pub(crate) body: &'a [u8],
@@ -17,12 +17,14 @@ pub struct Payload<'a> {
 }
 
 impl<'a> Payload<'a> {
-    /// None if the checksum is wrong.
+    /// None if the checksum is wrong. Zero stands for none, as Redis 8.2 and later send it to replicas.
     pub fn new(bytes: &'a [u8]) -> Option<Self> {
         let (checked, sum) = bytes.split_last_chunk()?;
         let (body, version) = checked.split_last_chunk()?;
         let payload = Self { body, version: u16::from_le_bytes(*version) };
-        (checksum(Crc64Redis, checked) == u64::from_le_bytes(*sum)).then_some(payload)
+        let sum = u64::from_le_bytes(*sum);
+        let is_unchecked = sum == 0 && payload.version().is_ok();
+        (is_unchecked || checksum(Crc64Redis, checked) == sum).then_some(payload)
     }
 
     /// Its version, if that can be read.

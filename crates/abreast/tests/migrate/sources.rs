@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 
 use crate::common::Cluster;
-use crate::{assert_has, assert_same, import, source, write};
+use crate::{LIBRARY, assert_has, assert_same, import, source, write};
 
 /// The URL of a server that gives these answers to these commands, and knows no others.
 fn scripted_source(answers: Vec<(&'static str, String)>) -> String {
@@ -14,7 +14,8 @@ fn scripted_source(answers: Vec<(&'static str, String)>) -> String {
         let mut lines = BufReader::new(&socket).lines().map_while(Result::ok);
         while let Some(count) = lines.next().and_then(|line| line[1..].parse::<usize>().ok()) {
             let words = Vec::from_iter(lines.by_ref().take(2 * count));
-            let answer = answers.iter().find(|(name, _)| *name == words[1]);
+            let full_name = format!("{} {}", words[1], words.get(3).map_or("", String::as_str));
+            let answer = answers.iter().find(|(name, _)| *name == words[1] || *name == full_name);
             let answer = answer.map_or("-ERR unknown command", |(_, answer)| answer);
             drop((&socket).write_all(format!("{answer}\r\n").as_bytes()));
         }
@@ -64,6 +65,21 @@ fn the_deadline_of_a_field_is_named_when_its_hash_is_read_by_type() {
         assert_eq!(finished.stderr.contains("\"user\" in database 0"), is_named, "{finished:?}");
         assert_eq!(cluster.connect_primary().ask("HGET user code"), "7");
     }
+}
+
+/// The answers are those of Kvrocks 2.14.
+#[test]
+fn libraries_are_listed_from_a_source_that_cannot_dump_them() {
+    let cluster = Cluster::start(2);
+    let code = format!("$12\r\nlibrary_code\r\n${}\r\n{LIBRARY}", LIBRARY.len());
+    let answers = vec![
+        info("# Keyspace\r\n"),
+        ("SCAN", "*2\r\n$1\r\n0\r\n*0".into()),
+        ("FUNCTION DUMP", "-ERR no such subcommand".into()),
+        ("FUNCTION LIST", format!("*1\r\n*4\r\n$12\r\nlibrary_name\r\n$9\r\ngreetings\r\n{code}")),
+    ];
+    import(scripted_source(answers), &cluster, &[]).success();
+    assert_eq!(cluster.connect_primary().ask("FCALL hello 0"), "7");
 }
 
 #[test]

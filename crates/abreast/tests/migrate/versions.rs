@@ -132,3 +132,45 @@ fn notes_around_a_key_cost_no_deadline_unnamed() {
         assert_eq!(found, "[[a] 4000000000123]");
     }
 }
+
+#[test]
+fn a_file_that_valkey_has_compressed_is_read_unless_it_is_cut_short() {
+    let cluster = Cluster::start(2);
+    let redis = source(&cluster, &[]);
+    fill(&mut redis.connect());
+    let mut frame = lz4_flex::frame::FrameEncoder::new(b"VCS\x01\x01\x00\x01".to_vec());
+    std::io::copy(&mut fs::File::open(file("valkey-9.1", "")).unwrap(), &mut frame).unwrap();
+    let (bytes, compressed) = (frame.finish().unwrap(), cluster.dir().join("lz4.rdb"));
+    fs::write(&compressed, &bytes).unwrap();
+    import(&compressed, &cluster, &[]).success();
+    fs::write(&compressed, &bytes[..bytes.len() / 2]).unwrap();
+    assert_has(&import(&compressed, &cluster, &["--flush"]).failure(), &["lz4.rdb"]);
+    assert_same(&redis, &cluster);
+}
+
+#[test]
+fn a_zipmap_is_read_as_redis_reads_it() {
+    let cluster = Cluster::start(2);
+    // One value has two unused bytes after it, and one has a long length.
+    let map =
+        [&b"\x03\x01a\x01\x021??\x00\x00\x00\x01b\xfe\x2c\x01\0\0\x00"[..], &[b'v'; 300], b"\xff"];
+    let len = (0x4000 | map.concat().len() as u16).to_be_bytes();
+    let file = cluster.dir().join("old.rdb");
+    fs::write(&file, [&b"REDIS0003\x09\x01h"[..], &len, &map.concat(), b"\xff"].concat()).unwrap();
+    import(&file, &cluster, &[]).success();
+    assert_eq!(cluster.connect_primary().pipeline(&["HLEN h", "HGET h a"]), "[3 1]");
+    assert_same(&Redis::start(&cluster, 8, Some(&file), &[]), &cluster);
+}
+
+/// Redis 8.2 and later send their replicas such payloads.
+#[test]
+fn a_payload_may_have_no_checksum_but_not_a_wrong_one() {
+    let cluster = Cluster::start(2);
+    let mut primary = cluster.connect_primary();
+    for (end, code) in [(b"\x0a\0\x01", "ERR"), (b"\0\0\0", "ERR"), (b"\x0a\0\0", "")] {
+        let payload = [&b"\x00\x05hello"[..], end, &[0; 7]].concat();
+        let reply = primary.queue_words(&[&b"RESTORE"[..], b"key", b"0", &payload]).receive();
+        assert_eq!(reply.code(), code, "{reply:?}");
+    }
+    assert_eq!(primary.ask("GET key"), "hello");
+}

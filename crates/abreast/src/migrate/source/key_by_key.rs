@@ -3,7 +3,7 @@
 //! It asks for a page of keys at a time. A value is fetched with `DUMP`, which is atomic. If that is refused,
 //! it is read with its type's own commands.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, Write};
 
@@ -128,11 +128,27 @@ impl Reader<'_> {
                     self.file.put_library(source);
                     Ok(())
                 })?,
-            Err(error) if is_absent_command(&error) => {}
+            Err(error) if is_absent_command(&error) => self.save_listed_libraries()?,
             Err(error) if error.code() == Some("NOPERM") => {
                 self.omissions.add("any libraries of functions", explain(error))
             }
             Err(error) => return Err(explain(error).context("cannot read the source")),
+        }
+        Ok(())
+    }
+
+    /// Kvrocks has libraries, and no `FUNCTION DUMP`.
+    fn save_listed_libraries(&mut self) -> anyhow::Result<()> {
+        let list = cmd("FUNCTION").arg(("LIST", "WITHCODE")).query(&mut self.source);
+        let libraries: Vec<HashMap<String, Value>> = match list {
+            Err(error) if is_absent_command(&error) => Vec::new(),
+            list => list.map_err(explain).context("cannot list the source's libraries")?,
+        };
+        for library in libraries {
+            let Some(Value::BulkString(source)) = library.get("library_code") else {
+                bail!("the source lists a library without its code");
+            };
+            self.file.put_library(source);
         }
         Ok(())
     }

@@ -37,8 +37,15 @@ impl Refusal {
 
 /// Whether an error says that the server has no such command for anybody, in Redis's words or a host's.
 pub(super) fn is_absent_command(error: &impl fmt::Display) -> bool {
-    const WORDS: [&str; 5] =
-        ["unknown command", "unsupported", "not support", "disabled", "not allowed"];
+    const WORDS: [&str; 7] = [
+        "unknown command",
+        "unknown subcommand",
+        "no such subcommand",
+        "unsupported",
+        "not support",
+        "disabled",
+        "not allowed",
+    ];
     let text = error.to_string().to_lowercase();
     WORDS.iter().any(|words| text.contains(words))
 }

@@ -9,12 +9,14 @@ pub(super) mod upstream;
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use abreast_security::{Credentials, SecretText, read_pem};
 use anyhow::{Context, anyhow, bail, ensure};
+use lz4_flex::frame::FrameDecoder;
 use redis::{
     ClientTlsConfig, Cmd, Connection, ConnectionAddr, FromRedisValue, InfoDict, IntoConnectionInfo,
     Value, cmd,
@@ -27,6 +29,8 @@ use crate::access::{Access, Paused, explain};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(60);
 const OTHERS_ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// Under `rdbcompression lz4`, Valkey 9.2 saves this, and then the usual file as one LZ4 frame.
+const VALKEY_LZ4: &[u8; 7] = b"VCS\x01\x01\x00\x01";
 const WANTS_PASSWORD: &str =
     "the source wants a password: give --source-password-file, or set ABREAST_SOURCE_PASSWORD";
 
@@ -71,17 +75,26 @@ impl SourceArgs {
         ensure!(self.marker.is_none(), "--marker needs a server, not a file");
         let open = || {
             let mut file = File::open(&self.source)?;
-            if file.metadata()?.is_file() {
-                return Ok(file);
-            }
             // A pipe can be read only once.
-            let mut copy = spool_file(&self.spool_dir)?;
-            io::copy(&mut file, &mut copy)?;
-            anyhow::Ok(copy)
+            if !file.metadata()?.is_file() {
+                file = self.spool(file)?;
+            }
+            let mut start = [0; VALKEY_LZ4.len()];
+            if file.read_exact_at(&mut start, 0).is_ok() && start == *VALKEY_LZ4 {
+                file.seek(SeekFrom::Start(start.len() as u64))?;
+                file = self.spool(FrameDecoder::new(file)).context("it is compressed with LZ4")?;
+            }
+            anyhow::Ok(file)
         };
         let hint = if self.source.contains(':') { " (a server starts with redis://)" } else { "" };
         let file = open().with_context(|| format!("cannot read the file {}{hint}", self.source))?;
         Ok(Source::File(self.source.clone().into(), file))
+    }
+
+    fn spool(&self, mut bytes: impl Read) -> anyhow::Result<File> {
+        let mut copy = spool_file(&self.spool_dir)?;
+        io::copy(&mut bytes, &mut copy)?;
+        Ok(copy)
     }
 
     fn server(&self) -> anyhow::Result<Server> {
