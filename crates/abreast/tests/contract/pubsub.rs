@@ -160,6 +160,30 @@ fn a_burst_that_overfills_the_output_still_comes_before_a_later_unsubscribe() {
 }
 
 #[test]
+fn a_slow_subscriber_that_joins_again_gets_nothing_of_its_old_subscription() {
+    const ROUNDS: usize = 200;
+    let cluster = Cluster::start(2);
+    let (mut publisher, mut listener) =
+        (cluster.connect(0), subscriber(&cluster, 0, "SUBSCRIBE small"));
+    assert_eq!(listener.ask("SUBSCRIBE large"), "[subscribe large 2]");
+    let text = noise(0, 40_000);
+    for round in 0..ROUNDS {
+        write(&mut publisher, &[b"PUBLISH", &b"large"[..], &text]).int();
+        assert_eq!(publisher.ask(&format!("PUBLISH small old-{round}")).int(), 1);
+    }
+    listener.queue("UNSUBSCRIBE small");
+    let mut reply = listener.ask("SUBSCRIBE small");
+    while reply.list()[0] != "subscribe" {
+        reply = listener.receive();
+    }
+    assert_eq!(publisher.ask("PUBLISH small new").int(), 1);
+    while reply.list()[0] != "message" || reply.list()[1] != "small" {
+        reply = listener.receive();
+    }
+    assert_eq!(reply, "[message small new]");
+}
+
+#[test]
 fn a_message_waits_for_its_commit() {
     let mut cluster = Cluster::start(2);
     let (mut publisher, mut listener) =

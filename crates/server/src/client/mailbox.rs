@@ -133,7 +133,8 @@ impl Drop for Push {
 #[derive(Clone, Copy)]
 pub(crate) enum Place {
     Invalidation(Position, u64),
-    FirstOfOthers,
+    /// With the number of others that were put in before it.
+    FirstOfOthers(u64),
 }
 
 #[derive(Debug, Default)]
@@ -144,6 +145,7 @@ struct Pushes {
     arrivals: u64,
     /// Oldest first.
     others: VecDeque<Arc<Push>>,
+    others_taken: u64,
 }
 
 impl Pushes {
@@ -205,7 +207,9 @@ impl Mailbox {
             Some((&(position, arrival), push)) => {
                 Some((Place::Invalidation(position, arrival), Arc::clone(push)))
             }
-            None => Some((Place::FirstOfOthers, Arc::clone(queue.others.front()?))),
+            None => {
+                Some((Place::FirstOfOthers(queue.others_taken), Arc::clone(queue.others.front()?)))
+            }
         }
     }
 
@@ -216,12 +220,20 @@ impl Mailbox {
             Place::Invalidation(position, arrival) => {
                 queue.invalidations.remove(&(position, arrival))
             }
-            Place::FirstOfOthers => queue.others.pop_front(),
+            Place::FirstOfOthers(_) => {
+                queue.others.pop_front().inspect(|_| queue.others_taken += 1)
+            }
         };
         if queue.others.is_empty() {
             queue.others.shrink_to(8);
             self.has_mail.store(!queue.invalidations.is_empty(), Relaxed);
         }
+    }
+
+    /// How many pushes other than invalidations it has ever been given.
+    pub(crate) fn others_put(&self) -> u64 {
+        let queue = self.queue.lock();
+        queue.others_taken + queue.others.len() as u64
     }
 
     /// How many invalidations it has ever been given.

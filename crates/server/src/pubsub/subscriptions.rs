@@ -1,6 +1,7 @@
 //! One connection's subscriptions: `SUBSCRIBE`, `UNSUBSCRIBE` and their relatives.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use abreast_cluster::Service;
 use abreast_commands::{MAX_CHANNEL_BYTES, Subscription, is_sentinel_channel};
@@ -9,7 +10,7 @@ use bytes::Bytes;
 
 use super::{Listener, push_word};
 use crate::client::Client;
-use crate::client::mailbox::{Push, PushKind};
+use crate::client::mailbox::{Place, Push, PushKind};
 use crate::commands::sentinel::Port;
 
 const KINDS: [Subscription; 3] =
@@ -21,7 +22,8 @@ const MAX_PATTERNS: usize = 1 << 10;
 /// The names that one connection listens to. The broker has a listener for each.
 #[derive(Debug, Default)]
 pub(crate) struct Subscriptions {
-    names: [BTreeSet<Bytes>; 3],
+    /// Each with [the count of pushes](crate::client::mailbox::Mailbox::others_put) when it began.
+    names: [BTreeMap<Bytes, u64>; 3],
     bytes: usize,
 }
 
@@ -45,17 +47,20 @@ impl Subscriptions {
         self.bytes
     }
 
-    /// Whether `push` is still wanted. None may follow the confirmation that its subscription has ended.
-    pub(crate) fn wants(&self, push: &Push) -> bool {
+    /// Whether `push`, which lies at `place`, is still wanted. A message belongs to the subscription that
+    /// it was queued for. It may neither follow that one's end, nor pass for a later one's of the same name.
+    pub(crate) fn wants(&self, push: &Push, place: Place) -> bool {
+        let Place::FirstOfOthers(number) = place else { return true };
         let is_of = |kind: &_| push.kind == PushKind::Message && push_word(*kind) == push.words[0];
         let kind = KINDS.into_iter().find(is_of);
-        kind.is_none_or(|kind| self.names[kind as usize].contains(&push.words[1]))
+        let began = |kind: Subscription| self.names[kind as usize].get(&push.words[1]);
+        kind.is_none_or(|kind| began(kind).is_some_and(|began| *began <= number))
     }
 
     /// Why `names` cannot be added, if they cannot.
     pub(crate) fn refusal(&self, kind: Subscription, names: &[&[u8]]) -> Option<String> {
         let most = if kind == Subscription::Patterns { MAX_PATTERNS } else { MAX_CHANNELS };
-        let is_new = |name: &&&[u8]| !self.names[kind as usize].contains(**name);
+        let is_new = |name: &&&[u8]| !self.names[kind as usize].contains_key(**name);
         if names.len() > most || self.count(kind) + names.iter().filter(is_new).count() > most {
             Some(format!("ERR a connection can have at most {most} subscriptions of this kind"))
         } else if names.iter().any(|name| name.len() > MAX_CHANNEL_BYTES) {
@@ -88,7 +93,11 @@ impl Client {
 
     /// Whether any of its subscriptions does.
     pub(crate) fn reads_log(&self) -> bool {
-        self.subscriptions.names.iter().flatten().any(|name| self.reads_log_for(name))
+        self.subscriptions
+            .names
+            .iter()
+            .flat_map(BTreeMap::keys)
+            .any(|name| self.reads_log_for(name))
     }
 
     /// Adds `names`, which are not [refused](Subscriptions::refusal), and confirms each with `word`.
@@ -101,7 +110,10 @@ impl Client {
         reply: &mut Reply<'_>,
     ) {
         for name in names.iter().map(|name| Bytes::copy_from_slice(name)) {
-            if self.subscriptions.names[kind as usize].insert(name.clone()) {
+            if let Entry::Vacant(new) = self.subscriptions.names[kind as usize].entry(name.clone())
+            {
+                // The broker queues under its lock, so all that an earlier subscription got is counted.
+                new.insert(self.entry.mailbox.others_put());
                 self.subscriptions.bytes += subscription_bytes(kind, &name);
                 let service = service.filter(|_| self.reads_log_for(&name));
                 self.server.broker.add(kind, name.clone(), || Listener {
@@ -120,13 +132,13 @@ impl Client {
         names: &[&[u8]],
         reply: &mut Reply<'_>,
     ) {
-        let subscribed = self.subscriptions.names[kind as usize].iter();
+        let subscribed = self.subscriptions.names[kind as usize].keys();
         let all = if names.is_empty() { subscribed.cloned().collect() } else { Vec::new() };
         if names.is_empty() && all.is_empty() {
             self.subscriptions.confirm(kind, word, None, reply);
         }
         for name in names.iter().copied().chain(all.iter().map(|name| &name[..])) {
-            if self.subscriptions.names[kind as usize].remove(name) {
+            if self.subscriptions.names[kind as usize].remove(name).is_some() {
                 self.subscriptions.bytes -= subscription_bytes(kind, name);
                 self.server.broker.remove(kind, name, self.entry.id);
             }
@@ -138,7 +150,7 @@ impl Client {
     pub(crate) fn unsubscribe_all(&mut self) {
         let names = std::mem::take(&mut self.subscriptions).names;
         for (kind, names) in KINDS.into_iter().zip(names) {
-            names.iter().for_each(|name| self.server.broker.remove(kind, name, self.entry.id));
+            names.keys().for_each(|name| self.server.broker.remove(kind, name, self.entry.id));
         }
     }
 }

@@ -29,7 +29,7 @@ impl Session {
                 return Err(Pause::Close);
             }
             let has_ended = push.kind == PushKind::MonitorLines && self.client.monitor.is_none();
-            if self.client.subscriptions.wants(&push) && !has_ended {
+            if self.client.subscriptions.wants(&push, place) && !has_ended {
                 self.copy_push(&push, io_mode)?;
             }
             entry.mailbox.remove(place);
