@@ -5,6 +5,9 @@ metadata: { name: abreast, namespace: abreast }
 data:
   # An etcd of your own, also in three zones. Do not use Kubernetes's.
   ABREAST_COORDINATOR: etcd://etcd-0.etcd:2379,etcd-1.etcd:2379,etcd-2.etcd:2379/abreast
+  ABREAST_ETCD_CA: /etc/abreast/etcd-ca.pem
+  ABREAST_ETCD_CERT: /etc/abreast/etcd.pem
+  ABREAST_ETCD_KEY: /etc/abreast/etcd.key
   ABREAST_PASSWORD_FILE: /etc/abreast/password
   ABREAST_USERS_FILE: /etc/abreast/users
   ABREAST_PEER_SECRET_FILE: /etc/abreast/peer-secret

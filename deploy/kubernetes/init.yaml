@@ -24,3 +24,7 @@ spec:
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }
             seccompProfile: { type: RuntimeDefault }
+          volumeMounts:
+            - { name: secrets, mountPath: /etc/abreast, readOnly: true }
+      volumes:
+        - { name: secrets, secret: { secretName: abreast, defaultMode: 0440 } }

@@ -178,6 +178,7 @@ fn serve(args: Args, memory: ByteSize) -> anyhow::Result<()> {
     for address in [&args.listen, &args.peer_listen].into_iter().chain(others) {
         args.security.permit_listening(address)?;
     }
+    args.security.permit_coordinator(&args.coordinator)?;
     let reloader = Reloader::load(&args.security, &args.coordinator)?;
     let tls = |ports| reloader.tls().filter(|_| args.security.encrypts(ports));
     let acceptor = |ports| tls(ports).map(|tls| tls.acceptor());

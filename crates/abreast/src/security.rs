@@ -1,10 +1,12 @@
 //! The options for passwords, the peer secret and TLS, and the rule for listening beyond loopback.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use abreast_cluster::{Secret, Url};
 use abreast_security::{
-    Credentials, Live, Role, SecretText, TlsFiles, TlsSettings, Users, parse_users, read_pem,
+    Credentials, Live, Role, SecretText, TlsFiles, TlsSettings, Users, host_of, parse_users,
+    read_pem,
 };
 use anyhow::{Context, bail, ensure};
 use clap::builder::BoolishValueParser;
@@ -45,7 +47,7 @@ pub(crate) struct Security {
     // pose as a member. It only saves handing out secrets; any gain in speed was not measured on
     // its own. Turn it on only for a trial on a network that nobody else can reach. See
     // journal/decisions/security.md.
-    /// Listen beyond loopback with no password or peer authentication.
+    /// Listen beyond loopback with no password or peer authentication, and use an etcd there with no certificate.
     #[arg(long, env = "ABREAST_INSECURE", value_parser = BoolishValueParser::new())]
     insecure: bool,
 }
@@ -171,6 +173,24 @@ impl Security {
             "refusing to listen on {address} with no authentication: give {lacking}; or --insecure"
         )
     }
+
+    /// Refuses an etcd on another machine that this node would reach with no certificate, since anybody
+    /// could then write to it, and so choose the members and the primary.
+    pub(crate) fn permit_coordinator(&self, coordinator: &Coordinator) -> anyhow::Result<()> {
+        let Url::Etcd { endpoints, .. } = &coordinator.coordinator else { return Ok(()) };
+        // Names are not looked up, since a node must be able to start while its name server is down.
+        let is_local = |endpoint: &&String| match host_of(endpoint).parse::<IpAddr>() {
+            Ok(address) => address.to_canonical().is_loopback(),
+            Err(_) => host_of(endpoint) == "localhost",
+        };
+        match endpoints.iter().find(|it| !is_local(it)) {
+            Some(endpoint) if coordinator.etcd_cert.is_none() && !self.insecure => bail!(
+                "refusing to use the etcd at {endpoint} with no authentication: give --etcd-ca, \
+                 --etcd-cert and --etcd-key; or --insecure"
+            ),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Where the coordinator is, and how to be let in.
@@ -179,10 +199,9 @@ pub(crate) struct Coordinator {
     /// `etcd://HOST:PORT[,HOST:PORT…]/CLUSTER`, or `file:///PATH` for nodes on one machine.
     #[arg(long, value_name = "URL", env = "ABREAST_COORDINATOR")]
     coordinator: Url,
-    // Off by default, since etcd must be set up for it. Whoever can alter the coordinator's value
-    // chooses the primary, so set these three if others can reach etcd or the path to it. The cost
-    // was not measured, and no client's request waits for etcd. See journal/decisions/security.md for TLS,
-    // and docs/security.md for etcd's side.
+    // Off by default, since only the operator has the certificates. Whoever can alter the coordinator's
+    // value chooses the primary, so a node insists on these three unless etcd is on loopback. Their cost
+    // was not measured. See journal/decisions/etcd-defaults.md, and docs/security.md for etcd's side.
     /// Use TLS to etcd, trusting this authority, in PEM.
     #[arg(long, value_name = "FILE", env = "ABREAST_ETCD_CA", help_heading = "Security")]
     etcd_ca: Option<PathBuf>,
@@ -192,6 +211,13 @@ pub(crate) struct Coordinator {
     /// Its private key, in PEM.
     #[arg(long, value_name = "FILE", env = "ABREAST_ETCD_KEY", help_heading = "Security")]
     etcd_key: Option<PathBuf>,
+    // It keeps etcd at about 150 kB of history, where etcd's own compaction leaves up to 40 MB. Off by
+    // default, since a compaction takes the history of every user of that etcd, and a proxy can hide
+    // those from a node. Turn it on for an etcd that only Abreast uses, and that has a small quota or
+    // does not compact itself. See journal/decisions/etcd-defaults.md.
+    /// Nothing but Abreast uses this etcd, so the nodes may compact its history.
+    #[arg(long, env = "ABREAST_ETCD_DEDICATED", value_parser = BoolishValueParser::new())]
+    etcd_dedicated: bool,
 }
 
 impl Coordinator {
@@ -202,7 +228,9 @@ impl Coordinator {
     pub(crate) fn url_with(&self, settings: Option<Live<TlsSettings>>) -> anyhow::Result<Url> {
         let mut url = self.coordinator.clone();
         match &mut url {
-            Url::Etcd { tls, .. } => *tls = settings,
+            Url::Etcd { tls, is_dedicated, .. } => {
+                (*tls, *is_dedicated) = (settings, self.etcd_dedicated)
+            }
             Url::File(_) => ensure!(settings.is_none(), "--etcd-ca is only for etcd"),
         }
         Ok(url)
@@ -241,6 +269,28 @@ fn parse_peer_secret(text: &str) -> anyhow::Result<Secret> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_etcd_beyond_loopback_needs_a_certificate() {
+        #[derive(clap::Parser)]
+        struct Options {
+            #[command(flatten)]
+            security: Security,
+            #[command(flatten)]
+            coordinator: Coordinator,
+        }
+        let is_permitted = |endpoints: &str, more: &str| {
+            let line = format!("node --coordinator etcd://{endpoints}/albums {more}");
+            let options: Options = clap::Parser::parse_from(line.split_whitespace());
+            options.security.permit_coordinator(&options.coordinator).is_ok()
+        };
+        assert!(is_permitted("127.0.0.2:2379,[::1]:2379,localhost:2379", ""));
+        for endpoints in ["10.0.0.1:2379", "127.0.0.1:2379,etcd:2379"] {
+            assert!(!is_permitted(endpoints, "") && !is_permitted(endpoints, "--etcd-ca ca"));
+            assert!(is_permitted(endpoints, "--etcd-ca ca --etcd-cert cert --etcd-key key"));
+            assert!(is_permitted(endpoints, "--insecure"));
+        }
+    }
 
     #[test]
     fn empty_lines_are_no_part_of_a_peer_secret() {

@@ -50,7 +50,7 @@ pub(crate) struct Etcd {
     missing_entries: AtomicU64,
     /// The id of the etcd in which the value was last found, or zero.
     home: AtomicU64,
-    litter: Litter,
+    pub(crate) litter: Litter,
 }
 
 impl std::fmt::Debug for Etcd {
@@ -60,7 +60,12 @@ impl std::fmt::Debug for Etcd {
 }
 
 impl Etcd {
-    pub(crate) fn new(endpoints: &[String], cluster: &str, tls: Option<Live<TlsSettings>>) -> Self {
+    pub(crate) fn new(
+        endpoints: &[String],
+        cluster: &str,
+        tls: Option<Live<TlsSettings>>,
+        is_dedicated: bool,
+    ) -> Self {
         let (turn, working, read_at, missing_entries) = Default::default();
         Self {
             endpoints: endpoints.to_vec(),
@@ -72,7 +77,7 @@ impl Etcd {
             read_at,
             missing_entries,
             home: AtomicU64::default(),
-            litter: Litter::default(),
+            litter: Litter::new(is_dedicated),
         }
     }
 
@@ -255,9 +260,6 @@ impl Etcd {
     }
 
     pub(crate) async fn raise_watermark(&self, owner: u64, to: Watermark) -> Result<(), Failure> {
-        if !self.litter.allows_more() {
-            return Err("etcd keeps too many old watermarks: have it compact its history".into());
-        }
         self.connect_if_needed().await?;
         let (key, value) = (&*self.watermark_key(owner), &*to.encode());
         // A mistyped endpoint may be another etcd's, where no election would look.

@@ -15,7 +15,7 @@ mod litter;
 mod stamp;
 mod url;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use stamp::{Inspection, Stamp};
 pub use url::{Url, UrlError};
@@ -108,9 +108,9 @@ impl Coordinator {
     pub fn new(url: Url) -> Self {
         let backend = match &url {
             Url::File(path) => Backend::File(file::Folder::new(abreast_vfs::real(), path)),
-            Url::Etcd { endpoints, cluster, tls } => {
-                Backend::Etcd(etcd::Etcd::new(endpoints, cluster, tls.clone()).into())
-            }
+            Url::Etcd { endpoints, cluster, tls, is_dedicated } => Backend::Etcd(
+                etcd::Etcd::new(endpoints, cluster, tls.clone(), *is_dedicated).into(),
+            ),
         };
         Self { url, backend, first_lookup: Default::default() }
     }
@@ -125,10 +125,11 @@ impl Coordinator {
 
     /// A client for each of etcd's endpoints, which asks no other, with that endpoint.
     pub fn for_each_endpoint(url: &Url) -> Vec<(String, Self)> {
-        let Url::Etcd { endpoints, cluster, tls } = url else { return Vec::new() };
+        let Url::Etcd { endpoints, cluster, tls, is_dedicated } = url else { return Vec::new() };
         let alone = |endpoint: &String| {
             let (endpoints, cluster, tls) = (vec![endpoint.clone()], cluster.clone(), tls.clone());
-            (endpoint.clone(), Self::new(Url::Etcd { endpoints, cluster, tls }))
+            let url = Url::Etcd { endpoints, cluster, tls, is_dedicated: *is_dedicated };
+            (endpoint.clone(), Self::new(url))
         };
         endpoints.iter().map(alone).collect()
     }
@@ -180,6 +181,14 @@ impl Coordinator {
         match &self.backend {
             Backend::File(file) => self.bounded(file.raise_watermark(owner, to)).await,
             Backend::Etcd(etcd) => self.bounded(etcd.raise_watermark(owner, to)).await,
+        }
+    }
+
+    /// When to raise it next, if the coordinator keeps so many old ones that they must be spaced out.
+    pub fn next_watermark_due(&self) -> Option<Instant> {
+        match &self.backend {
+            Backend::File(_) => None,
+            Backend::Etcd(etcd) => etcd.litter.next_due(),
         }
     }
 

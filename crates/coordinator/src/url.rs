@@ -20,6 +20,8 @@ pub enum Url {
         cluster: String,
         /// Not part of the text. None for plain connections.
         tls: Option<Live<TlsSettings>>,
+        /// Not part of the text. Nobody else needs this etcd's history, so a client may compact it.
+        is_dedicated: bool,
     },
 }
 
@@ -58,7 +60,7 @@ impl FromStr for Url {
                 endpoint => endpoints.push(endpoint),
             }
         }
-        Ok(Self::Etcd { endpoints, cluster: cluster.to_owned(), tls: None })
+        Ok(Self::Etcd { endpoints, cluster: cluster.to_owned(), tls: None, is_dedicated: false })
     }
 }
 

@@ -109,6 +109,29 @@ async fn another_etcd_among_the_endpoints_hides_no_value() {
 }
 
 #[tokio::test]
+async fn only_an_etcd_that_is_said_to_be_dedicated_is_compacted() {
+    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (_etcd, address) = start_etcd(&dir, &[]).await;
+    let mut url: Url = format!("etcd://{address}/test").parse().unwrap();
+    Coordinator::new(url.clone()).create(vec![]).await.unwrap();
+    let has_history = || {
+        let words = ["--endpoints", &address, "get", "any", "--rev=1"];
+        let output = Command::new("etcdctl").args(words).output().expect("etcdctl is installed");
+        !String::from_utf8_lossy(&output.stderr).contains("has been compacted")
+    };
+    for (owner, dedicated) in [(1, false), (2, true)] {
+        let Url::Etcd { is_dedicated, .. } = &mut url else { unreachable!() };
+        *is_dedicated = dedicated;
+        let coordinator = Coordinator::new(url.clone());
+        // The first compaction begins after a thousand, and has as long as the second thousand take.
+        for position in 1..2000 {
+            coordinator.raise_watermark(owner, Watermark(1, position)).await.unwrap();
+        }
+        assert_eq!(has_history(), !dedicated);
+    }
+}
+
+#[tokio::test]
 async fn a_swap_that_a_full_etcd_refuses_is_over() {
     let dir = tempfile::tempdir().unwrap();
     let (_etcd, address) = start_etcd(&dir, &["--quota-backend-bytes", "1"]).await;

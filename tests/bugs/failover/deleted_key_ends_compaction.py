@@ -3,7 +3,7 @@
 """An operator tries a new etcd with `etcdctl put foo bar`, and deletes the key a little later. From then on etcd holds
 only Abreast's keys, but the primary remembers it as shared for as long as it runs, and never compacts it.
 With one backup of two down, its watermarks fill the quota (2 MiB here), and the backup cannot start again.
-Should: "The nodes compact an etcd that holds only Abreast's keys". With `control` there is no such key.
+Should: the nodes compact an etcd that is said to be dedicated. With `control` there is no such key.
 usage: deleted_key_ends_compaction.py ABREAST [control]   (exit 1: the bug shows)"""
 
 import atexit
@@ -33,7 +33,7 @@ def start_etcd(*options: str) -> None:
 
 def scene(binary: str, is_control: bool) -> tuple[bool, str]:
     start_etcd("--quota-backend-bytes", str(2 << 20))
-    cl = Cluster(binary, 27320, n=3, url="etcd://127.0.0.1:2379/test")
+    cl = Cluster(binary, 27320, n=3, url="etcd://127.0.0.1:2379/test", extra=["--etcd-dedicated"])
     assert cl.ready() == 0
     cl.kill(2)
     client = cl.conn(0)

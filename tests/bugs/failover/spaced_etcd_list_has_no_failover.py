@@ -9,30 +9,16 @@ c:2379/albums"`. `init`, the nodes, `status` and `verify` take that without a wo
 node and its etcd. Refusing the spaces, ignoring them and warning of them all count as right. `control` has no spaces.
 """
 
-import os
 import re
 import signal
 import time
 
 from cluster import Err
-from deploy_rig import Site, get, host, main, need, shipped, wait_for
-
-
-class ThreeEtcds(Site):
-    def start_etcd(self) -> None:
-        self.etcds = {}
-        for name in "abc":
-            settings = dict(re.findall(r"(?m)^(\w+)=(.*)", shipped("etcd.env")))
-            for key in [key for key in settings if key.endswith("_URLS")]:
-                settings[key] = settings[key].replace(host("a"), host(name))
-            settings |= {"ETCD_NAME": name, "ETCD_DATA_DIR": str(self.dir / f"etcd-{name}")}
-            self.etcds[name] = self.spawn(f"etcd-{name}", "etcd", env=os.environ | settings)
-        for name in "abc":
-            need(wait_for(lambda name=name: b"true" in get(f"http://{host(name)}:2379/health")), "etcd did not start")
+from deploy_rig import ShippedEtcds, host, main, need, wait_for
 
 
 def scene(program: str, is_control: bool) -> tuple[object, str]:
-    site = ThreeEtcds(program, start=False)
+    site = ShippedEtcds(program, start=False)
     endpoints = ("," if is_control else ", ").join(f"{host(name)}:2379" for name in "abc")
     for name in site.names:
         site.configure(name, coordinator=f"etcd://{endpoints}/albums")
@@ -54,7 +40,7 @@ def scene(program: str, is_control: bool) -> tuple[object, str]:
     began = time.time()
     if wait_for(lambda: any(not isinstance(site.client(name)("SET", "key", 2), Err) for name in "bcd"), 30):
         return False, f"a backup took over after {time.time() - began:.1f} s"
-    need(b"true" in get("http://127.0.0.2:2379/health"), "etcd has no quorum")
+    need(site.etcdctl("b", "endpoint", "health"), "etcd has no quorum")
     troubles = re.findall("Trouble: (.*)", site.run("status", "127.0.0.2:7000")[1])
     read = site.client("b")("GET", "key")
     return (

@@ -3,7 +3,8 @@
 """One backup of three is down while a client writes. etcd compacts as deploy/etcd.env says, and has a small quota.
 The primary writes to etcd for every commit, and holds back only at 1 GiB, whatever the quota. So etcd fills up and
 raises its NOSPACE alarm. Then the backup cannot start again, and there can be no failover.
-Should: etcd does not fill up, and the backup comes back. With `control` the backup is down only after the writes.
+Should: an etcd that is said to be dedicated does not fill up, and the backup comes back.
+With `control` the backup is down only after the writes.
 usage: watermarks_fill_small_etcd.py ABREAST [control]   (exit 1: the bug shows)"""
 
 import json
@@ -30,7 +31,7 @@ def etcdctl(*words: str) -> str:
 
 
 def scene(binary: str, is_control: bool) -> tuple[bool, str]:
-    cluster = SmallEtcd(binary, dict.fromkeys("abc"), etcd=True)
+    cluster = SmallEtcd(binary, dict.fromkeys("abc"), etcd=True, extra=["--etcd-dedicated"])
     primary = cluster.settle()
     backup = "b" if primary == "c" else "c"
     if not is_control:

@@ -80,7 +80,7 @@ class Folder:
 
 
 class Site(Folder):
-    """docs/deploying.md, with one etcd."""
+    """docs/deploying.md, with one etcd that has no certificates."""
 
     PASSWORD = "p" * 64
 
@@ -112,6 +112,7 @@ class Site(Folder):
             "members": [f"{it}={host(it)}:7100" for it in self.names],
         } | changes
         text = shipped("abreast.toml").replace("/etc/abreast", str(self.dir)) + "threads = 2\n"
+        text = re.sub(r"(?m)^etcd-.*\n", "", text)
         for key, value in changes.items():
             text = re.sub(rf"(?m)^{key} = .*\n", "", text) + f"{key} = {json.dumps(value)}\n"
         (self.dir / f"{name}.toml").write_text(text)
@@ -179,6 +180,39 @@ class Site(Folder):
                 if done.returncode:
                     return False, said.strip()
         return True, said.strip()
+
+
+class ShippedEtcds(Site):
+    """With etcd on a, b and c, set up by the manual's commands and deploy/etcd.env."""
+
+    def configure(self, name: str, /, **changes: Any) -> None:
+        files = re.findall(r'(?m)^(etcd-\w+) = "/etc/abreast/(.*)"', shipped("abreast.toml"))
+        own = {key: str(self.dir / host(name) / file) for key, file in files}
+        url = f"etcd://{','.join(f'{host(it)}:2379' for it in 'abc')}/albums"
+        super().configure(name, **own | {"coordinator": url} | changes)
+
+    def start_etcd(self) -> None:
+        step = Path(ROOT, "docs/deploying.md").read_text().partition("### 1. Start etcd")[2]
+        commands = step.split("```")[1].removeprefix("sh").replace("10.0.0.", "127.0.0.")
+        # etcd holds a member's certificate against the address that it calls from, which on loopback is always this.
+        commands = commands.replace("IP:$address", "IP:$address,IP:127.0.0.1")
+        subprocess.run(["sh", "-ec", commands], cwd=self.dir, check=True, capture_output=True)
+        self.etcds = {}
+        for name in "abc":
+            text = shipped("etcd.env").replace("/etc/etcd", str(self.dir / host(name)))
+            settings = dict(re.findall(r"(?m)^(\w+)=(.*)", text))
+            for key in [key for key in settings if key.endswith("_URLS")]:
+                settings[key] = settings[key].replace(host("a"), host(name))
+            settings |= {"ETCD_NAME": name, "ETCD_DATA_DIR": str(self.dir / f"etcd-{name}")}
+            self.etcds[name] = self.spawn(f"etcd-{name}", "etcd", env=os.environ | settings)
+        for name in "abc":
+            need(wait_for(lambda name=name: self.etcdctl(name, "endpoint", "health")), "etcd did not start")
+
+    def etcdctl(self, name: str, *words: str) -> bool:
+        """Whether the command succeeds on that member, with its machine's certificate."""
+        files = ["--cacert=etcd-ca.pem", "--cert=etcd.pem", "--key=etcd.key"]
+        command = ["etcdctl", f"--endpoints=https://{host(name)}:2379", *files, *words]
+        return subprocess.run(command, cwd=self.dir / host(name), capture_output=True).returncode == 0
 
 
 def get(url: str) -> Any:

@@ -1,5 +1,7 @@
 //! The cluster as one node sees it, for people and for Sentinel's clients.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use abreast_log::{Epoch, Position};
 use abreast_replay::Holdup;
 use abreast_replication::{FormatLevel, Member, Outlook, Role, StoreHealth, Trouble};
@@ -192,6 +194,7 @@ impl Gossip {
             backlogs: log_receiver::backlogs(shared),
             has_log_consumers: shared.retention.has_consumers(),
             useless_endpoints: shared.useless_endpoints.lock().clone(),
+            spaces_watermarks: shared.evidence.spaces_watermarks.load(Relaxed),
             snag,
             copy_error,
             store_bytes: Some(store.disk_bytes()),
@@ -322,6 +325,14 @@ fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Gossip) -
             format!(
                 "{name} cannot read the cluster's metadata from the etcd at {endpoint}, so the loss \
                  of another may prevent a failover: start that etcd, or correct its address"
+            )
+        }));
+        // Only a primary writes often enough to notice that etcd has been compacted since.
+        troubles.extend((gossip.spaces_watermarks && seen.primary == Some(name)).then(|| {
+            format!(
+                "etcd keeps the history of what {name} has written to it, so it is filling up, and writes that \
+                 have no second backup wait up to 0.1 s: run `etcdctl compact`, and give etcd an \
+                 --auto-compaction-retention"
             )
         }));
         let warnings = gossip.security.expiring.iter().chain(&gossip.security.reload_errors);

@@ -16,6 +16,12 @@ pub(crate) struct Found {
 }
 
 impl Found {
+    /// Whether only its age can show that it was restored. Release 0.2 wrote no stamp, and some
+    /// releases of etcd tell only root what goes into one.
+    pub(super) fn lacks_stamp(&self) -> bool {
+        self.stored.stamp.is_none() || self.inspection.stamp.is_none()
+    }
+
     pub(super) fn into_input(self) -> Input {
         match self.inspection.is_restored {
             true => Input::ConfigRestored(self.stored.config),
@@ -71,14 +77,13 @@ impl Client {
     }
 
     async fn inspect(&mut self, version: Version, stored: Stored) -> Result<Found, Error> {
-        let mut inspection = self.coordinator.inspect(stored.stamp.map(|it| (it, version))).await?;
+        let inspection = self.coordinator.inspect(stored.stamp.map(|it| (it, version))).await?;
         let (cluster, edition) = (stored.config.cluster, stored.config.edition());
         self.note(cluster, edition);
-        // A value that 0.2 wrote has no stamp, so only its age shows that it was restored.
-        inspection.is_restored |= stored.stamp.is_none()
-            && inspection.stamp.is_some()
-            && Some((cluster, edition)) < self.newest;
-        Ok(Found { version, stored, inspection })
+        let mut found = Found { version, stored, inspection };
+        found.inspection.is_restored |=
+            found.lacks_stamp() && Some((cluster, edition)) < self.newest;
+        Ok(found)
     }
 
     /// The watermark of the cluster whose value was last seen.

@@ -1,6 +1,7 @@
 //! What the driver hands to the tasks of [`watermark`](super::watermark).
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use abreast_replication::{Config, LogId, Seen, Trouble};
 use parking_lot::Mutex;
@@ -10,6 +11,8 @@ use tokio::sync::watch;
 #[derive(Debug, Default)]
 pub(crate) struct Evidence {
     pub(crate) watermark: watch::Sender<LogId>,
+    /// The coordinator keeps so many old watermarks that new ones wait.
+    pub(crate) spaces_watermarks: AtomicBool,
     pub(crate) seen: watch::Sender<Option<Seen>>,
     /// It is saved together with `seen`.
     pub(super) config: Mutex<Option<Arc<Config>>>,

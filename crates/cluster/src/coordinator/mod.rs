@@ -132,7 +132,7 @@ pub(crate) fn read_at_start(
     folder: &DataDir,
 ) -> Result<(Config, HashSecret, Option<Config>), Error> {
     let mut found = block_on(first_read(url, None))?;
-    if found.stored.stamp.is_none() {
+    if found.lacks_stamp() {
         let cluster = found.stored.config.cluster;
         found = block_on(first_read(url, Some((cluster, folder.seen(cluster).edition))))?;
     }

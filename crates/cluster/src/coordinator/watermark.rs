@@ -2,6 +2,7 @@
 //! what this node has seen, with its copy of the value. Each has a task of its own, so that neither waits for the other or for a swap.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use abreast_coordinator::{Coordinator, Unreachable, Watermark};
@@ -20,6 +21,11 @@ pub(crate) async fn keep_raising_watermark(shared: &Arc<Shared>) {
     let coordinator = Coordinator::new(shared.options.coordinator.clone());
     let (mut wanted, mut failing) = (shared.evidence.watermark.subscribe(), false);
     while wanted.changed().await.is_ok() {
+        let due = coordinator.next_watermark_due();
+        shared.evidence.spaces_watermarks.store(due.is_some(), Relaxed);
+        if let Some(due) = due {
+            tokio::time::sleep_until(due.into()).await;
+        }
         let watermark = *wanted.borrow_and_update();
         let raised = raise_watermark(shared, &coordinator, watermark).await;
         match &raised {

@@ -72,6 +72,8 @@ pub(crate) struct Gossip {
     pub(crate) has_log_consumers: bool,
     /// See [`crate::coordinator::endpoints`].
     pub(crate) useless_endpoints: Vec<String>,
+    /// See [`abreast_coordinator::Coordinator::next_watermark_due`].
+    pub(crate) spaces_watermarks: bool,
     pub(crate) snag: Option<RebuildBlocker>,
     /// See [`crate::transfer::FailedCopies::lasting_error`].
     pub(crate) copy_error: Option<String>,
