@@ -200,9 +200,9 @@ fn etcd_is_reached_with_a_certificate_and_not_without() {
 
     // The certificate's user may touch the value's key, and not the watermark's.
     let endpoint = format!("http://{}", ports.client(7));
+    let (user, runtime) = ("rcgen self signed cert", tokio::runtime::Runtime::new().unwrap());
     let grant = async {
-        let user = "rcgen self signed cert";
-        let mut etcd = etcd_client::Client::connect([endpoint], None).await?;
+        let mut etcd = etcd_client::Client::connect([&endpoint], None).await?;
         for name in ["root", user] {
             etcd.role_add(name).await?;
             etcd.user_add(name, "password", None).await?;
@@ -212,7 +212,7 @@ fn etcd_is_reached_with_a_certificate_and_not_without() {
         etcd.role_grant_permission(user, key).await?;
         etcd.auth_enable().await
     };
-    tokio::runtime::Runtime::new().unwrap().block_on(grant).unwrap();
+    runtime.block_on(grant).unwrap();
 
     let mut nodes = [0, 1].map(|node| {
         let mut program = abreast();
@@ -223,10 +223,22 @@ fn etcd_is_reached_with_a_certificate_and_not_without() {
         Running(program.stderr(log(&format!("n{node}"))).spawn().unwrap())
     });
     let set = |node| Connection::open(ports.client(node)).ok()?.try_ask("SET a 1").ok();
-    eventually("a write is saved", || {
-        nodes.iter_mut().for_each(|node| assert_eq!(node.0.try_wait().unwrap(), None));
-        (0..2).filter_map(set).find(|reply| *reply == "OK")
-    });
+    let mut write_until = |what, word: &str| {
+        eventually(what, || {
+            nodes.iter_mut().for_each(|node| assert_eq!(node.0.try_wait().unwrap(), None));
+            (0..2).filter_map(set).find(|reply| reply.to_string().contains(word))
+        })
+    };
+    write_until("a write has no place for its third record", "NOREPLICAS");
     let status = || cli(&["status", &ports.client(0).to_string()]).stdout;
     wait_until("the watermark is missed", || status().contains("watermark"));
+
+    let grant_prefix = async {
+        let root = etcd_client::ConnectOptions::new().with_user("root", "password");
+        let mut etcd = etcd_client::Client::connect([&endpoint], Some(root)).await?;
+        let prefix = etcd_client::Permission::read_write("/abreast/test/").with_prefix();
+        etcd.role_grant_permission(user, prefix).await
+    };
+    runtime.block_on(grant_prefix).unwrap();
+    write_until("a write is saved", "OK");
 }
