@@ -16,16 +16,17 @@ from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
-from slow_seconds import Recorder
+from slow_seconds import Recorder, read_metrics
 
 # A line of the load's `--timeline` begins with its second, that second's writes, and how many were slow and missed.
 TIMELINE_ROW = re.compile(r" *(-?\d+) +(\d+) +(\d+) +(\d+) ")
 # Threads that spend less than this many microseconds a write are only added up.
 LEAST_SHOWN = 0.05
-WHOLE_PROCESS = "the whole process"
+WHOLE_PROCESS, KERNEL, QUEUED, LOOKUPS = "the whole process", "the kernel", "queued for a core", "lookups"
+FILLS = re.compile(r"^abreast_cache_fills_total (\d+)$", re.MULTILINE)
 
 Usage = dict[tuple[int, str, str], int]
-"""Nanoseconds of CPU time, by process id, thread id and thread name."""
+"""Nanoseconds, or a count of lookups, by process id, thread id, and thread name or one of those above."""
 
 
 def leaves(pid: int) -> list[int]:
@@ -57,27 +58,30 @@ def metrics_url(pid: int) -> str | None:
 
 
 def sample(pids: list[int]) -> Usage:
-    tasks = [(pid, task) for pid in pids for task in Path(f"/proc/{pid}/task").glob("*")]
-    return {
-        (pid, task.name, read(task / "comm").strip()): int(read(task / "schedstat").partition(" ")[0] or 0)
-        for pid, task in tasks
-    } | {(pid, "", WHOLE_PROCESS): process_time(pid) for pid in pids}
-
-
-def process_time(pid: int) -> int:
-    """Nanoseconds of CPU time, which include those of threads that have ended."""
-    user_and_system = read(Path(f"/proc/{pid}/stat")).rpartition(")")[2].split()[11:13]
-    return sum(map(int, user_and_system)) * 10**9 // os.sysconf("SC_CLK_TCK")
+    usage = {}
+    for pid in pids:
+        for task in Path(f"/proc/{pid}/task").glob("*"):
+            running, queued, *_ = read(task / "schedstat").split() or ["0", "0"]
+            usage[pid, task.name, read(task / "comm").strip()] = int(running)
+            usage[pid, task.name, QUEUED] = int(queued)
+        # These include the threads that have ended.
+        ticks = read(Path(f"/proc/{pid}/stat")).rpartition(")")[2].split()[11:13] or ["0", "0"]
+        user, system = (int(it) * 10**9 // os.sysconf("SC_CLK_TCK") for it in ticks)
+        usage |= {(pid, "", WHOLE_PROCESS): user + system, (pid, "", KERNEL): system}
+        if fills := FILLS.search(read_metrics(metrics_url(pid))):
+            usage[pid, "", LOOKUPS] = int(fills[1])
+    return usage
 
 
 def print_costs(names: dict[int, str], spent: Counter[tuple[int, str]], writes: int) -> None:
-    print("µs of CPU a write, with its reads:")
+    print("µs of CPU a write, with its reads (in the kernel; queued for a core; lookups in the engine):")
     for pid, name in names.items():
         costs = {thread: time / 1000 / writes for (owner, thread), time in spent.most_common() if owner == pid}
-        total = costs.pop(WHOLE_PROCESS)
+        total, kernel, queued, lookups = (costs.pop(it, 0) for it in (WHOLE_PROCESS, KERNEL, QUEUED, LOOKUPS))
         costs["short-lived threads"] = total - sum(costs.values())
         parts = ", ".join(f"{thread} {cost:.2f}" for thread, cost in costs.items() if cost >= LEAST_SHOWN)
-        print(f"  {name}: {total:.2f} = {parts}")
+        print(f"  {name}: {total:.2f} ({kernel:.1f}; {queued:.1f}; {1000 * lookups:.2f}) = {parts}")
+    print(f"  in all: {sum(spent[pid, WHOLE_PROCESS] for pid in names) / 1000 / writes:.1f}")
 
 
 def main() -> int:
@@ -101,7 +105,8 @@ def main() -> int:
                     writes += int(row[2])
                     for (pid, task, thread), time in now.items():
                         spent[pid, thread.rstrip("-_0123456789")] += max(0, time - before.get((pid, task, thread), 0))
-                before = now
+                # A node that did not answer in time keeps its last count.
+                before |= now
             elif line.startswith("{") and writes and recorder:
                 recorder.print_summary()
                 print_costs(names, spent, writes)

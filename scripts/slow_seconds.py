@@ -2,9 +2,10 @@
 
 import os
 import re
+import statistics
 import time
 import urllib.request
-from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -33,6 +34,15 @@ def read_machine(folder: Path) -> Readings:
         disk = list(map(int, Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()))
         readings |= {"read": disk[2] * SECTOR_MB, "written": disk[6] * SECTOR_MB, "discarded": disk[13] * SECTOR_MB}
     return readings
+
+
+def read_metrics(url: str | None) -> str:
+    """Empty if there are none, or the node does not answer in time."""
+    if url:
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with suppress(OSError), direct.open(url, timeout=0.5) as page:
+            return str(page.read().decode())
+    return ""
 
 
 @dataclass
@@ -67,10 +77,7 @@ class Recorder:
 
     def end_second(self, number: int, writes: int, slow: int, missed: int) -> None:
         now = self.last | read_machine(self.folder)
-        if self.metrics_url:
-            direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-            with suppress(OSError), direct.open(self.metrics_url, timeout=0.5) as page:
-                now |= {name: float(total) for name, total in WAIT.findall(page.read().decode())}
+        now |= {name: float(total) for name, total in WAIT.findall(read_metrics(self.metrics_url))}
         if self.last and number >= 0:
             growth = {name: now[name] - before for name, before in self.last.items()}
             self.seconds.append(Second(number, writes, slow, missed, growth))
@@ -100,7 +107,12 @@ class Recorder:
         print(row("all", self.seconds))
         for second in sorted(worst[:WORST_SHOWN], key=lambda second: second.number):
             print(row(str(second.number), [second]))
-        by_minute: Counter[int] = Counter()
-        for second in self.seconds:
-            by_minute[second.number // 60] += second.slow
-        print("thousands of slow writes in each minute:", *(round(slow / 1000) for slow in by_minute.values()))
+        minutes = [self.seconds[start : start + 60] for start in range(0, len(self.seconds), 60)]
+        by_minute: dict[str, Callable[[Second], float]] = {
+            "thousands of writes a second": lambda second: second.writes / 1000,
+            "thousands of slow ones": lambda second: second.slow / 1000,
+            "% idle": lambda second: second.growth["idle"],
+            "% stolen": lambda second: second.growth["stolen"],
+        }
+        for name, figure in by_minute.items():
+            print(f"by minute, {name}:", *(round(statistics.mean(map(figure, minute))) for minute in minutes))

@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::args::{Args, Wait};
 use super::clock::{MICROSECOND, Nanos};
+use super::machine::CoreTime;
 use super::nuisance::Nuisance;
 use super::plan::Plan;
 use super::stats::{Stats, Times, WrongAnswers};
@@ -32,6 +33,7 @@ pub(super) struct Totals {
     pub(super) changes: usize,
     /// Whether at some time there were fewer backups than at the start.
     pub(super) lost_a_backup: bool,
+    pub(super) core_time: Option<CoreTime>,
 }
 
 /// What was run, and on what.
@@ -186,6 +188,8 @@ pub(super) struct Report {
     pub(super) generator_fell_behind: bool,
     generator_delay_ms: Summary,
     generator_cpu_us_per_write: f64,
+    /// Of the generator's machine.
+    core_time: Option<CoreTime>,
     seconds: usize,
     reads_per_write: f64,
     #[serde(flatten)]
@@ -195,7 +199,7 @@ pub(super) struct Report {
 
 impl Report {
     pub(super) fn new(setup: Setup, plan: &Plan, totals: Totals, wrong: &WrongAnswers) -> Self {
-        let Totals { stats, series, changes, lost_a_backup } = totals;
+        let Totals { stats, series, changes, lost_a_backup, core_time } = totals;
         let [ack_ms, lag_ms, read_ms, generator_delay_ms] =
             [&stats.acks, &stats.lag, &stats.reads, &stats.send_delay].map(Summary::new);
         let rate = plan.rate();
@@ -235,6 +239,7 @@ impl Report {
             generator_fell_behind: generator_delay_ms.p99 > SEND_DELAY_LIMIT_MS,
             generator_delay_ms,
             generator_cpu_us_per_write: (stats.cpu / ack_ms.count.max(1)) as f64 / 1e3,
+            core_time,
             seconds: series.len(),
             reads_per_write: plan.reads_per_write,
             setup,
@@ -274,6 +279,10 @@ impl fmt::Display for Report {
         writeln!(f, "changes of topology: {}", self.topology_changes)?;
         write!(f, "generator: {:.1} µs of CPU a write, ", self.generator_cpu_us_per_write)?;
         writeln!(f, "{:.2} ms late at p99", self.generator_delay_ms.p99)?;
+        if let Some(CoreTime { idle, stolen }) = self.core_time {
+            let [idle, stolen] = [idle, stolen].map(|share| 100.0 * share);
+            writeln!(f, "this machine's cores: {idle:.0}% idle, {stolen:.1}% stolen by its host")?;
+        }
         if self.generator_fell_behind {
             writeln!(f, "THE GENERATOR FELL BEHIND: it needs more --threads, or idle cores")?;
         }

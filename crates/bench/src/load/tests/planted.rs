@@ -190,6 +190,18 @@ fn half_a_transaction_on_an_album_page() {
 }
 
 #[test]
+fn half_a_transfer_between_funds() {
+    court(|court, _| {
+        let mut funds = |first, second| {
+            let credits: Vec<_> = [first, second].into_iter().chain(["$-1|"; 14]).collect();
+            court.read(Read::Funds, false, &block(&credits))
+        };
+        assert_eq!(funds("$2|-2|", "$1|2|"), "");
+        assert!(funds("$2|-2|", "$1|1|").contains("sum to zero"));
+    });
+}
+
+#[test]
 fn a_position_that_goes_back() {
     court(|court, _| {
         let mut read_at = |position| {

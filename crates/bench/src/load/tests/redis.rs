@@ -95,6 +95,19 @@ fn untidy_traffic_gets_every_answer_right() {
     }
 }
 
+#[test]
+fn writes_on_crossing_hot_keys_get_every_answer_right() {
+    let redis = Redis::start(None);
+    let shares = "--crossing-share 0.3 --chart-share 0.3 --wide-share 0.05 --viral-share 0.6";
+    let args = redis.args(&format!("{shares} --wait none --seconds 1 --in-flight 100"));
+    let report = measure(&args, Pace::Closed);
+    assert_eq!(report.wrong_answers, 0, "{report}");
+    for (pattern, count) in [("*fund:*", 16), ("*chart:*", 4), ("*payers:*", 1)] {
+        let keys = redis.call(&format!("KEYS {pattern}")).unwrap();
+        assert!(matches!(keys, Value::List(keys) if keys.len() == count), "{pattern}");
+    }
+}
+
 /// Albums live for a few thousand writes, so many are closed with requests about them in flight.
 #[test]
 fn churn_gets_every_answer_right_and_leaves_few_keys() {
