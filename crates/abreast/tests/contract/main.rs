@@ -14,6 +14,7 @@ mod connections;
 mod copied_folders;
 mod damage;
 mod databases;
+mod expiry_index;
 mod failed_node;
 mod full_disk;
 mod hashing;
