@@ -6,6 +6,7 @@
 # case: B587 mended -- truncated
 # case: B587 mended -- moved
 # case: B670 mended -- manifest slow
+# nodes may exit: their folders are moved, in one case
 """Another program deletes, renames or truncates files of all the running nodes, and a restart finds data missing.
 
 Promise (integrity.md): each is noticed, and made good. One node has been rebuilt, so its runs are files of their own.
