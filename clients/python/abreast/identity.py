@@ -19,7 +19,7 @@ class Identity:
                 self._identified.add(address)
 
     def check_name(self, address: str, name: str) -> None:
-        """A node of 0.3.0 can tell only its cluster's name, which an operator may change."""
+        """A server that tells no id, such as a Redis Sentinel, is known by a name, which an operator may change."""
         if address in self._identified:
             self._first["name"] = name
         self._require("name", name)

@@ -253,18 +253,8 @@ fn accept_loss(
         let offer = Offer { after: shown, outlook: report.cluster.loss_outlook };
         let keep = offer.outlook.map(|outlook| format!(" --keep {outlook}")).unwrap_or_default();
         let advice = format!("nothing was done; add --yes --after {shown}{keep} to go on");
-        if offer.outlook.is_none() {
-            bail!(
-                "{advice}. That node's release checks only the position, so ask an upgraded one if you can"
-            );
-        }
         order(&["LOSS-SHOWN", &offer.to_string()]).context(advice.clone())?;
         bail!(advice);
-    }
-    if keep.is_some() && report.cluster.loss_outlook.is_none() {
-        bail!(
-            "nothing was done: that node's release cannot check --keep, so ask the node that printed it"
-        );
     }
     let accept = |outlook| {
         let offer = Offer { after: after.map_or(shown, Position), outlook }.to_string();

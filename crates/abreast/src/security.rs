@@ -261,9 +261,7 @@ fn parse_peer_secret(text: &str) -> anyhow::Result<Secret> {
         "there may be {MAX_PEER_SECRETS} peer secrets at most"
     );
     let first = Secret::new(checked(parts.next().unwrap_or_default())?);
-    let secret = parts.try_fold(first, |all, part| checked(part).map(|it| all.or(it)))?;
-    // A node of 0.3.0 takes a line break beside a lone secret as part of it.
-    Ok(if text.trim_matches(['\r', '\n']) == text { secret } else { secret.or(text) })
+    parts.try_fold(first, |all, part| checked(part).map(|it| all.or(it)))
 }
 
 #[cfg(test)]

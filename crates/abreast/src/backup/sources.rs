@@ -103,7 +103,7 @@ impl<'a> Sources<'a> {
         let (now, Some(end)) = (Instant::now(), writer.end()) else {
             return self.move_on(behind()).map(|()| false);
         };
-        if let Some((position, lag)) = piece.goal() {
+        if let Some((position, lag)) = piece.goal {
             self.pace.note_goal(position.0, asked_at - lag);
         }
         let is_slow = self.pace.note_piece(now, end.position.0, end.time_ms);

@@ -19,8 +19,7 @@ use crate::{DigestCheck, Failover, ScrubProgress, clock};
 /// What one node knows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// Tells this cluster from every other, in hexadecimal. Release 0.3 leaves it empty.
-    #[serde(default)]
+    /// Tells this cluster from every other, in hexadecimal.
     pub cluster_id: String,
     /// The node that was asked.
     pub name: String,
@@ -56,8 +55,7 @@ pub struct Status {
     pub unheard: Vec<String>,
     /// If the troubles offer to accept a loss: the position after which writes may be lost.
     pub loss_after: Option<Position>,
-    /// What else that offer rests on. Release 0.3 leaves it out.
-    #[serde(default)]
+    /// What else that offer rests on.
     pub loss_outlook: Option<Outlook>,
     /// The members that would first go back to their old stores, for which they start again.
     #[serde(default)]

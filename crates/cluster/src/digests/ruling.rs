@@ -18,7 +18,7 @@ pub(crate) struct Ruling {
 }
 
 impl Ruling {
-    /// Every ruling has judged somebody. A node of 0.3 passes on whatever its disk says.
+    /// Every ruling has judged somebody. A note from release 0.3 has no checksum, and may say anything.
     pub(super) fn is_possible(&self) -> bool {
         self.number == 0 || !self.judged.is_empty()
     }
@@ -32,7 +32,7 @@ impl Ruling {
 impl Digests {
     /// The last one that this node has heard of.
     pub(crate) fn last_ruling(&self) -> &Ruling {
-        let heard = self.others.values().map(|other| &other.ruling).filter(|it| it.is_possible());
+        let heard = self.others.values().map(|other| &other.ruling);
         heard.fold(&self.case.ruling, |last, it| if it.number > last.number { it } else { last })
     }
 

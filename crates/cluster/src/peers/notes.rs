@@ -57,16 +57,16 @@ pub(crate) struct Gossip {
     /// The means of [`abreast_store::Store::write_times`].
     pub(crate) store_times: [Option<Duration>; 3],
     pub(crate) room: DiskSpace,
-    /// See [`crate::space::in_flight`]: what a primary asks for, and what a node has reserved. 0.3 does not say.
+    /// See [`crate::space::in_flight`]: what a primary asks for, and what a node has reserved.
     pub(crate) log_demand: u64,
     pub(crate) reserved_log_bytes: Option<u64>,
     /// See [`crate::backup::log_receiver::should_leave_log_to_others`].
     pub(crate) leaves_log: bool,
-    /// See [`crate::driver::Driver::peers_with_room`]. 0.3 does not say.
+    /// See [`crate::driver::Driver::peers_with_room`].
     pub(crate) peers_with_room: Option<Vec<Name>>,
     /// See [`crate::backup::log_receiver::backlogs`].
     pub(crate) backlogs: BTreeMap<Name, u64>,
-    /// See [`crate::backup::anew::starts`]. 0.3 gives none.
+    /// See [`crate::backup::anew::starts`].
     pub(crate) log_starts: Vec<(Mark, u64)>,
     /// See [`crate::wal::retention`].
     pub(crate) has_log_consumers: bool,
@@ -79,8 +79,7 @@ pub(crate) struct Gossip {
     pub(crate) copy_error: Option<String>,
     /// See [`abreast_store::Store::disk_bytes`].
     pub(crate) store_bytes: Option<u64>,
-    /// See [`abreast_store::Store::live_bytes`]. A node that gives it can send a
-    /// [difference](crate::transfer::difference), which 0.3 cannot.
+    /// See [`abreast_store::Store::live_bytes`].
     pub(crate) live_bytes: Option<u64>,
     /// See [`abreast_store::Store::digests_underway`].
     pub(crate) digests_underway: BTreeMap<Position, u64>,

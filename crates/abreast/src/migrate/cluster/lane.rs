@@ -76,12 +76,6 @@ pub(super) fn read_lanes(node: &mut Connection, import: &str) -> anyhow::Result<
     Ok(lanes.into_iter().map(stored).collect::<Result<_, _>>()?)
 }
 
-/// Whether this is how a primary of release 0.3 refuses the opening of [`Lane::only_add`].
-fn lacks_add(error: &anyhow::Error) -> bool {
-    let detail = error.downcast_ref().and_then(redis::RedisError::detail);
-    detail.is_some_and(|it| it.starts_with("unknown subcommand 'ADD'"))
-}
-
 /// What all the lanes of one import share.
 #[derive(Clone, Copy)]
 pub(crate) struct Destination<'a> {
@@ -289,10 +283,6 @@ impl Window<'_> {
                 let error = anyhow::Error::from(redis::RedisError::from(error));
                 if is_transient(&error) {
                     return Err(error);
-                }
-                if lacks_add(&error) && self.opening.count > 0 {
-                    self.opening = Block::default();
-                    return Err(Reshaped.into());
                 }
                 if block.can_be_divided() {
                     // Its parts may be within the limits, or only one of them is at fault.

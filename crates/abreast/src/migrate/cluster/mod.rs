@@ -59,7 +59,7 @@ impl Cluster {
         let report: String =
             cmd("ABREAST").arg("STATUS").query(&mut connection).map_err(explain)?;
         let status = serde_json::from_str::<Report>(&report)?.cluster;
-        ensure!(is_same_cluster(&status, &self.first), "{address} is of another cluster");
+        ensure!(status.cluster_id == self.first.cluster_id, "{address} is of another cluster");
         for member in status.members {
             let known = &mut *self.addresses.lock();
             known.extend(member.client_address.filter(|address| !known.contains(address)));
@@ -77,16 +77,6 @@ impl Cluster {
     pub(super) fn primary(&self) -> Primary<'_> {
         Primary { cluster: self, connection: None }
     }
-}
-
-/// A node of release 0.3 tells no id, and is known by its members' names and addresses.
-fn is_same_cluster(a: &Status, b: &Status) -> bool {
-    if !a.cluster_id.is_empty() && !b.cluster_id.is_empty() {
-        return a.cluster_id == b.cluster_id;
-    }
-    let [a, b] =
-        [a, b].map(|it| it.members.iter().map(|member| (&member.name, &member.peer_address)));
-    a.eq(b)
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -38,8 +38,6 @@ pub(crate) type KeyName = (u8, Vec<u8>);
 
 /// What the cluster knows of an import's copy.
 pub(crate) struct Standing {
-    /// False if the primary runs release 0.3, which keeps no claims and no notes.
-    pub(crate) is_recorded: bool,
     /// The names of the libraries that it has loaded, and that are still the same.
     pub(crate) libraries: Vec<Vec<u8>>,
     /// None if it is not known which keys are the import's.
@@ -107,19 +105,13 @@ impl Records<'_> {
         redis::cmd("IMPORT").arg((subcommand, self.import, rest)).clone()
     }
 
-    /// A primary that lacks the subcommand gives the default.
-    fn ask<T: FromRedisValue + Default>(
+    fn ask<T: FromRedisValue>(
         &mut self,
         subcommand: &str,
         rest: impl ToRedisArgs,
     ) -> anyhow::Result<T> {
         let request = self.request(subcommand, rest);
-        self.primary.retry(|node| match request.query(node) {
-            Err(error) if error.detail().is_some_and(|it| it.starts_with("unknown subcommand")) => {
-                Ok(T::default())
-            }
-            answer => Ok(answer?),
-        })
+        self.primary.retry(|node| Ok(request.query(node)?))
     }
 
     /// Has the hold lapse after `time`. Says whether it was in force. If it is broken, that is None.
@@ -132,9 +124,7 @@ impl Records<'_> {
     }
 
     pub(crate) fn standing(&mut self) -> anyhow::Result<Standing> {
-        let reply: Option<StatusReply> = self.ask("STATUS", None::<u8>)?;
-        let is_recorded = reply.is_some();
-        let (loaded, claim) = reply.unwrap_or_default();
+        let (loaded, claim): StatusReply = self.ask("STATUS", None::<u8>)?;
         let sources = if loaded.is_empty() { Vec::new() } else { self.primary.libraries()? };
         let present = HashSet::<_>::from_iter(sources.iter().map(|it| Sha::of(it).0.to_vec()));
         let (mut same, gone): (BTreeMap<_, _>, BTreeMap<_, _>) =
@@ -155,7 +145,7 @@ impl Records<'_> {
                 changed: keys.chain(libraries).collect(),
             }
         });
-        Ok(Standing { is_recorded, libraries: same.into_keys().collect(), claim })
+        Ok(Standing { libraries: same.into_keys().collect(), claim })
     }
 
     /// Whose each of `keys` is.

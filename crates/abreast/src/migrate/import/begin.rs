@@ -67,10 +67,6 @@ impl Import<'_> {
         let lanes = self.to.read_lanes()?;
         let earlier = Loading::of_unfinished_run(&lanes[0].mark).filter(|_| !self.args.flush);
         let standing = self.to.records().standing()?;
-        ensure!(
-            !self.args.follow || standing.is_recorded,
-            "the primary's release cannot show that a followed copy is whole: upgrade it, or use its own program"
-        );
         let lane = &mut self.to.lane(0, lanes[0].mark.clone());
         if earlier.as_ref().is_some_and(|it| it.has_leftovers) {
             self.to.omissions.add("some deletions", "an earlier run named them");

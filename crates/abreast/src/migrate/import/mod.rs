@@ -336,14 +336,14 @@ impl<'a> Import<'a> {
             (replaces, before.claim.is_some()),
             self.to.omissions,
         )?;
-        load::load(file, wanted, self.to, lanes, !replaces && before.is_recorded)?;
+        load::load(file, wanted, self.to, lanes, !replaces)?;
         let after = records.standing()?;
         if let Some(claim) = after.claim {
             self.name_flushed(&claim);
             for thing in claim.changed {
                 self.to.omissions.add(thing, "a client wrote it during the load");
             }
-        } else if before.is_recorded && after.is_recorded {
+        } else {
             let why = "the import was paused for too long, and clients may have changed them";
             self.to.omissions.add("some keys", why);
         }

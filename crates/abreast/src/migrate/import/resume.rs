@@ -68,7 +68,7 @@ impl<'a> Import<'a> {
         if was_in_force || earlier.epoch == self.to.cluster.epoch() {
             return Ok(false);
         }
-        // A primary of release 0.3 sweeps without breaking a hold that has lapsed.
+        // In data from release 0.3, a hold that had lapsed may have been swept and not broken.
         Ok(earlier.keys_at_stop != Some(self.to.cluster.primary().count_keys()?))
     }
 

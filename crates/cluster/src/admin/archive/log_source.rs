@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use super::coverage::TimeOfDay;
 use crate::Service;
 use crate::runtime::shared::Shared;
-use crate::service::MAX_LAG;
 use crate::wal::cursor::{LogCursor, LogGap};
 
 /// A piece takes no more batches once it is this large.
@@ -29,9 +28,8 @@ pub struct LogPiece {
     pub(crate) after: Result<Mark, CannotFollow>,
     /// If they reach the end of the node's log: every write that was acknowledged by then is there.
     pub(crate) complete_at: Option<TimeOfDay>,
-    /// See [`Self::goal`]. 0.3 does not say.
-    #[serde(default)]
-    pub(crate) goal: Option<(Position, Duration)>,
+    /// A position that has every write which was acknowledged so long before the piece was asked for.
+    pub goal: Option<(Position, Duration)>,
     /// Whether the node serves reads. If not, another may have more.
     pub is_fresh: bool,
     #[serde(skip)]
@@ -68,12 +66,6 @@ impl LogPiece {
     /// Whether it reaches the end of the log of a node that serves reads.
     pub fn is_last(&self) -> bool {
         self.complete_at.is_some()
-    }
-
-    /// A position that has every write which was acknowledged so long before the piece was asked for.
-    pub fn goal(&self) -> Option<(Position, Duration)> {
-        let end = self.batches.last().map(Batch::end).or(self.after.ok())?;
-        self.goal.or(self.is_last().then_some((end.position, MAX_LAG)))
     }
 
     /// Whether it has no records.
