@@ -293,7 +293,10 @@ impl Node {
         }
 
         let due = self.watermark_due();
-        self.evidence.behind_since = due.and(self.evidence.behind_since.or(Some(self.now)));
+        // A write that waits for the watermark is not committed, and so makes none due.
+        let is_behind = due.is_some() || self.lacks_witness();
+        self.evidence.behind_since =
+            is_behind.then(|| self.evidence.behind_since.unwrap_or(self.now));
         // The primary may be gone, or cut off from the coordinator.
         let is_its_task = self.leader().is_some() || self.has_watermark_stood_for(2);
         if let Some(watermark) = due.filter(|_| is_its_task && self.now >= self.evidence.raise_at) {
