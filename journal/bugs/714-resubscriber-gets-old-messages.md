@@ -15,4 +15,4 @@ To purge the mailbox at each `UNSUBSCRIBE` was rejected: a pipeline of those wou
 
 ## Test
 
-`a_slow_subscriber_that_joins_again_gets_nothing_of_its_old_subscription`, in the contract's tests.
+`a_slow_subscriber_that_joins_again_gets_nothing_of_its_old_subscription`, in the contract's tests. Its first form passed on the bug: `UNSUBSCRIBE` waits for the messages from before it, so only those that are queued during that wait were left over.

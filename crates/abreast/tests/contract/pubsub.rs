@@ -161,18 +161,22 @@ fn a_burst_that_overfills_the_output_still_comes_before_a_later_unsubscribe() {
 
 #[test]
 fn a_slow_subscriber_that_joins_again_gets_nothing_of_its_old_subscription() {
-    const ROUNDS: usize = 200;
     let cluster = Cluster::start(2);
     let (mut publisher, mut listener) =
         (cluster.connect(0), subscriber(&cluster, 0, "SUBSCRIBE small"));
     assert_eq!(listener.ask("SUBSCRIBE large"), "[subscribe large 2]");
     let text = noise(0, 40_000);
-    for round in 0..ROUNDS {
-        write(&mut publisher, &[b"PUBLISH", &b"large"[..], &text]).int();
-        assert_eq!(publisher.ask(&format!("PUBLISH small old-{round}")).int(), 1);
-    }
-    listener.queue("UNSUBSCRIBE small");
-    let mut reply = listener.ask("SUBSCRIBE small");
+    let mut publish = |rounds| {
+        for _ in 0..rounds {
+            write(&mut publisher, &[b"PUBLISH", &b"large"[..], &text]).int();
+            assert_eq!(publisher.ask("PUBLISH small old").int(), 1);
+        }
+    };
+    // More than the sockets hold. So the end of the subscription waits, and more is queued behind it.
+    publish(200);
+    listener.queue("UNSUBSCRIBE small").queue("SUBSCRIBE small").flush().unwrap();
+    publish(50);
+    let mut reply = listener.receive();
     while reply.list()[0] != "subscribe" {
         reply = listener.receive();
     }
