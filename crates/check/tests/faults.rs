@@ -48,16 +48,29 @@ fn passes(setup: &Setup, load: &Load) {
     assert!(report.failovers() > 0, "the faults did not bite:\n{report}");
 }
 
+const CRASHES: [Fault; 6] =
+    [KillPrimary, KillAll, FreezePrimary, FreezeBackup, DuringElection, Cascade];
+const PARTITIONS: [Fault; 6] =
+    [IsolatePrimary, IsolateBackup, OneWay, Split, CoordinatorOutage, Switchover];
+
 #[test]
 fn crashes_and_freezes() {
-    let faults = [KillPrimary, KillAll, FreezePrimary, FreezeBackup, DuringElection, Cascade];
-    survives(1, Coordinator::File, "graph", &faults);
+    survives(1, Coordinator::File, "graph", &CRASHES);
+}
+
+#[test]
+fn crashes_and_freezes_with_the_default_replay() {
+    survives(1, Coordinator::File, "sharded", &CRASHES);
 }
 
 #[test]
 fn partitions_and_a_coordinator_outage() {
-    let faults = [IsolatePrimary, IsolateBackup, OneWay, Split, CoordinatorOutage, Switchover];
-    survives(2, Coordinator::Etcd, "serial", &faults);
+    survives(2, Coordinator::Etcd, "serial", &PARTITIONS);
+}
+
+#[test]
+fn partitions_and_a_coordinator_outage_with_the_default_replay() {
+    survives(2, Coordinator::Etcd, "sharded", &PARTITIONS);
 }
 
 #[test]
