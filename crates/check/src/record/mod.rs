@@ -175,6 +175,12 @@ impl Recorder {
         reply.is_some_and(|reply| reply.error_code().is_some())
     }
 
+    /// Whether a node promptly acknowledges a write, to a key that no client uses.
+    pub(crate) fn saves_a_write(&self, node: usize) -> bool {
+        let reply = ask(self.shared.nodes[node], BRIEFLY, &["SET", "probe", "1"]);
+        reply.is_some_and(|reply| reply.error_code().is_none())
+    }
+
     pub(crate) fn is_primary(&self, node: usize) -> bool {
         let info = ask(self.shared.nodes[node], BRIEFLY, &["INFO", "replication"]);
         info.is_some_and(|info| info.info_field("role") == Some("master"))

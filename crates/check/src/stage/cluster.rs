@@ -98,6 +98,11 @@ impl Cluster {
         self.nodes
     }
 
+    /// Never, if the coordinator is a folder.
+    pub(super) fn is_cut_off_from_etcd(&self, node: usize) -> bool {
+        self.processes.len() > self.nodes && self.network.is_cut(node, self.etcd())
+    }
+
     /// The name of a node, or of etcd.
     pub(super) fn name(&self, process: usize) -> String {
         if process == self.etcd() { "etcd".into() } else { name(process) }

@@ -100,7 +100,7 @@ impl Scene<'_> {
             Fault::IsolatePrimary => self.isolate(&[primary]).go_on(0..3000),
             Fault::IsolateBackup => self.isolate(&[backup]).go_on(2200..4000),
             Fault::OneWay => self.one_way(),
-            Fault::Split => self.isolate(&[primary, backup]).go_on(2200..4000),
+            Fault::Split => self.split([primary, backup]),
             Fault::RandomCuts => self.random_cuts(),
             Fault::LoseACopy => self.lose_a_copy(),
             Fault::OldDisk => self.old_disk(),
@@ -154,6 +154,22 @@ impl Scene<'_> {
             self.rest(0..200);
         }
         Ok(())
+    }
+
+    /// Every write needs a third record. So a pair that has lost etcd too must save nothing, and
+    /// must go on once it has etcd again.
+    fn split(&mut self, pair: [usize; 2]) -> Result<()> {
+        self.isolate(&pair);
+        if !self.cluster.is_cut_off_from_etcd(self.primary) {
+            return self.go_on(2200..4000);
+        }
+        self.rest(2200..4000);
+        ensure!(!self.recorder.saves_a_write(self.primary), "a pair saved a write with no witness");
+        self.say("reconnect etcd to", &pair);
+        for node in pair {
+            self.cluster.network.reconnect(node, self.cluster.etcd());
+        }
+        self.go_on(2200..4000)
     }
 
     fn one_way(&mut self) -> Result<()> {

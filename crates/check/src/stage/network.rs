@@ -74,6 +74,15 @@ impl Network {
         self.links.cuts.lock().insert((from, to));
     }
 
+    pub(super) fn is_cut(&self, from: usize, to: usize) -> bool {
+        self.links.cuts.lock().contains(&(from, to))
+    }
+
+    /// In both directions.
+    pub(super) fn reconnect(&self, one: usize, other: usize) {
+        self.links.cuts.lock().retain(|&cut| cut != (one, other) && cut != (other, one));
+    }
+
     pub(super) fn heal(&self) {
         self.links.cuts.lock().clear();
     }
