@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use abreast_replication::{Mutation, Timing};
+use abreast_replication::{FormatLevel, Mutation, Timing};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -39,6 +39,8 @@ pub struct Settings {
     pub clients: Duration,
     /// How much a clock may run fast or slow, in thousandths.
     pub drift: u64,
+    /// The cluster's format level at first, which is also the newest that its builds support.
+    pub level: FormatLevel,
     /// A rule to break on every node.
     pub weakening: Option<Mutation>,
     /// Writes wait for no witness either. That wait makes what some weakenings cost far rarer.
@@ -65,6 +67,7 @@ impl Default for Settings {
             checkpoint_every: 100,
             clients: ms(10),
             drift: 1,
+            level: FormatLevel::FIRST,
             weakening: None,
             is_unwitnessed: false,
             is_believed: false,
@@ -99,6 +102,7 @@ impl Settings {
             checkpoint_every: one_of(rng, &[3, 20, 1000]),
             clients: ms(one_of(rng, &[40, 120, 400])),
             drift: one_of(rng, &[0, 50]),
+            level: FormatLevel::FIRST,
             weakening: None,
             is_unwitnessed: false,
             is_believed: false,

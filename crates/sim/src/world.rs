@@ -177,7 +177,10 @@ impl World {
             now: Duration::ZERO,
             machines: Vec::new(),
             network: Network::default(),
-            coordinator: Coordinator::new(Config::new(seed, members.collect())),
+            coordinator: Coordinator::new(Config {
+                level: settings.level,
+                ..Config::new(seed, members.collect())
+            }),
             checker: Checker::default(),
             schedule: None,
             has_holes: false,
@@ -202,7 +205,7 @@ impl World {
             name,
             zones: vec![self.settings.zone_of(self.machines.len())],
             disk: Disk::default(),
-            levels: SupportedLevels::default(),
+            levels: SupportedLevels { newest: self.settings.level, ..SupportedLevels::THIS_BUILD },
             backup: Disk::default(),
             process: None,
             stray_value: None,

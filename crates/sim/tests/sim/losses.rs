@@ -11,7 +11,7 @@ mod witnesses;
 use std::ops::Range;
 use std::time::Duration;
 
-use abreast_log::{Epoch, Position};
+use abreast_log::{Epoch, FormatLevel, Position};
 use abreast_replication::{Command, CommandError, Mutation, Trouble};
 use abreast_sim::Fault::*;
 use abreast_sim::{Fault, Loss, Promise, Settings, Violation, World, name_of};
@@ -31,14 +31,27 @@ fn run(
     weakening: Option<Mutation>,
     tell: impl Fn(&mut World) -> Outcome,
 ) -> Outcome {
-    let mut world = World::new(seed, Settings { members, weakening, ..Settings::default() });
+    run_with(seed, Settings { members, weakening, ..Settings::default() }, tell)
+}
+
+fn run_with(seed: u64, settings: Settings, tell: impl Fn(&mut World) -> Outcome) -> Outcome {
+    let mut world = World::new(seed, settings);
     world.run_until_whole().and_then(|_| world.run_for(ms(1000 + seed * 7))).unwrap();
     assert_eq!(world.primary(), Some(0));
     tell(&mut world)
 }
 
 /// Tells it to twenty. With the `weakening`, each must lose a saved write.
+/// Their positions repeat after a loss, which is the harder case. Four more leap instead.
 fn story(members: usize, weakening: Option<Mutation>, tell: impl Fn(&mut World) -> Outcome) {
+    for seed in 0..4 {
+        run_with(
+            seed,
+            Settings { members, level: FormatLevel::LEAPS, ..Settings::default() },
+            &tell,
+        )
+        .unwrap_or_else(|violation| panic!("seed {seed}, with leaps: {violation}"));
+    }
     for seed in 0..20 {
         run(seed, members, None, &tell)
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
