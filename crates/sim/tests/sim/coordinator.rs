@@ -60,7 +60,7 @@ fn a_backup_counts_again_if_the_swap_that_was_to_drop_it_was_refused() {
 
 #[test]
 fn it_does_not_if_an_earlier_swap_may_still_drop_it() {
-    needs((Mutation::ForgetEarlierDoubts, Promise::Saved), 3, |world| {
+    let tell = |world: &mut World| {
         inject(world, [DelaySwaps(Some(ms(6000))), Pause(1)]);
         world.run_for(ms(1500))?;
         inject(world, [DelaySwaps(None), CoordinatorFull(true)]);
@@ -75,7 +75,9 @@ fn it_does_not_if_an_earlier_swap_may_still_drop_it() {
         inject(world, [Heal, Start(0)]);
         recovers_within(world, 5000)?;
         expect(is_told, "the status did not name the backup")
-    });
+    };
+    needs((Mutation::ForgetEarlierDoubts, Promise::Saved), 3, tell);
+    needs((Mutation::CountLeaving, Promise::Saved), 3, tell);
 }
 
 #[test]

@@ -34,10 +34,17 @@ fn breaks(weakening: Mutation, promise: Promise, from: u64) {
     breaks_with(weakening, promise, from, |drawn| drawn);
 }
 
-/// The same as while no witness answers, which random faults seldom bring about. `losses::stale_nodes`
-/// catches these weakenings by themselves.
-fn breaks_unwitnessed(weakening: Mutation, promise: Promise, from: u64) {
-    breaks_with(weakening, promise, from, |drawn| Settings { is_unwitnessed: true, ..drawn });
+// Later rules make what some weakenings cost too rare for random faults, so these two switch one off.
+// The seed must still pass with only that off. Stories catch each such weakening by itself.
+
+/// Writes wait for no witness.
+fn unwitnessed(drawn: Settings) -> Settings {
+    Settings { is_unwitnessed: true, ..drawn }
+}
+
+/// Elections wait for no member that could show the coordinator's value to be old.
+fn believed(drawn: Settings) -> Settings {
+    Settings { is_believed: true, ..drawn }
 }
 
 fn breaks_with(weakening: Mutation, promise: Promise, from: u64, change: fn(Settings) -> Settings) {
@@ -66,8 +73,7 @@ fn trusting_a_restarted_node_loses_a_write() {
 
 #[test]
 fn electing_the_longest_log_loses_a_write() {
-    let change = |drawn| Settings { is_unwitnessed: true, is_believed: true, ..drawn };
-    breaks_with(Mutation::ElectLongest, Promise::Saved, 51412, change);
+    breaks_with(Mutation::ElectLongest, Promise::Saved, 51412, |it| believed(unwitnessed(it)));
 }
 
 #[test]
@@ -77,12 +83,12 @@ fn electing_with_two_missing_loses_a_write() {
 
 #[test]
 fn taking_the_promise_from_disk_loses_a_write() {
-    breaks_unwitnessed(Mutation::PromiseFromDisk, Promise::Saved, 60118);
+    breaks_with(Mutation::PromiseFromDisk, Promise::Saved, 60118, |it| believed(unwitnessed(it)));
 }
 
 #[test]
 fn trusting_at_the_committed_position_loses_a_write() {
-    breaks(Mutation::TrustAtCommitted, Promise::Saved, 22134);
+    breaks_with(Mutation::TrustAtCommitted, Promise::Saved, 22134, believed);
 }
 
 #[test]
@@ -97,7 +103,7 @@ fn shrinking_the_sync_set_early_loses_a_write() {
 
 #[test]
 fn counting_a_leaving_backup_loses_a_write() {
-    breaks(Mutation::CountLeaving, Promise::Saved, 18007);
+    breaks_with(Mutation::CountLeaving, Promise::Saved, 18007, believed);
 }
 
 #[test]
@@ -107,8 +113,7 @@ fn leading_without_the_best_log_loses_a_write() {
 
 #[test]
 fn counting_a_stuck_node_with_the_best_log_loses_a_write() {
-    let change = |drawn| Settings { is_believed: true, ..drawn };
-    breaks_with(Mutation::CountAnyStuckLog, Promise::Saved, 7055, change);
+    breaks_with(Mutation::CountAnyStuckLog, Promise::Saved, 7308, unwitnessed);
 }
 
 #[test]

@@ -1,7 +1,7 @@
-//! A primary that was replaced while it was cut off must not come back with its old log.
+//! A node must not come back with an old log, as a primary would that was replaced while it was cut off.
 
 use super::*;
-use crate::defects::inject;
+use crate::defects::{inject, needs};
 
 /// Machine 0 logs a long tail by itself, and its successor saves a few writes. Gives that successor.
 fn replace_cut_off_primary(world: &mut World) -> Result<usize, Violation> {
@@ -51,4 +51,22 @@ fn a_backup_whose_disk_has_forgotten_its_promise_confirms_nothing_for_it() {
             "{seed}: {broken:?}"
         );
     }
+}
+
+/// A leader that has restarted does not know yet how much of its log is committed.
+#[test]
+fn a_backup_on_an_old_disk_is_trusted_only_with_all_of_a_new_leaders_log() {
+    needs((Mutation::TrustAtCommitted, Promise::Saved), 2, |world| {
+        world.inject(CopyDisk(1));
+        world.run_for(ms(200))?;
+        inject(world, [PowerCut(0), LoseDisk(1, Loss::Old), Trickle(1, ms(200))]);
+        each(world, 0..2, Start);
+        world.run_until(|world| world.config().epoch == Epoch(2))?;
+        world.run_for(ms(1000))?;
+        inject(world, [LoseDisk(0, Loss::Seen), BreakConnections(1), Trickle(1, ms(0)), Start(0)]);
+        world.run_for(ms(100))?;
+        // Only machine 1 can stand.
+        world.inject(HideCoordinator(1));
+        world.run_until_whole().map(drop)
+    });
 }
