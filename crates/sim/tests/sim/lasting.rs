@@ -99,17 +99,32 @@ fn a_primary_that_reaches_only_its_own_zone_is_replaced_though_its_neighbour_can
 
 #[test]
 fn a_new_leader_that_never_gets_a_lease_is_replaced() {
+    let tell = |world: &mut World| {
+        world.inject(Kill(0));
+        while world.config().epoch == Epoch(1) {
+            world.run_for(ms(1))?;
+        }
+        let leader = (1..4).find(|it| world.config().leader == Some(name_of(*it))).unwrap();
+        world.inject(Impair(leader, Some(JumpingClock)));
+        recovers_within(world, 6000)
+    };
     for members in [3, 4] {
+        crate::defects::story(members, tell);
         crate::defects::needs((Mutation::KeepLapsedLeader, Promise::Recovers), members, |world| {
-            world.inject(Kill(0));
-            while world.config().epoch == Epoch(1) {
-                world.run_for(ms(1))?;
-            }
-            let leader = (1..4).find(|it| world.config().leader == Some(name_of(*it))).unwrap();
-            world.inject(Impair(leader, Some(JumpingClock)));
-            recovers_within(world, 6000)
+            believe_the_value(world).and_then(|()| tell(world))
         });
     }
+}
+
+/// A node whose clock keeps jumping can never rule out a rollback, which by itself keeps it from leading.
+/// The backups restart without that rule, so that a weakening of another shows.
+fn believe_the_value(world: &mut World) -> Outcome {
+    world.inject(BelieveValue(true));
+    (1..world.config().members.len()).try_for_each(|machine| {
+        inject(world, [Kill(machine), Start(machine)]);
+        world.run_for(ms(1000))?;
+        world.run_until_whole().map(drop)
+    })
 }
 
 /// Leaves the logs alike, so that machines rank by their names.
@@ -123,10 +138,14 @@ fn kill_when_idle(world: &mut World, machine: usize) -> Outcome {
 
 #[test]
 fn a_node_whose_clock_keeps_jumping_is_not_elected() {
-    needs(Mutation::ElectShaky, Promise::Recovers, "----", |world| {
+    let tell = |world: &mut World| {
         world.inject(Impair(1, Some(JumpingClock)));
         kill_when_idle(world, 0)?;
         recovers_within(world, 0)
+    };
+    story("----", tell);
+    needs(Mutation::ElectShaky, Promise::Recovers, "----", |world| {
+        believe_the_value(world).and_then(|()| tell(world))
     });
 }
 

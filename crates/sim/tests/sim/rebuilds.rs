@@ -53,6 +53,8 @@ fn condemn(world: &mut World, machine: usize) {
 fn writes_go_on_while_every_backup_is_rebuilt_at_once() {
     for members in 2..5 {
         story(members, |world| {
+            // No copy is so quick that a stop would go unnoticed.
+            (1..members).for_each(|machine| world.inject(HoldCopies(machine, ms(600))));
             (1..members).for_each(|machine| condemn(world, machine));
             keep_writing(world, ms(12_000))?;
             assert_eq!(world.counts.installs, members as u64 - 1);
