@@ -1,6 +1,6 @@
 # The simulator's stories under the fault model
 
-The five rules refuse some states that 56 stories demanded, or used to set their scene. This lists every story that changed, so that a reviewer can check that each is as strict. None was deleted, and no limit was lengthened.
+The five rules refuse some states that about 60 stories demanded, or used to set their scene. This lists every story that changed, so that a reviewer can check that each is as strict. None was deleted, and no limit was lengthened.
 The files are in `crates/sim/tests/sim`, and `git diff 9608effa -- crates/sim/tests/sim` shows the edits. Machines 0, 1, 2 and 3 are a, b, c and d, and a is the primary.
 
 The checker holds every run to every acknowledged write. So where a story ends with a whole cluster and forgives nothing, its saved writes have come back.
@@ -85,8 +85,11 @@ Most of these saved writes with no third record. Now the coordinator witnesses t
 | `defects::a_node_whose_disk_hangs_is_waited_for_if_it_has_the_only_copy` | The coordinator is hidden from before the writes. | It is from the primary's death. | `CountAnyStuckLog` |
 | `rebuilds::a_log_that_is_begun_anew_stands_for_nothing_…` | The coordinator is hidden from the primary, so that c stays in the sync set. | Swaps never land until b loses its disk. From then it is hidden. | `TrustLogBegunAnew` |
 | `coordinator::a_backup_counts_again_if_the_swap_that_was_to_drop_it_was_refused` | Three members. b alone saves writes. | Four. Writes need b with no gap, and then b alone backs the lease, under `NoWitness`. | none; it fails if a refused swap clears no doubt, which was tried by hand |
-| `coordinator::it_does_not_if_an_earlier_swap_may_still_drop_it` | The coordinator is full during the last writes. | It takes watermarks then, and later swaps never land. | `ForgetEarlierDoubts` |
+| `coordinator::it_does_not_if_an_earlier_swap_may_still_drop_it` | The coordinator is full during the last writes. | It takes watermarks then, and later swaps never land. | `ForgetEarlierDoubts`, and now `CountLeaving` too |
 | `coordinator::a_member_that_has_not_noted_the_later_value_still_gives_its_writes_back` | c loses its note of the value. | Its copy of the value is old too. The old scene is now `one_that_has_only_its_copy_of_that_value_objects`, and is recovered from c. | `IgnoreOutsidersLog` |
+| `lasting::a_node_whose_clock_keeps_jumping_is_not_elected` | | The old scene still runs. Rule 2 alone keeps such a node from leading, so it runs again with backups that believe the value, and the weakening is tried there. | `ElectShaky` |
+| `lasting::a_new_leader_that_never_gets_a_lease_is_replaced` | | the same | `KeepLapsedLeader` |
+| `rebuilds::writes_go_on_while_every_backup_is_rebuilt_at_once` | A copy takes any time up to 5 s, and on one seed had become too quick to show a stop. | It is held for 0.6 s first. | `LeaveLogForCopy` |
 | `rollbacks::a_running_node_takes_no_other_history_for_its_own` | a and b begin another history by themselves. | They wait for c, and a mistaken confirmation begins it. | `AdoptFork` |
 
 ## The weakening has changed
@@ -101,6 +104,25 @@ Most of these saved writes with no third record. Now the coordinator witnesses t
 | `coordinator::so_it_does_a_stall_of_both_backups`, now `a_failover_rides_out_a_stall_of_both_backups_though_a_member_is_long_gone` | | `DoubtAfterOutage`; now `DoubtAfterStall` |
 
 Under rule 1, `IgnoreWatermark` and `WitnessOnlyOnBackups` kept two nodes from saving any write, so they could lose none. The first now spares the leader. The second is still caught by `a_slow_third_member_holds_no_write_up`.
+
+## The pinned seeds
+
+Each test in `seeds.rs` searches 100,000 seeds for one that its weakening breaks, from one that once did. That seed must pass without the weakening. The promises are unchanged, and so are the 7,000 seeds with no weakening.
+
+| weakening | before | now | caught with no other rule off by |
+| --- | --- | --- | --- |
+| `ElectLongest` | 51412, with no witness | the same seed, with rule 2 off too | `its_log_is_no_better_for_being_longer` |
+| `CountLeaving` | 18007 | the same seed, with rule 2 off | `it_does_not_if_an_earlier_swap_may_still_drop_it` |
+| `TrustAtCommitted` | 22134 | the same seed, with rule 2 off | the new story below |
+| `ShrinkToOwnZone` | zoned 4846 | the same seed, with rule 2 off | `a_zone_that_is_cut_off_but_reaches_the_coordinator_…`, as `Recovers` |
+| `CountAnyStuckLog` | 7055 | 7308, with no witness | `a_node_whose_disk_hangs_is_waited_for_…` |
+| `PromiseFromDisk` | 60118, with no witness | forgetful 658, with no other rule off | itself |
+| `TrustRestarted` | 726 | 1515 | itself |
+| `ElectWithTwoMissing`, `CountOutsiders`, `ShrinkEarly`, `LeadWithoutBestLog` | 453, 5486, 5991, 64 | 502, 6503, 6747, 120 | themselves |
+| `IgnoreLease`, `IgnorePause`, `VouchWithoutLease`, `LeaseFromOwnZone` | 1444, 836, 98, zoned 1067 | 1743, 960, 189, zoned 1281 | themselves |
+
+The last three rows were found by each test's own search. For `CountAnyStuckLog` switching off rule 2 was the wrong guess: it is rule 1 that gives the stuck node's writes another copy.
+Ten minutes of search found no seed for `PromiseFromDisk`. Peers ignore a process whose start the value lacks, which masked it, so the weakening now hides its start too.
 
 ## New stories
 
@@ -122,6 +144,7 @@ With its weakening, each story of `forgetting.rs` loses a saved write on 10 seed
 | a mistaken confirmation | `a_confirmation_does_not_overrule_a_member_that_has_objected` | none |
 | the watermark is lost after a restore | `witnesses::it_sends_that_again_until_it_has_landed` | `RaiseWatermarkOnce` |
 | two histories with the same numbers | `offers::nor_for_going_further_in_an_epoch_of_the_same_number` | `KeepByNumbers` |
+| a weakening that only a seed caught | `stale_nodes::a_backup_on_an_old_disk_is_trusted_only_with_all_of_a_new_leaders_log` | `TrustAtCommitted` |
 | any node or zone | `unattended::any_node_or_zone_is_lost_though_the_coordinator_is_long_in_coming_back` | `IgnoreTrustedNodes`, where the primary is lost |
 | one failure after another | `one_primary_after_another_is_lost_with_its_disk_until_two_nodes_are_left` | `IgnoreTouch` |
 | a power cut and a lost disk | `a_power_cut_costs_any_node_or_zone_its_disks_and_every_member_returns` | `DoubtAnyLostDisk` |

@@ -275,7 +275,7 @@ impl Node {
             shaky: self.is_shaky(),
             trails: !self.trail.is_close(self.now),
             contact: self.contact(),
-            start_id: Some(self.epoch_id),
+            start_id: Some(self.epoch_id).filter(|_| !self.is_weakened(Mutation::PromiseFromDisk)),
             confirmed: self.is_confirmed(),
             noted: Some(self.evidence.noted),
             unwitnessed: self.lacks_witness() && self.has_lease(),

@@ -1,7 +1,9 @@
 //! Random faults: the rules keep the promises, and no weaker rules do.
 
 use abreast_replication::Mutation;
-use abreast_sim::{Promise, Settings, ZONED_SEEDS, run_seed, run_seed_with, run_seeds};
+use abreast_sim::{
+    FORGETFUL_SEEDS, Promise, Settings, ZONED_SEEDS, run_seed, run_seed_with, run_seeds,
+};
 
 #[test]
 fn the_promises_hold_under_random_faults() {
@@ -68,7 +70,7 @@ fn breaks_with(weakening: Mutation, promise: Promise, from: u64, change: fn(Sett
 
 #[test]
 fn trusting_a_restarted_node_loses_a_write() {
-    breaks(Mutation::TrustRestarted, Promise::Saved, 667);
+    breaks(Mutation::TrustRestarted, Promise::Saved, 1515);
 }
 
 #[test]
@@ -78,12 +80,12 @@ fn electing_the_longest_log_loses_a_write() {
 
 #[test]
 fn electing_with_two_missing_loses_a_write() {
-    breaks(Mutation::ElectWithTwoMissing, Promise::Saved, 453);
+    breaks(Mutation::ElectWithTwoMissing, Promise::Saved, 502);
 }
 
 #[test]
 fn taking_the_promise_from_disk_loses_a_write() {
-    breaks_with(Mutation::PromiseFromDisk, Promise::Saved, 60118, |it| believed(unwitnessed(it)));
+    breaks(Mutation::PromiseFromDisk, Promise::Saved, FORGETFUL_SEEDS + 658);
 }
 
 #[test]
@@ -93,12 +95,12 @@ fn trusting_at_the_committed_position_loses_a_write() {
 
 #[test]
 fn counting_an_outsider_loses_a_write() {
-    breaks(Mutation::CountOutsiders, Promise::Saved, 5486);
+    breaks(Mutation::CountOutsiders, Promise::Saved, 6503);
 }
 
 #[test]
 fn shrinking_the_sync_set_early_loses_a_write() {
-    breaks(Mutation::ShrinkEarly, Promise::Saved, 5991);
+    breaks(Mutation::ShrinkEarly, Promise::Saved, 6747);
 }
 
 #[test]
@@ -108,7 +110,7 @@ fn counting_a_leaving_backup_loses_a_write() {
 
 #[test]
 fn leading_without_the_best_log_loses_a_write() {
-    breaks(Mutation::LeadWithoutBestLog, Promise::Saved, 64);
+    breaks(Mutation::LeadWithoutBestLog, Promise::Saved, 120);
 }
 
 #[test]
@@ -118,25 +120,25 @@ fn counting_a_stuck_node_with_the_best_log_loses_a_write() {
 
 #[test]
 fn not_waiting_out_the_lease_makes_two_writers() {
-    breaks(Mutation::IgnoreLease, Promise::OneWriter, 1444);
+    breaks(Mutation::IgnoreLease, Promise::OneWriter, 1743);
 }
 
 #[test]
 fn ignoring_a_pause_that_the_clock_missed_serves_a_stale_read() {
-    breaks(Mutation::IgnorePause, Promise::Fresh, 836);
+    breaks(Mutation::IgnorePause, Promise::Fresh, 960);
 }
 
 #[test]
 fn vouching_without_a_lease_serves_a_stale_read() {
-    breaks(Mutation::VouchWithoutLease, Promise::Fresh, 98);
+    breaks(Mutation::VouchWithoutLease, Promise::Fresh, 189);
 }
 
 #[test]
 fn a_lease_from_the_primarys_own_zone_makes_two_writers() {
-    breaks(Mutation::LeaseFromOwnZone, Promise::OneWriter, ZONED_SEEDS + 1067);
+    breaks(Mutation::LeaseFromOwnZone, Promise::OneWriter, ZONED_SEEDS + 1281);
 }
 
 #[test]
 fn shrinking_the_sync_set_to_one_zone_loses_a_write() {
-    breaks(Mutation::ShrinkToOwnZone, Promise::Saved, ZONED_SEEDS + 4846);
+    breaks_with(Mutation::ShrinkToOwnZone, Promise::Saved, ZONED_SEEDS + 4846, believed);
 }
