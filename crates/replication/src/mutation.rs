@@ -18,6 +18,7 @@ pub enum Mutation {
     /// Elect with two failure domains of the sync set missing.
     ElectWithTwoMissing,
     /// After a restart, go on from the config on disk and do not ask the coordinator.
+    #[cfg(feature = "weakenings")]
     PromiseFromDisk,
     /// Trust a restarted node once it reaches the committed position.
     TrustAtCommitted,

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use abreast_log::{Epoch, EpochId, Position};
+use abreast_log::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, Incarnation, LogId, Name, Outlook, ZoneRisk};
@@ -206,9 +206,6 @@ pub struct Report {
     /// Whether the coordinator can have had later values, and have gone back, behind its back.
     #[serde(default)]
     pub contact: Contact,
-    /// See [`Member::start_id`](crate::Member::start_id). Earlier releases do not tell.
-    #[serde(default)]
-    pub start_id: Option<EpochId>,
     /// An operator has told it that nothing was put back: see [`Command::Resume`](crate::Command::Resume).
     #[serde(default)]
     pub confirmed: bool,
@@ -489,6 +486,12 @@ pub enum Trouble {
         /// The members that do not answer.
         away: Vec<Name>,
     },
+    /// See [`Member::is_pending`](crate::Member::is_pending).
+    #[error(
+        "{0} may not start until two nodes with data have its addition on disk: start another \
+         member, or remove {0}"
+    )]
+    Pending(Name),
 }
 
 impl Trouble {

@@ -155,7 +155,11 @@ impl Node {
         match goal {
             Goal::AcceptLoss if same_epoch && self.is_search_awaited() => CommandError::Searching,
             Goal::Switchover(_) => self.switchover_error(),
-            Goal::Add(_) if !self.could_admit() => CommandError::TooFewToAdd,
+            Goal::Add(member)
+                if self.config.member(member.name).is_none() && !self.could_admit() =>
+            {
+                CommandError::TooFewToAdd
+            }
             Goal::Resume
                 if self.blockage().is_some() || !self.can_save_writes(&self.live_reports()) =>
             {
@@ -399,7 +403,10 @@ impl Node {
         troubles.extend(self.is_watermark_refused().then_some(Trouble::NoWatermark));
         if !matches!(troubles.first(), Some(Trouble::Waiting { .. } | Trouble::Founding { .. })) {
             let away = self.peers.iter().filter(|peer| self.live_report(peer).is_none());
-            troubles.extend(away.map(|peer| Trouble::Away(peer.name)));
+            troubles.extend(away.map(|peer| match self.config.member(peer.name) {
+                Some(member) if member.is_pending => Trouble::Pending(peer.name),
+                _ => Trouble::Away(peer.name),
+            }));
         }
         let is_pending = self.acceptance.is_some() && !self.is_accepting_loss();
         troubles.extend(is_pending.then_some(Trouble::LossPending));

@@ -173,7 +173,6 @@ impl Node {
             return self.on_config_heard(*config);
         }
         let Some(index) = self.peers.iter().position(|peer| peer.name == from) else { return };
-        let start_id = self.config.member(from).and_then(|member| member.start_id);
         let peer = &mut self.peers[index];
         if peer.incarnation == Some(Incarnation::DISMISSED) {
             // It runs on, and may be serving under another coordinator.
@@ -184,12 +183,6 @@ impl Node {
         (peer.heard, peer.unreachable) = (self.now, false);
         match message {
             Message::Config(_) => unreachable!("adopted above"),
-            // A coordinator that has gone back gives out incarnations a second time.
-            Message::Report(_, report, ..)
-                if report.start_id.zip(start_id).is_some_and(|(one, other)| one != other) =>
-            {
-                peer.report = None;
-            }
             Message::Report(number, ..) if number <= peer.report_number => {}
             Message::Report(number, report, holdings, descent, mut echo) => {
                 (peer.report_number, peer.report, peer.descent) = (number, Some(*report), descent);
@@ -275,7 +268,6 @@ impl Node {
             shaky: self.is_shaky(),
             trails: !self.trail.is_close(self.now),
             contact: self.contact(),
-            start_id: Some(self.epoch_id).filter(|_| !self.is_weakened(Mutation::PromiseFromDisk)),
             confirmed: self.is_confirmed(),
             noted: Some(self.evidence.noted),
             unwitnessed: self.lacks_witness() && self.has_lease(),

@@ -99,7 +99,8 @@ impl Node {
         }
     }
 
-    /// Whether this leader may give the peer its log, which makes that trusted.
+    /// Whether this leader may give the peer its log, which makes that trusted. An old report may be of
+    /// another process, since a coordinator that has gone back gives out incarnations a second time.
     pub(super) fn may_feed(&self, peer: &Peer) -> bool {
         peer.report.is_some_and(|it| it.trusted) && self.is_recent(peer)
             || self.may_take_on_backups()
