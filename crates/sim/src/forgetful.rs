@@ -25,45 +25,56 @@ enum Memory {
     Coordinator,
 }
 
+fn has(set: u32, machine: usize) -> bool {
+    set >> machine & 1 == 1
+}
+
 impl World {
-    /// Copies every memory, lets the cluster go on, and then puts some back.
+    /// Copies every memory, lets some nodes go on, and puts memories back. Then it is mostly the turn
+    /// of the nodes that know no better.
     pub(crate) fn forget(&mut self) -> Result<(), Violation> {
-        let out = &mut 0;
+        let mut out = 0;
         // The copies may be from before the first election.
-        if self.rng.random_bool(0.85) {
+        if self.rng.random_bool(0.9) {
             self.run_until_whole()?;
-            (0..self.rng.random_range(0..2)).try_for_each(|_| self.shuffle(out))?;
-        }
-        (0..self.machines.len()).map(CopyDisk).chain([CopyValue]).for_each(|it| self.inject(it));
-        for _ in 0..self.rng.random_range(1..3) {
-            self.shuffle(out)?;
-            if self.rng.random_bool(0.2) {
-                self.add_a_member()?;
+            if self.rng.random_bool(0.7) {
+                out = self.shuffle(|_| 0.25)?;
             }
         }
-        let (memories, mut is_put_back) = (self.draw_memories(), false);
+        (0..self.machines.len()).map(CopyDisk).chain([CopyValue]).for_each(|it| self.inject(it));
+        let mut have_known = 0;
+        for _ in 0..self.pick(&[1, 1, 2]) {
+            if self.rng.random_bool(0.25) {
+                self.add_a_member()?;
+            }
+            out = self.shuffle(|machine| if has(out, machine) { 0.4 } else { 0.3 })?;
+            self.answer(false)?;
+            have_known |= !out;
+        }
+        let (memories, mut is_put_back) = (self.draw_memories(have_known), false);
         for memory in &memories {
             if let Memory::Disk(machine) = *memory {
                 let loss = self.pick(&[Loss::Old, Loss::Old, Loss::Empty]);
                 is_put_back |= matches!(loss, Loss::Old);
+                have_known &= !(1 << machine);
                 self.inject(LoseDisk(machine, loss));
             }
         }
         if memories.contains(&Memory::Coordinator) {
-            is_put_back |= self.lose_value(*out)?;
+            is_put_back |= self.lose_value(have_known)?;
         }
-        for _ in 0..3 {
-            self.shuffle(out)?;
+        for (knowing, others) in [(0.8, 0.05), (0.3, 0.1), (0.1, 0.1)] {
+            self.shuffle(|machine| if has(have_known, machine) { knowing } else { others })?;
             self.answer(is_put_back)?;
         }
         Ok(())
     }
 
-    /// The coordinator forgets while the machines that are `out` do not hear of it. Says whether it
+    /// The coordinator forgets, and most of the `knowing` machines lose their power. Says whether it
     /// was put back with no sign of that.
-    fn lose_value(&mut self, out: u32) -> Result<bool, Violation> {
+    fn lose_value(&mut self, knowing: u32) -> Result<bool, Violation> {
         for machine in 0..self.machines.len() {
-            if out >> machine & 1 == 0 && self.rng.random_bool(0.7) {
+            if has(knowing, machine) && self.rng.random_bool(0.7) {
                 self.inject(PowerCut(machine));
             }
         }
@@ -76,7 +87,7 @@ impl World {
         self.inject(CoordinatorDown(false));
         // Starts raise the old value's version.
         let restless = self.rng.random_range(0..self.machines.len());
-        for _ in 0..self.pick(&[0, 0, 8]) {
+        for _ in 0..if has(knowing, restless) { 0 } else { self.pick(&[0, 8]) } {
             self.inject(Kill(restless));
             self.inject(Start(restless));
             self.run_for(ms(50))?;
@@ -96,14 +107,16 @@ impl World {
         Ok(())
     }
 
-    fn draw_memories(&mut self) -> Vec<Memory> {
+    /// The disks of the `knowing` machines have the most to forget.
+    fn draw_memories(&mut self, knowing: u32) -> Vec<Memory> {
         let mut memories = Vec::from_iter((0..self.machines.len()).map(Memory::Disk));
         memories.push(Memory::Coordinator);
         memories.shuffle(&mut self.rng);
+        memories.sort_by_key(|it| matches!(it, Memory::Disk(machine) if !has(knowing, *machine)));
         if self.rng.random_bool(0.6) {
             memories.sort_by_key(|it| *it != Memory::Coordinator);
         }
-        memories.truncate(if self.rng.random_bool(0.25) { 1 } else { 2 });
+        memories.truncate(if self.rng.random_bool(0.15) { 1 } else { 2 });
         memories
     }
 
@@ -113,16 +126,16 @@ impl World {
         self.inject(Command(asked, Command::AddMember { name, peer_address: String::new() }));
         self.run_for(ms(200))?;
         self.add_machine(name);
-        self.run_for(ms(2000))
+        self.run_for(ms(500))
     }
 
-    /// Each machine is up, down, restarted, paused or cut off for a while. Those that are `out` mostly come
-    /// back, and the others often go.
-    fn shuffle(&mut self, out: &mut u32) -> Result<(), Violation> {
-        let (mut cut_off, was_out, mut sleepers) = (0, std::mem::take(out), Vec::new());
+    /// Each machine is up, down, restarted, paused or cut off for a while. `absence` is the chance
+    /// that it is out of reach. Gives those that are.
+    fn shuffle(&mut self, absence: impl Fn(usize) -> f64) -> Result<u32, Violation> {
+        let (mut cut_off, mut out, mut sleepers) = (0, 0, Vec::new());
         for machine in 0..self.machines.len() {
-            let goes = self.rng.random_bool(if was_out >> machine & 1 == 1 { 0.25 } else { 0.4 });
-            *out |= u32::from(goes) << machine;
+            let goes = self.rng.random_bool(absence(machine));
+            out |= u32::from(goes) << machine;
             if !goes {
                 self.inject(Resume(machine));
             }
@@ -133,7 +146,7 @@ impl World {
                     cut_off |= 1 << machine;
                 }
                 (true, _) => cut_off |= 1 << machine,
-                (false, 0) => {
+                (false, 0) if self.rng.random() => {
                     self.inject(Kill(machine));
                     self.inject(Start(machine));
                 }
@@ -148,6 +161,6 @@ impl World {
             self.inject(fault);
         }
         let span = ms(self.rng.random_range(2000..4500));
-        self.run_for(span)
+        self.run_for(span).map(|()| out)
     }
 }

@@ -4,6 +4,7 @@
 
 mod coordinator;
 mod defects;
+mod forgetful_seeds;
 mod forgetting;
 mod handovers;
 mod laggards;
@@ -12,6 +13,7 @@ mod lasting;
 mod leaps;
 mod losses;
 mod rebuilds;
+mod restores;
 mod rollbacks;
 mod seeds;
 mod stories;

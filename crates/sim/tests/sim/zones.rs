@@ -442,3 +442,15 @@ fn removing_the_dead_last_member_of_the_other_zone_lets_writes_resume() {
         recovers_within(world, 1000)
     });
 }
+
+#[test]
+fn a_backup_with_no_store_is_no_cover_for_the_loss_of_a_zone() {
+    story("123", |world| {
+        inject(world, [LoseDisk(2, Loss::Store), HoldCopies(2, ms(6000)), Start(2)]);
+        world.run_for(ms(4000))?;
+        assert!(says(world, 0, &Trouble::NoStore(name_of(2))));
+        assert!(world.config().sync_set.contains(&name_of(2)));
+        expect(matches!(risk(world, 0), Some(ZoneRisk::Needed(_))), "it gives the all-clear")?;
+        world.run_until(|world| risk(world, 0).is_none()).map(drop)
+    });
+}

@@ -128,3 +128,33 @@ fn nor_does_it_win_once_the_loss_is_on_record() {
         world.run_until_whole().map(drop)
     });
 }
+
+#[test]
+fn nor_does_one_that_then_goes_further_in_an_epoch_of_the_same_number() {
+    let tell = |world: &mut World| {
+        fork(world, &[2], 1)?;
+        world.run_for(ms(5000))?;
+        each(world, 0..2, PowerCut);
+        world.inject(Recover(1));
+        each(world, 2..4, Start);
+        world.run_for(ms(6000))?;
+        world.inject(DelaySwaps(Some(ms(500))));
+        let offer = offer_of_anything(world, 2);
+        accept(world, 2, offer);
+        let Err(CommandError::Unchecked(holder)) = outcome(world)? else {
+            panic!("it is vouched for")
+        };
+        world.inject(Command(2, Command::AcceptOffer { offer, unchecked: Some(holder) }));
+        world.run_until(|world| world.config().accepted_loss.is_some())?;
+        world.inject(DelaySwaps(None));
+        // No log ends exactly where the one on record did.
+        each(world, 2..4, |machine| LoseDisk(machine, Loss::Last(1)));
+        each(world, 0..4, Start);
+        world.run_for(ms(2000))?;
+        let is_forked =
+            world.status(0).unwrap().troubles.iter().any(|it| matches!(it, Trouble::Forked { .. }));
+        require(is_forked, "the history that was to be kept can be given up without a word")
+    };
+    story(4, None, tell);
+    assert!((0..20).any(|seed| run(seed, 4, Some(Mutation::KeepByNumbers), tell).is_err()));
+}
