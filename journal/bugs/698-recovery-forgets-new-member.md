@@ -17,7 +17,9 @@ The first refusal notes the edition that it found, as `outdated_at`. Members can
 
 Working it out from the refusers' editions would need no field. It was rejected by reasoning: a refuser from another history can have any edition, and would let a stale copy win.
 
-What remains: nodes that never saw the later value can raise the old one's version before anybody has refused it.
+Nodes that never saw the later value could still raise the old one's version before anybody had refused it. That was [B731](731-recovery-ranks-by-version.md).
+
+A crash could also leave a folder that had seen a later value than its copy, since `seen.json` was written first. The copy now goes first, and a crash test in `cluster/src/crash_tests/folder.rs` holds it to that.
 
 ## Test
 

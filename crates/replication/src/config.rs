@@ -227,7 +227,7 @@ impl Config {
     }
 
     /// Whether this value lacks a change of the sync set or the members that `other` has.
-    pub(crate) fn lacks_change_of(&self, other: &Self) -> bool {
+    pub fn lacks_change_of(&self, other: &Self) -> bool {
         let office = |it: &Self| (it.cluster, it.floor, it.epoch_ids.get(&it.floor.epoch).copied());
         office(self) == office(other)
             && (!self.is_blank() || self.is_new() && other.is_new())

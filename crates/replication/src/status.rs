@@ -526,3 +526,23 @@ impl Trouble {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_of_an_earlier_release_may_say_that_its_contact_is_broken() {
+        #[derive(Serialize)]
+        enum Earlier {
+            Kept,
+            Broken,
+            Lost,
+        }
+        let read = |it| rmp_serde::from_slice(&rmp_serde::to_vec_named(&it).unwrap()).ok();
+        assert_eq!(
+            [Earlier::Kept, Earlier::Broken, Earlier::Lost].map(read),
+            [Contact::Kept, Contact::Lost, Contact::Lost].map(Some)
+        );
+    }
+}

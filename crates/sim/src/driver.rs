@@ -278,7 +278,9 @@ impl World {
 
     pub(crate) fn tell(&mut self, machine: usize, input: Input) {
         let clock = self.clock(machine);
-        self.process(machine).node.handle(clock, input);
+        let node = &mut self.process(machine).node;
+        node.handle(clock, input);
+        node.assert_invariants();
     }
 
     pub(crate) fn carry_out(&mut self, machine: usize) {

@@ -91,7 +91,8 @@ async fn attempt(
             let is_current = !found.inspection.is_restored
                 && found.stored.hash_secret == remains.hash_secret
                 && config.outdated_by.is_empty()
-                && !remains.seen.outdates(config, remains.name);
+                && !remains.seen.outdates(config, remains.name)
+                && !remains.config.as_ref().is_some_and(|copy| config.lacks_change_of(copy));
             match (is_current && !force, config.recovery) {
                 (true, Some(recovery)) if is_confirmed && !recovery.is_confirmed => {
                     (RecoverOutcome::Confirmed(names(config)), config.clone())

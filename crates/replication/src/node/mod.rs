@@ -28,6 +28,7 @@
 //! | `fresh` | when reads may be served |
 //! | `admission` | when a new member may start |
 //! | `operate` | commands and status |
+//! | `invariants` | what the simulator asserts after each input |
 
 mod admission;
 mod anew;
@@ -39,6 +40,8 @@ mod feed;
 mod follow;
 mod fresh;
 mod handover;
+#[cfg(feature = "weakenings")]
+mod invariants;
 mod lapse;
 mod lead;
 mod links;
