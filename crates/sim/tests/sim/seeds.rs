@@ -85,7 +85,7 @@ fn electing_with_two_missing_loses_a_write() {
 
 #[test]
 fn taking_the_promise_from_disk_loses_a_write() {
-    breaks(Mutation::PromiseFromDisk, Promise::Saved, FORGETFUL_SEEDS + 658);
+    breaks(Mutation::PromiseFromDisk, Promise::Saved, FORGETFUL_SEEDS + 975);
 }
 
 #[test]
