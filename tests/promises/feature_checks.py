@@ -233,7 +233,8 @@ def waits_of_the_fault_model(bed: Bed) -> None:
 
     bed.stop([backup])
     code, text = bed.cli("member add", primary, bed.member(4))
-    expect("P56", code and "two nodes with data" in text + bed.cli("status", primary)[1], f"a lone node adds no member: {text}")
+    is_explained = "two nodes with data" in text + bed.cli("status", primary)[1]
+    expect("P56", code and is_explained, f"a lone node adds no member: {text}")
 
     bed.stop([primary])
     bed.etcd.call("kv/deleterange", key="/abreast/albums")

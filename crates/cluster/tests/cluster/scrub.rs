@@ -275,11 +275,12 @@ fn trust_compares_a_node_that_missed_a_digest_though_nobody_remembers_the_disput
     fail_to_verify(&cluster);
     await_suspects(&cluster, &[1, 3]);
     forget_digests(&mut cluster, 3);
-    // Restarted nodes elect nobody without a member of the sync set, so it must have left that.
+    // Restarted nodes elect nobody without a member of the sync set, even at an operator's word.
     cluster.kill(1);
     cluster.settle();
     [0, 2].into_iter().for_each(|index| cluster.kill(index));
     [0, 2, 3].into_iter().for_each(|index| cluster.launch(index));
+    eventually(|| cluster.runtime.block_on(cluster.node(0).resume()).ok());
     eventually(|| cluster.node(3).service());
     eventually(|| cluster.node(0).status().member(&name(3)).filter(|it| it.reachable).map(drop));
 
