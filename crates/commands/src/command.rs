@@ -1,7 +1,7 @@
 //! A row of the table, and how it is run.
 
 use abreast_resp::Reply;
-use abreast_view::{Interrupted, Space, View};
+use abreast_view::{Counting, Interrupted, Space, View};
 
 use crate::blocking::Wait;
 use crate::context::Context;
@@ -11,7 +11,6 @@ use crate::handlers::import::guard::guarding_keys;
 use crate::handlers::import::owners;
 use crate::handlers::streams::read::place_of;
 use crate::key_spec::KeySpec;
-use crate::key_usage::Counting;
 use crate::layout::{Hint, Key, stored_key};
 use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use crate::notifications::{noting_misses, run_and_notify};
@@ -249,12 +248,13 @@ impl Command {
             reply.error(KEY_TOO_LONG);
             return Ok(None);
         }
-        key_usage::count(match self.access {
+        let counting = match self.access {
             // Walking all the keys, as `SCAN` does, is not a use of them.
             _ if self.needs_whole_keyspace() => Counting::Nothing,
             Access::Read => Counting::UsesAndHits,
             _ => Counting::Uses,
-        });
+        };
+        key_usage::count(view, counting);
         let start = reply.mark();
         // A read in a view that can write would delete the expired keys that it meets.
         let may_write = self.access == Access::Write || view.is_writable();
@@ -283,7 +283,7 @@ impl Command {
     fn track(&self, view: &mut dyn View, args: &Args<'_>) {
         let Some(tracked) = args.context().tracked else { return };
         let writes = self.access == Access::Write;
-        self.keys(args, |key| args.context().note_use(key, writes));
+        self.keys(args, |key| args.context().note_use(view.notes(), key, writes));
         if tracked.signs_writes && writes {
             abreast_view::sign(view, tracked.client);
         }
@@ -308,7 +308,7 @@ impl Command {
         }
         declared?;
         self.track(view, args);
-        let expired = key_usage::expired();
+        let expired = key_usage::expired(view);
         let is_noted = owners::is_noted(self, view, args)?;
         let is_observed = view.catalog()?.notifications != 0 || is_noted;
         let run = |view: &mut dyn View| match is_observed && view.is_writable() {
@@ -316,7 +316,8 @@ impl Command {
             false => handler(view, args, reply),
         };
         let outcome = guarding_keys(self, view, args, |view| noting_misses(self, view, args, run));
-        if context.tracked.is_some_and(|it| it.signs_writes) && key_usage::expired() != expired {
+        if context.tracked.is_some_and(|it| it.signs_writes) && key_usage::expired(view) != expired
+        {
             // An expiry is not the client's own write. With a second author, it hears of the whole record.
             abreast_view::sign(view, abreast_view::Author::MAX);
         }

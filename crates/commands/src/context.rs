@@ -1,7 +1,7 @@
 //! On whose behalf a request runs, and where.
 
 use abreast_resp::parse_integer;
-use abreast_view::{Author, Database, HashSecret, Interrupted, Space, View};
+use abreast_view::{Author, Database, HashSecret, Interrupted, Notes, Space, View};
 
 use crate::blocking::Attempt;
 use crate::events::Audience;
@@ -24,7 +24,7 @@ pub fn parse_database(word: &[u8]) -> Result<Database, &'static str> {
 pub struct Tracked {
     /// Who that is.
     pub client: Author,
-    /// The [`Audience`] is told of each key that it uses.
+    /// Each key that it uses is [noted](abreast_view::Reads).
     pub notes_reads: bool,
     /// Its record is [signed](abreast_view::sign).
     pub signs_writes: bool,
@@ -33,8 +33,6 @@ pub struct Tracked {
 /// How a scan starts again, the least first. The larger its page, the likelier it is to be the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ScanRestart {
-    /// It does not, since a node of version 0.3 gives cursors with no marks, and it would never end.
-    Never,
     /// With a page that a script can `unpack`.
     SmallPage,
     /// With a page that has all of most databases.
@@ -98,11 +96,9 @@ impl Context {
 
     /// Tells client tracking of a key that a command is about to read, or `writes`, if its client wants that.
     #[inline]
-    pub fn note_use(&self, key: &Key<'_>, writes: bool) {
-        if let (Some(tracked), Some(audience)) = (self.tracked, self.audience)
-            && tracked.notes_reads
-        {
-            audience.note_use(tracked.client, key.name(), key.hashed(), writes);
+    pub fn note_use(&self, notes: Option<&mut Notes>, key: &Key<'_>, writes: bool) {
+        if let Some(notes) = notes.filter(|_| self.tracked.is_some_and(|it| it.notes_reads)) {
+            notes.reads().add(key.name(), key.hashed(), writes);
         }
     }
 

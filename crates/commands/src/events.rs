@@ -2,7 +2,7 @@
 
 use abreast_budget::OverBudget;
 use abreast_log::Event;
-use abreast_view::{Author, HashedKey, View};
+use abreast_view::{HashedKey, View};
 
 /// The longest channel or pattern.
 pub const MAX_CHANNEL_BYTES: usize = 1024;
@@ -33,7 +33,7 @@ pub struct Message<'a> {
     pub text: &'a [u8],
 }
 
-/// A node's subscribers, blocked clients and tracked clients.
+/// A node's subscribers and blocked clients.
 pub trait Audience: std::fmt::Debug + Sync {
     /// How many subscriptions `message` is for. Trying the patterns counts as the request's work.
     fn receivers(&self, message: Message<'_>) -> Result<usize, OverBudget>;
@@ -41,9 +41,6 @@ pub trait Audience: std::fmt::Debug + Sync {
     /// Whether a blocked command with this [label](crate::Wait::label) waits for `key`, and came before
     /// the one that is running in `context`.
     fn waits_ahead(&self, context: &crate::Context, key: HashedKey<'_>, label: &[u8]) -> bool;
-
-    /// A [tracked](crate::Tracked) client's command is about to use `key`.
-    fn note_use(&self, client: Author, name: &[u8], key: HashedKey<'_>, writes: bool);
 }
 
 impl<'a> Message<'a> {

@@ -55,7 +55,7 @@ pub use layout::{
     Key, deadline, delete_stored, export_key, key_name, likely_expiry, name_in_write,
     stored_expiry, stored_key,
 };
-pub use notifications::{Classes, KeyMiss, Notification, notify_expired};
+pub use notifications::{Classes, Notification, notify_expired};
 pub use reference::reference_page;
 pub use request::{Args, Unlisted, kept_hashes};
 pub use server_command::{

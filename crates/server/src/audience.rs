@@ -2,7 +2,7 @@
 
 use abreast_budget::OverBudget;
 use abreast_commands::{Audience, Context, Message};
-use abreast_view::{Author, HashedKey};
+use abreast_view::HashedKey;
 
 use crate::blocking::Blocked;
 use crate::pubsub::Broker;
@@ -21,10 +21,6 @@ impl Audience for NodeAudience {
 
     fn waits_ahead(&self, context: &Context, key: HashedKey<'_>, label: &[u8]) -> bool {
         self.blocked.lock().must_defer(context, key.into(), label)
-    }
-
-    fn note_use(&self, client: Author, name: &[u8], key: HashedKey<'_>, writes: bool) {
-        crate::tracking::reads::note(client, name, key, writes);
     }
 }
 

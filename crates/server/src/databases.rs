@@ -72,9 +72,7 @@ pub(crate) fn run(server: &Arc<Server>) {
     let (mut first_catalog, mut standstill) = (None, None);
     loop {
         if let Some(service) = server.node.service() {
-            first_catalog.take_if(|_| server.node.has_member_without_marks());
             server.spaces.refresh(&service, &mut first_catalog);
-            server.has_member_without_marks.store(server.node.has_member_without_marks(), Relaxed);
             if Instant::now() >= next_count {
                 flushed = flushed_spaces(&service).unwrap_or_default();
                 next_count = Instant::now() + COUNT_INTERVAL;

@@ -32,7 +32,7 @@ mod tracking;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use abreast_budget::Budget;
@@ -120,8 +120,6 @@ struct Server {
     spaces: databases::SpaceGuesses,
     /// `ONCE` may forget the clients whose stored time of last use is before this.
     once_idle_before: AtomicU64,
-    /// What [`Node::has_member_without_marks`] said a moment ago.
-    has_member_without_marks: AtomicBool,
     /// A permit for each thread that slow writes may have.
     write_threads: Arc<tokio::sync::Semaphore>,
     /// How many of those may go to small writes that only wait for others' keys.
@@ -210,7 +208,6 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         scripting: scripting::Scripting::default(),
         spaces: databases::SpaceGuesses::new(),
         once_idle_before: 0.into(),
-        has_member_without_marks: false.into(),
         write_threads: tokio::sync::Semaphore::new(0).into(),
         waiting_seats: tokio::sync::Semaphore::new(0).into(),
     });

@@ -4,10 +4,9 @@
 //! The keys are kept in a counting filter, so a writer takes no lock unless it hits one. It may report
 //! a key that nobody awaits. While no key is awaited, a commit pays one atomic load.
 //!
-//! A thread that answers a client keeps its [own reports](OwnReports), so that it can act on them before
-//! it replies. Those of any other thread go to whoever asks next.
+//! A client's request keeps its [own reports](OwnReports), so that it can act on them before it is
+//! answered. Those of any other writer go to whoever asks next.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -45,30 +44,9 @@ pub struct Written {
     pub everything: Option<Position>,
 }
 
-thread_local! {
-    static KEEPS_REPORTS: Cell<bool> = const { Cell::new(false) };
-    static KEPT: Cell<Option<Box<Written>>> = const { Cell::new(None) };
-}
-
-/// While this exists, only this thread can [take](AwaitedKeys::take_written) what it reports. It must do so.
-pub struct OwnReports {
-    was_keeping: bool,
-}
-
-impl OwnReports {
-    /// Begins that. Calls may nest.
-    #[inline]
-    pub fn keep() -> Self {
-        Self { was_keeping: KEEPS_REPORTS.replace(true) }
-    }
-}
-
-impl Drop for OwnReports {
-    #[inline]
-    fn drop(&mut self) {
-        KEEPS_REPORTS.set(self.was_keeping);
-    }
-}
+/// What one writer has reported. Only it can [take](AwaitedKeys::take_written) that, and it must.
+#[derive(Debug, Default)]
+pub struct OwnReports(Option<Box<Written>>);
 
 /// The keys whose writes are to be reported. Transactions report theirs, and replay does not.
 #[derive(Default)]
@@ -110,6 +88,7 @@ impl AwaitedKeys {
         (position, record): (Position, Record<'_>),
         keys: impl Iterator<Item = KeyId>,
         changes_everything: bool,
+        own: Option<&mut OwnReports>,
     ) {
         let mut keys = keys
             .take_while(|_| !self.is_empty())
@@ -124,10 +103,8 @@ impl AwaitedKeys {
             written.keys.extend(keys.map(|key| (key, position)));
             written.everything = written.everything.max(changes_everything.then_some(position));
         };
-        if KEEPS_REPORTS.get() {
-            let mut written = KEPT.take().unwrap_or_default();
-            add_to(&mut written);
-            KEPT.set(Some(written));
+        if let Some(own) = own {
+            add_to(own.0.get_or_insert_default());
         } else {
             let mut written = self.written.lock();
             add_to(&mut written);
@@ -135,10 +112,10 @@ impl AwaitedKeys {
         }
     }
 
-    /// Takes what this thread has [kept](OwnReports) or, if that is nothing, what no thread has.
+    /// Takes the caller's `own` reports or, if there are none, those that nobody has kept.
     #[inline]
-    pub fn take_written(&self) -> Option<Written> {
-        KEPT.take().map(|written| *written).or_else(|| {
+    pub fn take_written(&self, own: &mut OwnReports) -> Option<Written> {
+        own.0.take().map(|written| *written).or_else(|| {
             self.has_written.load(Relaxed).then(|| {
                 let mut written = self.written.lock();
                 self.has_written.store(false, Relaxed);

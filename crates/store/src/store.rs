@@ -19,6 +19,7 @@ use crate::checkpoint::metadata::Metadata;
 use crate::checkpoint::queue::Queue;
 use crate::databases::catalog::Catalogs;
 use crate::integrity::state::digest_all;
+use crate::txn::obstacle::MayWait;
 use crate::{
     Answers, Backend, Checkpoint, Error, Event, Export, GroupPrefetch, IndexShard, IoMode, LockSet,
     Misses, Options, Reservation, Shared, Snapshot, Stats, Transaction, cache, checkpoint,
@@ -282,25 +283,27 @@ impl Store {
     /// Reserves the keys that `keys` shows, and first waits for the earlier reservations of them.
     /// Other writers of those keys [give way](Transaction::check_reservations). The caller must hold
     /// no lock and no reservation. If the keys are too many to list, all writers give way.
-    pub fn reserve(
-        &self,
+    pub fn reserve<'a>(
+        &'a self,
         sequencer: &Sequencer,
+        may_wait: MayWait<'a>,
         keys: impl FnOnce(&mut dyn FnMut(&[u8])),
-    ) -> Result<Reservation<'_>, Interrupted> {
+    ) -> Result<Reservation<'a>, Interrupted> {
         let mut hashes = Some(Vec::new());
         keys(&mut |key| {
             let hash = self.shared.memory.key(key).hash;
             hashes.take_if(|hashes| !txn::reservations::Reservations::list(hashes, hash));
         });
-        self.shared.reservations.reserve(&self.shared.memory, sequencer, hashes, false)
+        self.shared.reservations.reserve(&self.shared.memory, sequencer, hashes, false, may_wait)
     }
 
     /// As [`Self::reserve`], for every key.
-    pub fn reserve_everything(
-        &self,
+    pub fn reserve_everything<'a>(
+        &'a self,
         sequencer: &Sequencer,
-    ) -> Result<Reservation<'_>, Interrupted> {
-        self.shared.reservations.reserve(&self.shared.memory, sequencer, None, true)
+        may_wait: MayWait<'a>,
+    ) -> Result<Reservation<'a>, Interrupted> {
+        self.shared.reservations.reserve(&self.shared.memory, sequencer, None, true, may_wait)
     }
 
     /// Waits until a reservation that [is lost](Reservation::is_lost) has its keys again.

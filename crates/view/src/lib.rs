@@ -15,6 +15,7 @@ mod claims;
 mod clock;
 mod hash;
 mod map;
+mod notes;
 mod once;
 pub mod prefetch;
 
@@ -30,6 +31,7 @@ pub use claims::{Claim, Claims, ImportBlock, Owner};
 pub use clock::{ClockUse, FORMER_OFFSET, former_offset_ms, note_former_offset};
 pub use hash::{HashSecret, HashedKey};
 pub use map::MapView;
+pub use notes::{Counting, KeyMiss, Lookups, Notes, ReadKey, Reads};
 pub use once::{ONCE_IN_USE, OnceHead, OnceTable};
 
 /// The field that says what a key is. It is empty.
@@ -167,6 +169,11 @@ pub trait View {
     /// What members are hashed with. It is the same on every node, and never changes.
     fn hash_secret(&self) -> &HashSecret;
 
+    /// What its commands have noted so far. A view that serves no request keeps nothing.
+    fn notes(&mut self) -> Option<&mut Notes> {
+        None
+    }
+
     /// A time that has come, in milliseconds. It is no earlier than the log's time, and stands still
     /// for the life of the view.
     fn now_ms(&self) -> u64;
@@ -262,12 +269,6 @@ pub trait View {
     /// client's write changes it during the life of the view.
     fn catalog(&mut self) -> Result<&Catalog, Interrupted> {
         Ok(&Catalog::INITIAL)
-    }
-
-    /// Whether no node can have shown `database` in another space before this request came. A view that
-    /// may be behind others cannot tell, unless it is interrupted until it can.
-    fn has_never_moved(&mut self, _database: Database) -> Result<bool, Interrupted> {
-        Ok(false)
     }
 
     /// Replaces the catalog, after it has been read.

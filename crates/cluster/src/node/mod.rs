@@ -320,15 +320,6 @@ impl Node {
         requests::ask(&self.shared, leader, Request::Command(command)).await.map(drop)
     }
 
-    /// Whether a member was last heard to run a release whose cursors of `SCAN` have no marks.
-    pub fn has_member_without_marks(&self) -> bool {
-        self.shared.inspect(|driver| {
-            let members = driver.machine.config().members.iter();
-            let mut heard = members.map(|member| driver.peers.gossip(member.name));
-            heard.any(|gossip| gossip.version.is_some() && !gossip.marks_cursors)
-        })
-    }
-
     /// Has the cluster use the newest formats that its members support, and returns that level.
     /// Earlier releases can no longer join.
     pub async fn finish_upgrade(&self) -> Result<FormatLevel, RequestError> {

@@ -43,7 +43,7 @@ pub(crate) enum Note {
 pub(crate) struct Gossip {
     /// The version of its program.
     pub(crate) version: Option<String>,
-    /// Its cursors of `SCAN` have [marks](abreast_view::Space::mark). Those of 0.3 have none.
+    /// Its cursors of `SCAN` have [marks](abreast_view::Space::mark). Only earlier releases ask.
     pub(crate) marks_cursors: bool,
     pub(crate) sentinel_address: Option<String>,
     #[serde(default)]

@@ -1,12 +1,12 @@
 //! `OBJECT` and `MEMORY USAGE`. Neither counts as a use of its key.
 
 use abreast_resp::Reply;
-use abreast_view::View;
+use abreast_view::{Counting, View};
 
 use super::answer;
 use crate::args::integer;
 use crate::failure::{Outcome, SYNTAX, error};
-use crate::key_usage::{self, Counting};
+use crate::key_usage;
 use crate::layout::Entry;
 use crate::request::Args;
 
@@ -20,7 +20,7 @@ fn inspect(
     reply: &mut Reply,
     describe: impl FnOnce(Entry, &mut dyn View, &mut Reply) -> Outcome,
 ) -> Outcome {
-    key_usage::count(Counting::Nothing);
+    key_usage::count(view, Counting::Nothing);
     let entry = Entry::load(view, args.key(2))?;
     if !entry.exists() {
         reply.null();

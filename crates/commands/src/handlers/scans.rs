@@ -136,20 +136,13 @@ pub(crate) fn scan(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outco
     let bits = keyspace_cursor(args[1])?;
     let mut options = Options::parse(&args[2..], None)?;
     let restart_keys = match context.scan_restart {
-        ScanRestart::Never => 0,
         ScanRestart::SmallPage => RESTART_KEYS_IN_SCRIPT,
         ScanRestart::LargePage => RESTART_KEYS,
     };
     // Pairs are of use if one such page may not end the scan, but reaches a place that they can keep.
     let paired = KEYS_STEP..restart_keys * KEPT_PLACES * 5 / 8;
     let keeps_pairs = context.has_seen_move && paired.contains(&(view.totals().keys as usize));
-    let (mut cursor, mut restarts) = Cursor::resume(bits, context.space, keeps_pairs);
-    // Only version 0.3, which has no marks, can have given out another mark for a database that has never moved.
-    if context.scan_restart == ScanRestart::Never
-        || restarts && view.has_never_moved(context.database)?
-    {
-        (cursor, restarts) = (Cursor::at(u64::from(bits) << u32::BITS, context.space), false);
-    }
+    let (cursor, restarts) = Cursor::resume(bits, context.space, keeps_pairs);
     // The page ends a little before the step does, which usually costs it one key.
     options.count = if restarts { KEYS_STEP } else { options.count + 1 };
     let (mut steps, mut next, mut listed, mut bytes) = (Vec::new(), cursor.start(), 0, 0);
@@ -264,12 +257,12 @@ mod tests {
     use crate::Command;
 
     #[test]
-    fn a_cursor_with_no_mark_starts_again_unless_a_node_of_version_0_3_may_have_given_it() {
+    fn a_cursor_with_no_mark_starts_again() {
         let mut view = MapView::default();
-        let mut keys_in_reply = |request: &str, scan_restart| {
+        let mut keys_in_reply = |request: &str| {
             let (words, mut out) =
                 (Vec::from_iter(request.split(' ').map(str::as_bytes)), Vec::new());
-            let context = Context { scan_restart, ..Context::PUBLIC };
+            let context = Context::PUBLIC;
             let reply = &mut Reply::new(&mut out, Protocol::Resp2);
             Command::find(words[0])
                 .unwrap()
@@ -277,9 +270,8 @@ mod tests {
                 .unwrap();
             String::from_utf8(out).unwrap().matches("key").count()
         };
-        (0..200).for_each(|n| _ = keys_in_reply(&format!("SET key{n} v"), ScanRestart::Never));
+        (0..200).for_each(|n| _ = keys_in_reply(&format!("SET key{n} v")));
         let second_half = format!("SCAN {} COUNT 1000", (1_u32 << 31) + 77);
-        assert_eq!(keys_in_reply(&second_half, ScanRestart::LargePage), 200);
-        assert!((70..130).contains(&keys_in_reply(&second_half, ScanRestart::Never)));
+        assert_eq!(keys_in_reply(&second_half), 200);
     }
 }

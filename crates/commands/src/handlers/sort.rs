@@ -80,7 +80,7 @@ impl<'a> Pattern<'a> {
         let (key, mut taken) = (Key::new(&name, args.context()), None);
         view.declare(key.hashed())?;
         *is_exact &= import::guard::is_as_at_source(view, &key)?;
-        args.context().note_use(&key, false);
+        args.context().note_use(view.notes(), &key, false);
         match field {
             None => {
                 let entry = Entry::load(view, key.clone())?;

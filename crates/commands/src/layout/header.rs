@@ -262,11 +262,11 @@ impl<'k> Entry<'k> {
             if view.is_writable() {
                 notifications::notify(view, Classes::EXPIRED, notifications::EXPIRED, &self.key)?;
                 self.delete(view);
-                key_usage::note_expired();
+                key_usage::note_expired(view);
             }
             self.forget();
         }
-        key_usage::note_lookup(self.key.hashed().hash(), self.exists());
+        key_usage::note_lookup(view, self.key.hashed().hash(), self.exists());
         Ok(())
     }
 

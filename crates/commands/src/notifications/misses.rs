@@ -1,16 +1,14 @@
-//! `keymiss` events. A read has no record to put them in, so they are gathered on the thread that runs
-//! it, and the server sends them to its own subscribers once the request has its reply.
+//! `keymiss` events. A read has no record to put them in, so they are [noted](abreast_view::Notes),
+//! and the server sends them to its own subscribers once the request has its reply.
 
-use std::cell::{Cell, RefCell};
-
-use abreast_view::{Interrupted, View};
+use abreast_view::{Counting, Interrupted, KeyMiss, View};
 
 use super::rules::has_option;
 use super::{Classes, Notification};
 use crate::command::{Access, Command};
 use crate::events::MAX_CHANNEL_BYTES;
 use crate::failure::{Failure, Outcome};
-use crate::key_usage::{self, Counting};
+use crate::key_usage;
 use crate::layout::{Head, Key};
 use crate::request::Args;
 
@@ -19,31 +17,11 @@ const MOST_MISSES: usize = 1024;
 /// How the errors begin of commands that need their key to exist.
 const ABSENT: [&[u8]; 2] = [b"ERR no such key", b"NOGROUP"];
 
-thread_local! {
-    static MISSES: RefCell<Vec<KeyMiss>> = const { RefCell::new(Vec::new()) };
-    /// Every request asks, and this costs less to ask than the list does.
-    static HAS_MISSES: Cell<bool> = const { Cell::new(false) };
-}
-
-/// A read of a key that does not exist.
-#[derive(Debug)]
-pub struct KeyMiss {
-    channels: Classes,
-    database: u8,
-    key: Vec<u8>,
-}
-
-impl KeyMiss {
-    /// Those of the commands that this thread has run since the last call.
-    #[inline]
-    pub fn take_all() -> Option<Vec<Self>> {
-        HAS_MISSES.replace(false).then(|| MISSES.take())
-    }
-
-    /// What subscribers are told.
-    pub fn notification(&self) -> Notification<'_> {
-        let Self { channels, database, ref key } = *self;
-        Notification { channels, database, event: b"keymiss", key }
+impl<'a> Notification<'a> {
+    /// What subscribers are told of `miss`.
+    pub fn of_miss(miss: &'a KeyMiss) -> Self {
+        let channels = Classes::from_bits_retain(miss.setting);
+        Self { channels, database: miss.database, event: b"keymiss", key: &miss.key }
     }
 }
 
@@ -77,8 +55,8 @@ pub(crate) fn noting_misses(
     if wanted_on(view)?.is_none() {
         return run(view);
     }
-    let (earlier, mut outcome) = (MISSES.with_borrow(Vec::len), Ok(()));
-    let counting = key_usage::count(Counting::Nothing);
+    let (earlier, mut outcome) = (view.notes().map_or(0, |it| it.misses().len()), Ok(()));
+    let counting = key_usage::count(view, Counting::Nothing);
     command.key_names(args, |place, name| {
         if outcome.is_ok() && is_read(command, args, place) {
             let key = Key::new(name, args.context());
@@ -88,12 +66,12 @@ pub(crate) fn noting_misses(
             });
         }
     });
-    key_usage::count(counting);
+    key_usage::count(view, counting);
     let outcome = outcome.map_err(Failure::from).and_then(|()| run(view));
-    if let Err(failure) = &outcome {
+    if let (Err(failure), Some(notes)) = (&outcome, view.notes()) {
         let is_absent =
             matches!(failure, Failure::Error(text) if ABSENT.iter().any(|it| text.starts_with(it)));
-        MISSES.with_borrow_mut(|misses| misses.truncate(earlier + usize::from(is_absent)));
+        notes.misses().truncate(earlier + usize::from(is_absent));
     }
     outcome
 }
@@ -105,13 +83,13 @@ pub(crate) fn note_miss(
     key: &Key<'_>,
 ) -> Result<(), Interrupted> {
     let Some(channels) = wanted_on(view)? else { return Ok(()) };
-    MISSES.with_borrow_mut(|misses| {
-        if misses.len() < MOST_MISSES && key.name().len() <= MAX_CHANNEL_BYTES {
-            let database = args.context().database.number();
-            misses.push(KeyMiss { channels, database, key: key.name().to_vec() });
-            HAS_MISSES.set(true);
-        }
-    });
+    if let Some(misses) = view.notes().map(|notes| notes.misses())
+        && misses.len() < MOST_MISSES
+        && key.name().len() <= MAX_CHANNEL_BYTES
+    {
+        let database = args.context().database.number();
+        misses.push(KeyMiss { setting: channels.bits(), database, key: key.name().to_vec() });
+    }
     Ok(())
 }
 

@@ -14,7 +14,6 @@ use abreast_resp::Reply;
 use abreast_view::{Annotation, Database, HashedKey, Interrupted, Space, View};
 
 pub use self::classes::Classes;
-pub use self::misses::KeyMiss;
 pub(crate) use self::misses::{note_miss, noting_misses};
 use self::observer::Observer;
 use crate::command::{Command, Handler};

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use abreast_budget::Charge;
 use abreast_view::{
     Annotation, Borrower, Catalog, ClockUse, Database, Direction, Expiry, FieldRange, HEADER,
-    HashSecret, HashedKey, ImportBlock, Interrupted, Space, SpaceTotals, Totals, View, Visitor,
-    is_reserved,
+    HashSecret, HashedKey, ImportBlock, Interrupted, Notes, Space, SpaceTotals, Totals, View,
+    Visitor, is_reserved,
 };
 
 use super::EXPIRED;
@@ -111,6 +111,7 @@ macro_rules! pass_on {
 impl View for Observer<'_> {
     pass_on! {
         fn hash_secret(self: &Self) -> &HashSecret;
+        fn notes(self: &mut Self) -> Option<&mut Notes>;
         fn now_ms(self: &Self) -> u64;
         fn count_from_ms(self: &Self) -> u64;
         fn clock_offset_ms(self: &Self) -> u64;
@@ -128,7 +129,6 @@ impl View for Observer<'_> {
         fn is_provisional(self: &Self) -> bool;
         fn totals(self: &Self) -> Totals;
         fn catalog(self: &mut Self) -> Result<&Catalog, Interrupted>;
-        fn has_never_moved(self: &mut Self, database: Database) -> Result<bool, Interrupted>;
         fn set_catalog(self: &mut Self, catalog: Catalog) -> Result<(), Interrupted>;
         fn space_totals(self: &mut Self) -> Result<SpaceTotals, Interrupted>;
         fn skip_to_spaces(self: &mut Self, spaces: &[Space], cursor: u64) -> Result<Option<u64>, Interrupted>;

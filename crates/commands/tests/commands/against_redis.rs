@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use crate::common::{Local, Remote, Target, Value};
 use crate::newer_commands::for_redis_7;
 use abreast_commands::limits::{Sizes, sizes};
-use abreast_commands::{Access, Classes, Command, KeyMiss, Message, Notification};
+use abreast_commands::{Access, Classes, Command, Message, Notification};
 use abreast_log::Event;
 use abreast_resp::Protocol;
 use abreast_test_redis::RedisServer;
@@ -437,9 +437,9 @@ fn commands_tell_of_the_same_misses() {
                 heard.insert(message[3].clone());
                 message = listener.receive().texts();
             }
-            for miss in KeyMiss::take_all().unwrap_or_default() {
+            for miss in ours.notes.take_misses().unwrap_or_default() {
                 let note = |it: Message<'_>| _ = noted.insert(it.text.escape_ascii().to_string());
-                miss.notification().messages(note);
+                Notification::of_miss(&miss).messages(note);
             }
             count += noted.len();
             if heard != noted && !is_refused {

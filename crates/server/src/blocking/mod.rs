@@ -19,7 +19,7 @@ use abreast_cluster::{Moment, Service, Unavailable};
 use abreast_commands::{Args, Attempt, Command, Context, Wait};
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply};
-use abreast_store::{IoMode, LockSet, Store, Versioned, Written};
+use abreast_store::{LockSet, OwnReports, Store, Versioned, Written};
 use abreast_view::{Abort, Interrupted};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -32,7 +32,7 @@ use crate::client::registry::Entry;
 use crate::client::side::{SharedSide, Side};
 use crate::exec::jobs::Single;
 use crate::exec::runner::{Done, QUICK_CPU};
-use crate::exec::{Job, Outcome, execute};
+use crate::exec::{self, Arrival, Job, Outcome, run_quickly};
 use crate::once::{Once, Ticket};
 use crate::refusal::Refusal;
 
@@ -79,6 +79,7 @@ impl Job for BlockingJob<'_> {
         &self,
         view: &mut dyn Versioned,
         reply: &mut Reply<'_>,
+        _: &mut exec::Attempt,
     ) -> Result<Self::Effect, Interrupted> {
         let wait = self.0.command.run_or_wait(view, &self.0.args, reply)?;
         // Its client may have gone, and the item would be lost.
@@ -111,7 +112,12 @@ impl Job for TimedOut {
 
     fn keys(&self, _: &mut dyn FnMut(&[u8])) {}
 
-    fn run(&self, _: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<bool, Interrupted> {
+    fn run(
+        &self,
+        _: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+        _: &mut exec::Attempt,
+    ) -> Result<bool, Interrupted> {
         reply.null_array();
         Ok(true)
     }
@@ -169,22 +175,22 @@ impl BlockedRequest {
         ))
     }
 
-    fn attempt(&self, server: &Server, attempt: Attempt) -> Attempted {
+    fn attempt(&self, server: &Server, attempt: Attempt, own: &mut exec::Attempt) -> Attempted {
         let (mut account, mut bytes) = (Account::new(server.budget), Vec::new());
         let space = server.spaces.get(self.context.database);
-        // This thread may still hold the tracked reads of its own client's request.
+        // Its own connection tracks its keys, once it has the reply.
         let context = Context { attempt, space, tracked: None, ..self.context };
         let (outcome, writes) = account.track(QUICK_LIMIT, || {
             abreast_budget::limit_cpu(Some(QUICK_CPU));
             let reply = &mut Reply::new(&mut bytes, self.protocol);
             // Even a read must see the write, which on the primary is not committed yet.
-            let (service, io_mode) = (&self.service, IoMode::NonBlocking);
-            let admission = (&mut Default::default(), self.arrival);
+            let arrival = Arrival { at: self.arrival, after_own_writes: true };
+            let (service, admission) = (&self.service, &mut Default::default());
             let run = |job: &BlockingJob<'_>| match &self.ticket {
-                None => (execute(job, service, admission, true, io_mode, reply), job.writes()),
+                None => (run_quickly(job, service, admission, arrival, reply, own), job.writes()),
                 Some(ticket) => {
                     let job = &Once::new(job, ticket);
-                    (execute(job, service, admission, true, io_mode, reply), job.writes())
+                    (run_quickly(job, service, admission, arrival, reply, own), job.writes())
                 }
             };
             self.with_job(context, run)
@@ -222,14 +228,15 @@ impl Blocked {
         &self,
         server: &Server,
         written: &Written,
-        more: impl Fn() -> Option<Written>,
+        more: impl Fn(&mut OwnReports) -> Option<Written>,
     ) -> Option<Position> {
         let (mut queues, mut attempts, mut last) = (self.lock(), 0, None);
         queues.note(written);
         while let Some((request, turn)) = queues.claim_next(attempts < MOST_ATTEMPTS) {
             attempts += request.words.len().div_ceil(WORDS_AN_ATTEMPT);
             let id = request.entry.id;
-            let attempt = || (request.attempt(server, turn.attempt), more());
+            let own = &mut exec::Attempt::default();
+            let attempt = || (request.attempt(server, turn.attempt, own), more(&mut own.reports));
             let (attempted, written) = Queues::unlocked(&mut queues, attempt);
             written.inspect(|written| queues.note(written));
             match attempted {

@@ -13,7 +13,6 @@ pub(crate) mod side;
 
 use std::borrow::Cow;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use abreast_commands::{Attempt, Context, Database, ScanRestart};
@@ -162,10 +161,7 @@ impl Client {
             permission: self.permission(),
             tracked: self.tracker.as_ref().map(|tracker| tracker.next_request()),
             full_disk: None,
-            scan_restart: match self.server.has_member_without_marks.load(Relaxed) {
-                true => ScanRestart::Never,
-                false => ScanRestart::LargePage,
-            },
+            scan_restart: ScanRestart::LargePage,
             has_seen_move: self.server.spaces.has_seen_move(self.settings.database),
             audience: Some(self.server.audience),
         }

@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 
 use crate::client::mailbox::{Backlog, Push, PushKind};
 use crate::client::registry::Entry;
-use crate::stats::attempt::IS_MONITORED;
+use crate::stats::inner::IS_MONITORED;
 
 /// The most memory that unsent lines may take, for all monitors together.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;

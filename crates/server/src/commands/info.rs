@@ -13,7 +13,7 @@ use abreast_view::{Catalog, Database, Interrupted, SpaceTotals, View};
 
 use crate::Server;
 use crate::commands::sentinel::{self, Port};
-use crate::exec::Job;
+use crate::exec::{Attempt, Job};
 use crate::gauges::Gauges;
 use crate::stats::counters::{CommandTotals, Event, Totals};
 use crate::stats::process::installed_memory;
@@ -268,7 +268,12 @@ impl Job for Keyspace {
 
     fn keys(&self, _: &mut dyn FnMut(&[u8])) {}
 
-    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+        _: &mut Attempt,
+    ) -> Result<(), Interrupted> {
         let totals = view.space_totals()?;
         reply.verbatim(&section(KEYSPACE, &keyspace(view.catalog()?, &totals)));
         Ok(abreast_budget::step()?)

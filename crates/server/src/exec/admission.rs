@@ -8,7 +8,8 @@ use std::cell::Cell;
 
 use abreast_cluster::{ClockTrust, Moment, Service, Unavailable};
 
-use crate::exec::Job;
+use crate::exec::{Job, Lack, Outcome, full_disk};
+use crate::refusal::Refusal;
 
 /// What has been checked for the current group. The default has checked nothing.
 #[derive(Default)]
@@ -36,10 +37,7 @@ impl Admission {
         }
         *self = Self::default();
         match if job.writes() { service.may_write() } else { service.may_read() } {
-            Err(Unavailable::Full) if job.only_wipes() => service.may_wipe(),
-            Err(Unavailable::Full) if job.only_deletes() => service.may_delete(),
-            // It is refused at its commit, if it has found anything.
-            Err(Unavailable::Full) if job.may_go_on_waiting() => Ok(()),
+            Err(Unavailable::Full) => full_disk::admit(job, service),
             verdict => verdict,
         }?;
         Ok(*self.clock.insert(service.clock_trust(arrival)))
@@ -52,5 +50,20 @@ impl Admission {
         let now_ms = self.now_ms.get().filter(|_| is_first).unwrap_or_else(|| service.now_ms());
         self.now_ms.set(Some(now_ms));
         now_ms
+    }
+}
+
+/// The outcome of a job that had come by `arrival`, and was not admitted.
+#[cold]
+pub(super) fn not_admitted<E>(
+    why: Unavailable,
+    writes: bool,
+    service: &Service,
+    arrival: Moment,
+) -> Outcome<E> {
+    match why {
+        Unavailable::Overloaded => Outcome::Lacks(Lack::Admission),
+        why if service.is_worth_awaiting(why, arrival) => Outcome::Lacks(Lack::Lease),
+        why => Outcome::Refused(Refusal::unavailable(why, writes)),
     }
 }

@@ -13,10 +13,8 @@
 //! a reserved key and gets no seat gives up its thread. It runs again once it has a seat, or the key is free and
 //! it is the oldest that has given up for that key. It then reserves its keys at once, lest it lose them again.
 
-use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::pin::Pin;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
@@ -25,6 +23,8 @@ use std::time::{Duration, Instant};
 use abreast_store::{Obstacle, Store};
 use parking_lot::Mutex;
 use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
+
+use crate::exec::Queueing;
 
 /// The timer keeps to no shorter pause.
 pub(crate) const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
@@ -60,13 +60,6 @@ impl Drop for Place {
     fn drop(&mut self) {
         LINES.lock().remove(&(self.0, self.1));
     }
-}
-
-thread_local!(static IS_REPEAT: Cell<bool> = const { Cell::new(false) });
-
-/// Whether the slow attempt on this thread follows one that has given up.
-pub(super) fn is_repeat() -> bool {
-    IS_REPEAT.get()
 }
 
 /// The right to wait on a thread.
@@ -111,17 +104,16 @@ impl Backoff {
 
     /// Makes a slow `attempt`, which waits for reservations only with a seat. If it has given up for want
     /// of one, the wait goes on.
-    pub(crate) fn attempt<T>(self, attempt: impl FnOnce() -> T) -> (T, Option<Self>) {
-        IS_REPEAT.set(self.has_given_up());
-        let this = Rc::new(RefCell::new(Self { obstacle: None, ..self }));
-        let asked = Rc::clone(&this);
-        let may_wait = move |obstacle| {
-            let mut this = asked.borrow_mut();
+    pub(crate) fn attempt<T>(self, attempt: impl FnOnce(Queueing<'_>) -> T) -> (T, Option<Self>) {
+        let is_repeat = self.has_given_up();
+        let this = Mutex::new(Self { obstacle: None, ..self });
+        let may_wait = &|obstacle| {
+            let mut this = this.lock();
             this.obstacle = (!this.ask_for_seat()).then_some(obstacle);
             this.obstacle.is_none()
         };
-        let result = Obstacle::asking(may_wait, attempt);
-        (result, Rc::into_inner(this).map(RefCell::into_inner).filter(Self::has_given_up))
+        let result = attempt(Queueing { may_wait, is_repeat });
+        (result, Some(this.into_inner()).filter(Self::has_given_up))
     }
 
     /// Whether its last slow attempt has given up its thread.

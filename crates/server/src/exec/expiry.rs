@@ -36,7 +36,7 @@ pub(crate) fn run(server: &Arc<Server>) {
         let service = server.node.service().filter(|service| wait_for_admission(service));
         std::thread::sleep(service.map_or(PAUSE, |service| {
             let pause = lap(&service);
-            key_changes::pass_on(server, &service);
+            key_changes::pass_on(server, &service, &mut Default::default());
             pause.unwrap_or(PAUSE)
         }));
     }

@@ -25,12 +25,12 @@
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{LogClaim, Service, Unavailable};
-use abreast_log::Sequencer;
 use abreast_resp::Reply;
-use abreast_store::{IoMode, Reservation, Store, Transaction, Undeclared};
+use abreast_store::{IoMode, Reservation, Transaction, Undeclared};
 use abreast_view::{Interrupted, View};
 
-use super::{Job, Lack, Limits, Outcome, backoff, commit};
+use super::writing::{Limits, Writing};
+use super::{Attempt, Job, Lack, Outcome, Queueing, Tried};
 use crate::refusal::Refusal;
 
 #[cfg(test)]
@@ -46,12 +46,11 @@ const AIM_SLACK: Duration = Duration::from_millis(10);
 
 pub(super) fn transact<J: Job>(
     job: &J,
-    store: &Store,
-    sequencer: &Sequencer,
-    now_ms: impl Fn() -> u64,
-    limits: Limits<'_>,
+    Writing { store, sequencer, now_ms, limits }: Writing<'_, impl Fn() -> u64>,
+    Queueing { may_wait, is_repeat }: Queueing<'_>,
     reply: &mut Reply<'_>,
-) -> Result<Outcome<J::Effect>, Interrupted> {
+    attempt: &mut Attempt,
+) -> Tried<J::Effect> {
     let (start, lock_set) = (reply.mark(), job.lock_set(store));
     let (mut undeclared, mut runs, mut waits_for_time) = (Undeclared::default(), 0, false);
     let (mut reservation, mut needs_everything, mut outdated) = (None::<Reservation>, false, 0);
@@ -63,13 +62,13 @@ pub(super) fn transact<J: Job>(
             // That run does not count, since only older jobs can have cost it.
             Some(lost) if lost.is_lost() && !needs_everything => store.regain(sequencer, lost)?,
             Some(kept) if kept.is_everything() == needs_everything => runs += 1,
-            None if runs == 0 && !backoff::is_repeat() => runs += 1,
+            None if runs == 0 && !is_repeat => runs += 1,
             _ => {
                 drop(reservation.take());
                 runs += 1;
                 reservation = Some(match needs_everything {
-                    true => store.reserve_everything(sequencer)?,
-                    false => store.reserve(sequencer, all_keys(job, &undeclared))?,
+                    true => store.reserve_everything(sequencer, may_wait)?,
+                    false => store.reserve(sequencer, may_wait, all_keys(job, &undeclared))?,
                 });
             }
         }
@@ -95,8 +94,8 @@ pub(super) fn transact<J: Job>(
             time_ms.is_none_or(|time_ms| wait_for_clock(&now_ms, time_ms, give_up))
         };
         transaction.swap_undeclared(&mut undeclared);
-        crate::stats::attempt::begin();
-        let ran = job.run(&mut transaction, reply);
+        attempt.begin_run();
+        let ran = job.run(&mut transaction, reply, attempt);
         let ran = ran.and_then(|effect| transaction.check_pins().map(|()| effect));
         transaction.swap_undeclared(&mut undeclared);
         waits_for_time |= transaction.waits_for_time();
@@ -106,17 +105,17 @@ pub(super) fn transact<J: Job>(
             Err(Interrupted::SnapshotTooOld | Interrupted::Retry) => continue,
             ran => ran?,
         };
-        if transaction.is_bulky() || are_very_many(keys) {
-            if reservation.is_none() {
-                late_reservation = store.reserve(sequencer, with_counts(keys, &transaction))?;
-                if !transaction.rely_on_if_unchanged(&late_reservation, keys) {
-                    continue;
-                }
+        let is_bulky = transaction.is_bulky() || are_very_many(keys);
+        if is_bulky && reservation.is_none() {
+            late_reservation =
+                store.reserve(sequencer, may_wait, with_counts(keys, &transaction))?;
+            if !transaction.rely_on_if_unchanged(&late_reservation, keys) {
+                continue;
             }
-            match transaction.encode_early() {
-                Err(Interrupted::Retry) => continue,
-                encoded => encoded?,
-            }
+        }
+        match if is_bulky { transaction.encode_early() } else { Ok(()) } {
+            Err(Interrupted::Retry) => continue,
+            encoded => encoded?,
         }
         running = began.elapsed();
         let Ok(_claim) = claim_log(limits, &transaction) else {
@@ -145,7 +144,7 @@ pub(super) fn transact<J: Job>(
             wait_for(Duration::ZERO)
         };
         let held_at_ms = aim_ms.map_or(u64::MAX, |_| transaction.now_ms());
-        let commit = || commit(job, &mut transaction, effect, limits, is_due);
+        let commit = || limits.commit(job, &mut transaction, effect, attempt, is_due);
         match sequencer.hold_time(held_at_ms, commit) {
             Err(Interrupted::Retry) => outdated += 1,
             committed @ Ok(Outcome::Tentative(..)) => {

@@ -5,44 +5,45 @@
 
 use abreast_budget::{Charge, with_own_cpu_limit};
 use abreast_commands::{list_owners_ahead, unlist_owners};
-use abreast_log::{MAX_RECORD_BYTES, Sequencer};
+use abreast_log::MAX_RECORD_BYTES;
 use abreast_resp::Reply;
 use abreast_store::{IoMode, LockSet, Store, Transaction, Versioned};
 use abreast_view::{ImportBlock, Interrupted, View};
 
-use super::{Job, Lack, Limits, Outcome, optimistic, wait_until_readable};
+use super::slow::wait_until_readable;
+use super::writing::Writing;
+use super::{Attempt, Job, Lack, Outcome, Queueing, Tried, optimistic};
 use crate::refusal::Refusal;
 
 const KEYS_A_RECORD: usize = 16 << 10;
 
-/// As [`optimistic::transact`].
+/// Whether writes list their keys' owners.
+pub(super) fn are_listed(store: &Store) -> Result<bool, Interrupted> {
+    Ok(store.snapshot(IoMode::Blocking).catalog()?.claims.is_some())
+}
+
+/// As [`optimistic::transact`], after that has refused `job` as too large.
 pub(super) fn transact<J: Job>(
     job: &J,
-    store: &Store,
-    sequencer: &Sequencer,
-    now_ms: &dyn Fn() -> u64,
-    limits: Limits<'_>,
+    writing: Writing<'_, impl Fn() -> u64 + Copy>,
+    queueing: Queueing<'_>,
     reply: &mut Reply<'_>,
-) -> Result<Outcome<J::Effect>, Interrupted> {
-    let start = reply.mark();
-    let outcome = optimistic::transact(job, store, sequencer, now_ms, limits, reply)?;
-    if !matches!(outcome, Outcome::Refused(Refusal::TooLarge))
-        || store.snapshot(IoMode::Blocking).catalog()?.claims.is_none()
-    {
-        return Ok(outcome);
-    }
+    attempt: &mut Attempt,
+) -> Tried<J::Effect> {
+    let (Writing { store, sequencer, now_ms, limits }, start) = (writing, reply.mark());
     // A rehearsal reads only what is committed, and an import's block needs the one before it.
     wait_until_readable(store, sequencer, sequencer.end().position);
-    reply.rewind(start);
     let mut rehearsal = store.dry_run(sequencer, now_ms(), IoMode::Blocking)?;
     rehearsal.count_from(limits.clock.count_from_ms());
-    with_own_cpu_limit(|| job.run(&mut rehearsal, reply))?;
+    with_own_cpu_limit(|| job.run(&mut rehearsal, reply, attempt))?;
     reply.rewind(start);
     let (block, mut charge) = (rehearsal.import_block(), Charge::default());
-    let Some(keys) = keys_if_it_fits(rehearsal, &mut charge)? else { return Ok(outcome) };
+    let Some(keys) = keys_if_it_fits(rehearsal, &mut charge)? else {
+        return Ok(Outcome::Refused(Refusal::TooLarge));
+    };
     for keys in keys.chunks(KEYS_A_RECORD) {
         let list =
-            || optimistic::transact(&List { block, keys }, store, sequencer, now_ms, limits, reply);
+            || optimistic::transact(&List { block, keys }, writing, queueing, reply, attempt);
         match with_own_cpu_limit(list)? {
             Outcome::Tentative(position, ()) if wait_until_readable(store, sequencer, position) => {
             }
@@ -51,7 +52,7 @@ pub(super) fn transact<J: Job>(
         }
     }
     drop((keys, charge));
-    with_own_cpu_limit(|| optimistic::transact(job, store, sequencer, now_ms, limits, reply))
+    with_own_cpu_limit(|| optimistic::transact(job, writing, queueing, reply, attempt))
 }
 
 /// The clients' keys that a rehearsal has written, unless it is too large even without their owners.
@@ -95,7 +96,12 @@ impl Job for List<'_> {
         self.keys.iter().for_each(|key| visit(key));
     }
 
-    fn run(&self, view: &mut dyn Versioned, _: &mut Reply<'_>) -> Result<(), Interrupted> {
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        _: &mut Reply<'_>,
+        _: &mut Attempt,
+    ) -> Result<(), Interrupted> {
         list_owners_ahead(view, self.block, self.keys)?;
         view.save_counts()
     }

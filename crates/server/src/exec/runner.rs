@@ -16,7 +16,7 @@ use crate::errors;
 use crate::exec::admission::Admission;
 use crate::exec::held_back::HeldBack;
 use crate::exec::tries::Tries;
-use crate::exec::{Job, Lack, Outcome, execute};
+use crate::exec::{Arrival, Attempt, Job, Lack, Outcome, Queueing, run_quickly, run_slowly};
 use crate::once::{Once, Ticket};
 use crate::pause::{Pause, Reason, WakesOn};
 use crate::refusal::Refusal;
@@ -135,6 +135,7 @@ pub(crate) struct Runner<'a> {
     pub(crate) account: &'a mut Account,
     pub(crate) held_back: &'a mut HeldBack,
     pub(crate) tries: &'a mut Tries,
+    pub(crate) attempt: &'a mut Attempt,
     pub(crate) admission: &'a mut Admission,
     /// The CPU time that a job may use on a thread of its own.
     pub(crate) max_cpu: Option<Duration>,
@@ -171,7 +172,7 @@ impl Runner<'_> {
                 return Ok(Err(refusal));
             }
             let has_awaited_check = self.held_back.has_awaited_check(self.service, how.arrival)?;
-            let (position, effect, tentative) = match self.attempt(job, load, how)? {
+            let (position, effect, tentative) = match self.try_job(job, load, how)? {
                 Outcome::Read(position, effect) => (position, effect, false),
                 Outcome::Tentative(position, effect) => (position, effect, true),
                 Outcome::Lacks(Lack::WriteAccess) => {
@@ -221,7 +222,7 @@ impl Runner<'_> {
 
     /// Makes a quick attempt, and then a slow one if that is needed and the request has its thread.
     #[inline]
-    fn attempt<J: Job>(
+    fn try_job<J: Job>(
         &mut self,
         job: &J,
         load: Load,
@@ -242,12 +243,12 @@ impl Runner<'_> {
     #[inline]
     fn attempt_quickly<J: Job>(&mut self, job: &J, how: RequestFlags) -> Outcome<J::Effect> {
         let Some(service) = self.service else { return Outcome::Refused(Refusal::Loading) };
-        let after_own_writes = self.output.last_held().is_some();
+        let arrival =
+            Arrival { at: how.arrival, after_own_writes: self.output.last_held().is_some() };
         let reply = &mut self.output.reply(self.protocol);
         let outcome = self.account.track(QUICK_LIMIT, || {
             abreast_budget::limit_cpu(Some(QUICK_CPU));
-            let admission = (&mut *self.admission, how.arrival);
-            execute(job, service, admission, after_own_writes, IoMode::NonBlocking, reply)
+            run_quickly(job, service, self.admission, arrival, reply, self.attempt)
         });
         match outcome {
             // On a thread of its own it has higher limits, and may wait for the disk.
@@ -271,13 +272,15 @@ impl Runner<'_> {
             return Ok(Outcome::Lacks(Lack::Thread));
         }
         let reply = &mut self.output.reply(self.protocol);
-        let attempt = |cpu_left| {
+        let arrival = Arrival { at: how.arrival, after_own_writes: own_writes.is_some() };
+        // What was checked before a slow attempt says nothing after it.
+        *self.admission = Admission::default();
+        let attempt = |cpu_left, queueing: Queueing<'_>| {
             let Some(service) = self.service else { return Outcome::Refused(Refusal::Loading) };
             let limit = self.account.budget().request_limit().saturating_sub(load.bytes);
             self.account.track(limit, || {
                 limit_work(cpu_left, IoMode::Blocking, writes);
-                let admission = (&mut *self.admission, how.arrival);
-                execute(job, service, admission, own_writes.is_some(), IoMode::Blocking, reply)
+                run_slowly(job, service, arrival, queueing, reply, self.attempt)
             })
         };
         let parts = if own_writes.is_some() { EARLY_RUN_SHARE } else { 1 };
@@ -290,7 +293,6 @@ impl Runner<'_> {
             (Outcome::Lacks(Lack::Budget(OverBudget::Request | OverBudget::Cpu)), Some(last)) => {
                 Err(Pause::for_commit(last))
             }
-            (Outcome::Lacks(Lack::Disk(_)), _) if !how.may_park => Ok(Outcome::Lacks(Lack::Thread)),
             (outcome, _) => Ok(outcome),
         }
     }
@@ -344,7 +346,7 @@ impl Runner<'_> {
     fn finish(&mut self, offset: usize, done: Done, drawn: usize, tentative: bool) {
         let Done { position, writes } = done;
         self.output.waits.add_lock_waits();
-        crate::stats::attempt::keep(writes);
+        self.attempt.keep(writes);
         if writes || self.tries.was_write {
             self.held_back.overload = None;
         }

@@ -9,7 +9,7 @@ use abreast_cluster::Service;
 use tokio::sync::Semaphore;
 
 use crate::exec::backoff::{self, Backoff};
-use crate::exec::{Job, Lack, Outcome};
+use crate::exec::{Job, Lack, Outcome, Queueing};
 use crate::pause::{Pause, Reason};
 
 #[derive(Default)]
@@ -104,13 +104,13 @@ impl Tries {
         &mut self,
         (max_cpu, writes): (Option<Duration>, bool),
         seats: &Arc<Semaphore>,
-        attempt: impl FnOnce(Option<Duration>) -> Outcome<E>,
+        attempt: impl FnOnce(Option<Duration>, Queueing<'_>) -> Outcome<E>,
     ) -> Result<Outcome<E>, Pause> {
         let backoff = self.lock.take().unwrap_or_else(|| Backoff::start(seats));
         let (before, used) = (thread_cpu_time(), self.slow_cpu.unwrap_or_default());
         let outcome;
-        (outcome, self.lock) =
-            backoff.attempt(|| attempt(max_cpu.map(|it| it.saturating_sub(used))));
+        (outcome, self.lock) = backoff
+            .attempt(|queueing| attempt(max_cpu.map(|it| it.saturating_sub(used)), queueing));
         self.slow_cpu = Some(match outcome {
             // It is run again only on other data, after a blocking wait.
             Outcome::Read(..) | Outcome::Tentative(..) => Duration::ZERO,

@@ -148,7 +148,7 @@ async fn follow(
                 Feed::Awaited => {
                     lag.check(&service.store, batch)?;
                     report(server, &service.store, batch);
-                    super::pass_on(server, &service);
+                    super::pass_on(server, &service, &mut Default::default());
                 }
                 Feed::Broadcast => {
                     broadcast::announce(server, &service.store, batch, &mut lag).await?;
@@ -168,6 +168,7 @@ fn report(server: &Server, store: &Store, batch: &Batch) {
             (position, record),
             keys,
             changes_everything(store, position, record),
+            None,
         );
     }
 }

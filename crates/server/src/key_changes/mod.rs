@@ -1,7 +1,7 @@
 //! Passes the writes of [awaited keys](abreast_store::AwaitedKeys) on to the clients that await them.
 //!
-//! On the primary a transaction reports its keys as it takes its position, and the thread that ran it
-//! calls [`pass_on`] before it replies. A backup learns of them from the log, through the [`feed`].
+//! On the primary a transaction reports its keys as it takes its position, and the request that ran it
+//! calls [`pass_on`] before it is answered. A backup learns of them from the log, through the [`feed`].
 
 pub(crate) mod feed;
 
@@ -11,11 +11,15 @@ use abreast_store::{OwnReports, Written};
 
 use crate::Server;
 
-/// Acts on the writes that have been reported. No request may be running on this thread. Returns the position
+/// Acts on the caller's `own` writes, or on those that nobody has kept. No request may be running on this thread. Returns the position
 /// of the last blocked command that it has served.
 #[inline]
-pub(crate) fn pass_on(server: &Server, service: &Service) -> Option<Position> {
-    act_on(server, service, service.store.awaited().take_written()?)
+pub(crate) fn pass_on(
+    server: &Server,
+    service: &Service,
+    own: &mut OwnReports,
+) -> Option<Position> {
+    act_on(server, service, service.store.awaited().take_written(own)?)
 }
 
 /// The same, starting with `written`.
@@ -31,9 +35,8 @@ pub(crate) fn serve_waiters(
     service: &Service,
     written: &Written,
 ) -> Option<Position> {
-    let _reports = OwnReports::keep();
     let invalidate = |written: &Written| server.tracking.table.lock().note(server, written);
-    let more = || service.store.awaited().take_written().inspect(invalidate);
+    let more = |own: &mut OwnReports| service.store.awaited().take_written(own).inspect(invalidate);
     server.blocked.serve(server, written, more)
 }
 

@@ -27,8 +27,7 @@ use abreast_view::Interrupted;
 
 use self::history::{History, MAX_SHORT_REPLY, Seen};
 pub(crate) use self::ticket::Ticket;
-use crate::exec::Job;
-use crate::stats;
+use crate::exec::{Attempt, Job};
 
 const TOO_OLD: &str =
     "TOOOLD that number is no longer remembered: only a client's latest 1024 are, at most";
@@ -55,13 +54,14 @@ impl<'a, E: Default> Once<'a, E> {
         &self,
         view: &mut V,
         reply: &mut Reply<'_>,
-        run: impl FnOnce(&mut V, &mut Reply<'_>) -> Result<E, Interrupted>,
+        attempt: &mut Attempt,
+        run: impl FnOnce(&mut V, &mut Reply<'_>, &mut Attempt) -> Result<E, Interrupted>,
     ) -> Result<E, Interrupted> {
         let (mut history, start) = (History::new(self.ticket), reply.mark());
         let effect = match history.look_up(view, reply)? {
             Seen::Never => {
                 view.defer_no_counts();
-                let effect = run(view, reply)?;
+                let effect = run(view, reply, attempt)?;
                 if self.job.has_answered(&effect) {
                     self.has_long_reply.set(reply.since(start).len() > MAX_SHORT_REPLY);
                     history.save(view, reply.since(start), reply.protocol())?;
@@ -72,7 +72,7 @@ impl<'a, E: Default> Once<'a, E> {
             Seen::Before => {
                 // A reply that is over the budget is not whole.
                 abreast_budget::check()?;
-                stats::attempt::note_repeat();
+                attempt.inner.is_repeat = true;
                 self.job.effect_of_repeat(reply.since(start)).unwrap_or_default()
             }
             Seen::TooOld => {
@@ -126,23 +126,28 @@ impl<E: Default> Job for Once<'_, E> {
         self.job.keys(visit);
     }
 
-    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<E, Interrupted> {
-        self.run_if_new(view, reply, |view, reply| self.job.run(view, reply))
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+        attempt: &mut Attempt,
+    ) -> Result<E, Interrupted> {
+        self.run_if_new(view, reply, attempt, |view, reply, it| self.job.run(view, reply, it))
     }
 
     fn run_in_stages(
         &self,
         transaction: &mut Transaction<'_>,
         reply: &mut Reply<'_>,
+        attempt: &mut Attempt,
     ) -> Result<E, Interrupted> {
         // The table says whether anything is to run, so it comes first even if it is hot.
         while !transaction.has_locked(self.ticket.table().hash()) {
             transaction.lock_more()?;
         }
-        let run = |transaction: &mut Transaction<'_>, reply: &mut Reply<'_>| {
-            self.job.run_in_stages(transaction, reply)
-        };
-        let effect = self.run_if_new(transaction, reply, run)?;
+        let effect = self.run_if_new(transaction, reply, attempt, |transaction, reply, it| {
+            self.job.run_in_stages(transaction, reply, it)
+        })?;
         transaction.lock_the_rest().map(|()| effect)
     }
 }

@@ -19,7 +19,7 @@ use super::ticket::ClientId;
 use crate::Server;
 use crate::exec::admission::Admission;
 use crate::exec::expiry::wait_for_admission;
-use crate::exec::{Job, Outcome, execute};
+use crate::exec::{Arrival, Attempt, Job, Outcome, Queueing, run_quickly, run_slowly};
 
 /// The pause between readings of the clock.
 pub(super) const PAUSE: Duration = Duration::from_secs(5);
@@ -73,14 +73,19 @@ fn sweep_table(service: &Service, table: OnceTable, idle_before: u64) -> Option<
     sweep(&service.store, table, idle_before, |job| {
         let mut unused = Vec::new();
         let reply = &mut Reply::new(&mut unused, Protocol::Resp2);
-        [IoMode::NonBlocking, IoMode::Blocking].into_iter().find_map(|io_mode| {
-            wait_for_admission(service).then_some(())?;
-            let admission = (&mut Admission::default(), Moment::now());
-            match execute(job, service, admission, false, io_mode, reply) {
-                Outcome::Tentative(_, count) => Some(count),
-                _ => None,
-            }
-        })
+        let attempt = &mut Attempt::default();
+        let arrive = || {
+            wait_for_admission(service)
+                .then(|| Arrival { at: Moment::now(), after_own_writes: false })
+        };
+        let count = |outcome| match outcome {
+            Outcome::Tentative(_, count) => Some(count),
+            _ => None,
+        };
+        count(run_quickly(job, service, &mut Admission::default(), arrive()?, reply, attempt))
+            .or_else(|| {
+                count(run_slowly(job, service, arrive()?, Queueing::FREELY, reply, attempt))
+            })
     })
 }
 
@@ -138,7 +143,12 @@ impl Job for Forget<'_> {
         visit(self.table.key());
     }
 
-    fn run(&self, view: &mut dyn Versioned, _: &mut Reply<'_>) -> Result<usize, Interrupted> {
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        _: &mut Reply<'_>,
+        _: &mut Attempt,
+    ) -> Result<usize, Interrupted> {
         let table = HashedKey::new(view.hash_secret(), self.table.key());
         let (mut count, mut deletions) = (0, 0);
         while count < self.clients.len() && deletions < DELETIONS_A_RECORD {

@@ -55,7 +55,7 @@ async fn follow(server: &Server, mut cursor: LogCursor) -> LogGap {
             () = server.broker.has_misses.notified() => {
                 let misses = std::mem::take(&mut *server.broker.misses.lock());
                 for miss in misses {
-                    miss.notification().messages(|it| deliver(server, it, Position::MAX, &mut delay));
+                    Notification::of_miss(&miss).messages(|it| deliver(server, it, Position::MAX, &mut delay));
                     wait_for_room(server, &mut delay).await;
                 }
                 continue;

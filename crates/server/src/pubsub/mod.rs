@@ -15,8 +15,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use abreast_budget::OverBudget;
-use abreast_commands::{Glob, KeptGlob, KeyMiss, Message, Subscription};
+use abreast_commands::{Glob, KeptGlob, Message, Subscription};
 use abreast_log::Position;
+use abreast_view::KeyMiss;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};

@@ -12,6 +12,7 @@ use abreast_view::{Interrupted, View};
 use super::host::Calls;
 use super::libraries::{self, Library};
 use super::{Outcome, ScriptRequest, imported};
+use crate::stats::inner::Inner;
 
 /// Which of the libraries in the table make way for new ones.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,6 +30,7 @@ impl ScriptRequest<'_> {
         read_only: bool,
         view: &mut dyn Versioned,
         reply: &mut Reply<'_>,
+        inner: &mut Inner,
     ) -> Outcome {
         let (name, cache) = (self.args[1], &self.node().libraries);
         let (flags, sha) = libraries::find_function(view, name)?;
@@ -39,7 +41,7 @@ impl ScriptRequest<'_> {
                 cache.insert(Script::library(sha, &libraries::peek_source(view, sha)?)?.into(), 0)
             }
         };
-        let calls = Calls::new(self, view, &library, ScriptKind::Function);
+        let calls = Calls::new(self, view, &library, ScriptKind::Function).noted_in(inner);
         let calls = calls.with_flags(Some(flags), read_only)?;
         Ok(calls
             .host(|calls| abreast_script::call_function(&library, name, arguments, calls, reply))?)

@@ -13,7 +13,7 @@ use abreast_view::{Abort, Interrupted};
 use super::running::Entry;
 use super::{Outcome, ScriptRequest};
 use crate::client::changed;
-use crate::stats::attempt::{Caller, note_call};
+use crate::stats::inner::{Caller, Inner};
 
 /// One run of a script, on one view.
 pub(super) struct Calls<'a> {
@@ -28,6 +28,8 @@ pub(super) struct Calls<'a> {
     hashes: Vec<u64>,
     /// Its place among the running scripts, once it has run for a while.
     entry: Option<Arc<Entry>>,
+    /// None while it is only being loaded, and so can call nothing.
+    inner: Option<&'a mut Inner>,
 }
 
 impl<'a> Calls<'a> {
@@ -39,7 +41,21 @@ impl<'a> Calls<'a> {
     ) -> Self {
         let (mut context, hashes) = (*request.args.context(), Vec::new());
         context.scan_restart = context.scan_restart.min(ScanRestart::SmallPage);
-        Self { request, view, script, kind, is_read_only: true, context, hashes, entry: None }
+        Self {
+            request,
+            view,
+            script,
+            kind,
+            is_read_only: true,
+            context,
+            hashes,
+            entry: None,
+            inner: None,
+        }
+    }
+
+    pub(super) fn noted_in(self, inner: &'a mut Inner) -> Self {
+        Self { inner: Some(inner), ..self }
     }
 
     /// Lets the script write, unless its `flags` say otherwise or it was sent as `read_only`.
@@ -145,7 +161,9 @@ impl Host for Calls<'_> {
         }
         let (caller, start) = ((Caller::Script, self.context.database), reply.mark());
         self.run(command, args, reply)?;
-        note_call(caller, command, || args.iter().copied(), reply.since(start));
+        if let Some(inner) = &mut self.inner {
+            inner.note_call(caller, command, || args.iter().copied(), reply.since(start));
+        }
         if self.request.began.elapsed() < POLL_INTERVAL { Ok(()) } else { self.poll() }
     }
 

@@ -29,7 +29,8 @@ use self::running::Running;
 pub(crate) use self::scripts::CacheChanges;
 use crate::client::Client;
 use crate::errors;
-use crate::exec::Job;
+use crate::exec::{Attempt, Job};
+use crate::stats::inner::Inner;
 
 type Outcome<T = ()> = Result<T, Failure>;
 
@@ -105,10 +106,11 @@ impl<'a> ScriptRequest<'a> {
         view: &mut dyn Versioned,
         changes: &mut CacheChanges,
         reply: &mut Reply<'_>,
+        inner: &mut Inner,
     ) -> Result<(), Interrupted> {
         self.writes.set(writes);
         let start = reply.mark();
-        match self.answer(view, changes, reply) {
+        match self.answer(view, changes, reply, inner) {
             Ok(()) => {}
             Err(Failure::Interrupted(why)) => return Err(why),
             Err(Failure::Error(text)) => {
@@ -160,13 +162,14 @@ impl<'a> ScriptRequest<'a> {
         view: &mut dyn Versioned,
         changes: &mut CacheChanges,
         reply: &mut Reply<'_>,
+        inner: &mut Inner,
     ) -> Outcome {
         match self.id {
             ScriptCommand::Eval { read_only } | ScriptCommand::EvalSha { read_only } => {
                 let arguments = self.arguments(errors::NOT_AN_INTEGER)?;
-                self.eval(arguments, read_only, view, changes, reply)
+                self.eval(arguments, read_only, view, changes, reply, inner)
             }
-            ScriptCommand::Call { read_only } => self.call_function(read_only, view, reply),
+            ScriptCommand::Call { read_only } => self.call_function(read_only, view, reply, inner),
             ScriptCommand::FunctionDelete => self.delete_library(view, reply),
             ScriptCommand::FunctionDump => functions::dump(view, reply),
             ScriptCommand::FunctionFlush => self.flush_libraries(view, reply),
@@ -215,9 +218,10 @@ impl Job for ScriptRequest<'_> {
         &self,
         view: &mut dyn Versioned,
         reply: &mut Reply<'_>,
+        attempt: &mut Attempt,
     ) -> Result<CacheChanges, Interrupted> {
         let mut changes = CacheChanges::default();
-        self.run_in_block(self.writes(), view, &mut changes, reply)?;
+        self.run_in_block(self.writes(), view, &mut changes, reply, &mut attempt.inner)?;
         Ok(changes)
     }
 }

@@ -18,6 +18,7 @@ use abreast_store::Versioned;
 use super::host::Calls;
 use super::loaded::{self, Queue};
 use super::{Outcome, ScriptRequest, Scripting};
+use crate::stats::inner::Inner;
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 
@@ -109,6 +110,7 @@ impl ScriptRequest<'_> {
         view: &mut dyn Versioned,
         changes: &mut CacheChanges,
         reply: &mut Reply<'_>,
+        inner: &mut Inner,
     ) -> Outcome {
         let script = match self.id {
             ScriptCommand::Eval { .. } => self.compile(self.args[1], view, changes)?,
@@ -118,7 +120,7 @@ impl ScriptRequest<'_> {
         if new_writers.is_some_and(|it| it.contains(script.sha())) {
             script.note_write();
         }
-        let calls = Calls::new(self, view, &script, ScriptKind::Script);
+        let calls = Calls::new(self, view, &script, ScriptKind::Script).noted_in(inner);
         let calls = calls.with_flags(script.flags(), read_only)?;
         let ran = calls.host(|calls| abreast_script::eval(&script, arguments, calls, reply));
         new_writers.filter(|_| script.has_written()).inspect(|it| it.add(script.sha()));

@@ -20,7 +20,6 @@ use crate::exec::runner::{Done, Load, RequestFlags};
 use crate::key_changes::feed::{Feed, Interest};
 use crate::pause::{Pause, Reason};
 use crate::refusal::Refusal;
-use crate::tracking::reads::note_unknown_deadlines;
 use crate::{Server, key_changes, once};
 
 /// Each attempt locks them all, and joining their queues holds a lock that others wait for.
@@ -424,9 +423,9 @@ impl Session {
         }
         // Its attempts ran on other threads, or before this one served other clients.
         if context.tracked.is_some() && command.access == Access::Read {
-            let space = parked.request.newest_space();
-            parked.request.awaited_keys(space, |_, key| context.note_use(key, false));
-            note_unknown_deadlines();
+            let (space, notes) = (parked.request.newest_space(), &mut self.attempt.notes);
+            parked.request.awaited_keys(space, |_, key| context.note_use(Some(notes), key, false));
+            notes.reads().has_unknown_deadlines = true;
         }
         self.note_answer(Some(done));
         Ok(Answer::Replied)

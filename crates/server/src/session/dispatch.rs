@@ -3,7 +3,7 @@
 
 use abreast_budget::OverBudget;
 use abreast_commands::{
-    ClientCommand, Command, Flags, KeyMiss, ServerCommand, TrackingCommand, unknown_command,
+    ClientCommand, Command, Flags, ServerCommand, TrackingCommand, unknown_command,
     unknown_subcommand, wrong_arity,
 };
 use abreast_store::IoMode;
@@ -313,7 +313,8 @@ impl Session {
     pub(super) fn note_data_command(&mut self, done: Option<Done>) {
         self.note_answer(done);
         if let Some(service) = &self.service
-            && let Some(served) = key_changes::pass_on(&self.client.server, service)
+            && let Some(served) =
+                key_changes::pass_on(&self.client.server, service, &mut self.attempt.reports)
         {
             // Whoever has the reply to a push then finds the element gone, as in Redis.
             done.inspect(|own| self.output.prolong_hold(own.position, served));
@@ -331,7 +332,7 @@ impl Session {
         if position.is_some() {
             self.client.server.tracking.note_answer();
         }
-        if let Some(misses) = KeyMiss::take_all().filter(|_| position.is_some()) {
+        if let Some(misses) = self.attempt.notes.take_misses().filter(|_| position.is_some()) {
             self.client.server.broker.add_misses(misses);
         }
     }
@@ -350,6 +351,7 @@ impl Session {
             account: &mut self.account,
             held_back: &mut self.held_back,
             tries: &mut request.tries,
+            attempt: &mut self.attempt,
             admission: &mut self.admission,
             max_cpu: client.server.max_cpu,
             prefixes: &request.prefixes,

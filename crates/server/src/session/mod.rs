@@ -32,7 +32,7 @@ use abreast_cluster::{Moment, Service, Unavailable};
 use abreast_commands::{Command, Context, ServerCommand, Subscription};
 use abreast_log::Position;
 use abreast_resp::Reply;
-use abreast_store::{IoMode, OwnReports};
+use abreast_store::IoMode;
 
 use self::multi::Multi;
 use self::reply_mode::ReplyMode;
@@ -44,6 +44,7 @@ use crate::client::output::Output;
 use crate::client::registry::Activity;
 use crate::commands::admin::HeldBackup;
 use crate::commands::sentinel;
+use crate::exec::Attempt;
 use crate::exec::admission::Admission;
 use crate::exec::held_back::HeldBack;
 use crate::exec::jobs::{Queue, Watched};
@@ -85,6 +86,8 @@ pub(crate) struct Session {
     queue: Queue,
     watched: Watched,
     request: RequestState,
+    /// The last of the present try. It is kept here only for its buffers.
+    attempt: Attempt,
     /// The position that an invalidation was found to wait for, in this visit.
     pub(crate) push_awaits: Option<Position>,
     fence: Option<Box<subscribing::Fence>>,
@@ -142,6 +145,7 @@ impl Session {
             queue,
             watched,
             request: RequestState::default(),
+            attempt: Attempt::default(),
             push_awaits: None,
             fence: None,
             gave_up: None,
@@ -211,7 +215,6 @@ impl Session {
             is_turn_in_queue: false,
         };
         let turn = if patience == IoMode::NonBlocking { QUICK_TURN } else { PATIENT_TURN };
-        let _reports = OwnReports::keep();
         let pause = self.take_turn(input, flags, now + turn);
         self.end_group();
         self.held_back.pause(&pause);
@@ -277,6 +280,7 @@ impl Session {
             flags.slow = false;
             let is_answered = !handled.as_ref().is_err_and(Pause::repeats_request);
             self.observe(&request, before_last, offset, &handled);
+            let notes = self.attempt.end();
             if is_answered {
                 self.note_if_watch(&request, matches!(handled, Ok(Answer::Replied)));
             }
@@ -290,7 +294,7 @@ impl Session {
             }
             match handled {
                 Ok(_) if self.client.tracker.is_some() => {
-                    self.end_tracked_request(command, offset, flags.patience)
+                    self.end_tracked_request(command, notes.into_reads(), offset, flags.patience)
                 }
                 Ok(_) => {}
                 Err(Pause::Disk(misses)) => return self.park(input, misses),

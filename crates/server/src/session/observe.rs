@@ -10,13 +10,12 @@ use super::{Handled, Multi, Session};
 use crate::client::monitor;
 use crate::client::request::Request;
 use crate::pause::{Pause, Reason};
-use crate::stats::attempt::{self, Caller, Inner};
 use crate::stats::counters::{self, Event};
 use crate::stats::error_codes::{error_in, is_refusal};
+use crate::stats::inner::{Caller, Inner};
 use crate::stats::quote::{Clip, quoted, shown};
 use crate::stats::slow_log::{self, SlowRequest};
 use crate::stats::spikes;
-use crate::tracking::reads;
 
 /// Times a connection's requests. The reading that ends one request begins the next.
 ///
@@ -103,44 +102,43 @@ impl Session {
             offset += "+OK\r\n".len() + (before_exec - 1) * "+QUEUED\r\n".len();
             command = self.last_command;
         }
-        attempt::take_kept(|kept| {
-            let Some(took) = took else { return };
-            let error = error_in(self.output.since(offset));
-            error.into_iter().for_each(counters::count_error);
-            let Some(command) = command else { return };
-            let is_queued = self.multi != Multi::No && !command.has(Flags::UNQUEUED);
-            match error {
-                Some(error) if is_queued || kept.is_none() && is_refusal(error) => {
-                    return counters.count_refusal(command);
-                }
-                None if is_queued => return,
-                _ => counters.count_calls(command, 1, error.is_some().into(), Some(took)),
+        let kept = self.attempt.kept_as_write;
+        let Some(took) = took else { return };
+        let error = error_in(self.output.since(offset));
+        error.into_iter().for_each(counters::count_error);
+        let Some(command) = command else { return };
+        let is_queued = self.multi != Multi::No && !command.has(Flags::UNQUEUED);
+        match error {
+            Some(error) if is_queued || kept.is_none() && is_refusal(error) => {
+                return counters.count_refusal(command);
             }
-            if let Some((writes, _)) = kept {
-                counters.count_data_request(writes, took);
-            }
-            spikes::note("command", took);
-            let inner = kept.map(|(_, inner)| inner);
-            if inner.is_some_and(|inner| inner.is_repeat) {
-                self.track_repeat(command);
-            }
-            let is_logged =
-                command.has(Flags::LOGGED) || inner.is_some_and(|it| !it.logged.is_empty());
-            if is_logged || monitor::is_on() || slow_log::is_slow(took) {
-                let request = (before_exec == 0).then_some(request);
-                self.show(&Ran { command, request, has_failed: error.is_some(), took, inner });
-            }
-        });
+            None if is_queued => return,
+            _ => counters.count_calls(command, 1, error.is_some().into(), Some(took)),
+        }
+        let has_failed = error.is_some();
+        if let Some(writes) = kept {
+            counters.count_data_request(writes, took);
+        }
+        spikes::note("command", took);
+        if kept.is_some() && self.attempt.inner.is_repeat {
+            self.track_repeat(command);
+        }
+        let inner = kept.map(|_| &self.attempt.inner);
+        let is_logged = command.has(Flags::LOGGED) || inner.is_some_and(|it| !it.logged.is_empty());
+        if is_logged || monitor::is_on() || slow_log::is_slow(took) {
+            let request = (before_exec == 0).then_some(request);
+            self.show(&Ran { command, request, has_failed, took, inner });
+        }
     }
 
     /// What a repeat of `command` seems to have read is not tracked, and may have changed already.
     #[cold]
-    fn track_repeat(&self, command: &Command) {
+    fn track_repeat(&mut self, command: &Command) {
         if let Some(tracked) = self.client.context().tracked
             && tracked.notes_reads
             && command.access != Access::Write
         {
-            reads::note_unknown(tracked.client);
+            self.attempt.notes.reads().add_unknown();
         }
     }
 

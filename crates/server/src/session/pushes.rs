@@ -6,6 +6,7 @@ use abreast_budget::FREE_BYTES;
 use abreast_commands::Command;
 use abreast_log::Position;
 use abreast_store::IoMode;
+use abreast_view::Reads;
 
 use super::{Multi, Session};
 use crate::client::mailbox::{Push, PushKind};
@@ -83,18 +84,19 @@ impl Session {
             || memory::may_queue_push(&self.account, &self.output, bytes)
     }
 
-    /// Tracks the keys of the `command` that has just been answered from `offset` on, and sends the
+    /// Tracks the `reads` of the `command` that has just been answered from `offset` on, and sends the
     /// invalidations that it has caused.
     #[cold]
     pub(super) fn end_tracked_request(
         &mut self,
         command: Option<&Command>,
+        reads: Option<Reads>,
         offset: usize,
         io_mode: IoMode,
     ) {
         let is_exempt =
             self.multi != Multi::No || command.is_some_and(|it| it.name.starts_with("client|"));
-        self.client.end_tracked_request(self.service.as_deref(), is_exempt);
+        self.client.end_tracked_request(self.service.as_deref(), reads, is_exempt);
         // A key is invalidated only once, and another thread may have done that for a later write than this.
         if let (Some(own), Some(service)) = (self.output.held_since(offset), &self.service)
             && let Some(last) =

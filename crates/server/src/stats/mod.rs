@@ -6,10 +6,10 @@
 //! several times. Each thread adds to [`counters`] of its own, and a reader sums them.
 //! journal/decisions/statistics.md has the costs and the alternatives.
 
-pub(crate) mod attempt;
 pub(crate) mod counters;
 pub(crate) mod error_codes;
 pub(crate) mod histogram;
+pub(crate) mod inner;
 pub(crate) mod process;
 pub(crate) mod quote;
 pub(crate) mod slow_log;

@@ -9,11 +9,10 @@ use abreast_cluster::Service;
 use abreast_commands::{MAX_CHANNEL_BYTES, Permission, Tracked, TrackingCommand, keyword};
 use abreast_log::Position;
 use abreast_resp::{Reply, parse_integer};
-use abreast_view::Author;
+use abreast_view::{Author, Reads};
 use bytes::Bytes;
 
 use super::broadcast::prefix_bytes;
-use super::reads::Reads;
 use super::{Recipient, table};
 use crate::client::{Client, Settings};
 use crate::key_changes::feed::{Feed, Interest};
@@ -104,11 +103,16 @@ impl Client {
         outcome.map(|()| reply.ok()).unwrap_or_else(|error| reply.error(error));
     }
 
-    /// Remembers the keys of the request that has just been answered. Unless it `is_exempt`, it has used up
+    /// Remembers the `reads` of the request that has just been answered. Unless it `is_exempt`, it has used up
     /// any `CLIENT CACHING`, even if it was refused.
-    pub(crate) fn end_tracked_request(&mut self, service: Option<&Service>, is_exempt: bool) {
+    pub(crate) fn end_tracked_request(
+        &mut self,
+        service: Option<&Service>,
+        reads: Option<Reads>,
+        is_exempt: bool,
+    ) {
         let Some(tracker) = &mut self.tracker else { return };
-        if let (Some(mut reads), Some(service)) = (Reads::take(tracker.token), service) {
+        if let (Some(mut reads), Some(service)) = (reads, service) {
             reads.then_wrote &= !tracker.options.no_loop;
             table::remember(
                 &self.server,

@@ -1,6 +1,6 @@
 //! Client tracking: telling clients that keys which they may have cached have changed.
 //!
-//! By default the node remembers which keys each client has [read](reads), in a bounded [`table`], and
+//! By default the node remembers which keys each client has [read](abreast_view::Reads), in a bounded [`table`], and
 //! hears of their writes through [`key_changes`](crate::key_changes). With `BCAST` it remembers only
 //! prefixes, and [matches](broadcast) them against the committed log. Both work on any node.
 //!
@@ -15,7 +15,6 @@
 pub(crate) mod broadcast;
 pub(crate) mod commands;
 pub(crate) mod overdue;
-pub(crate) mod reads;
 mod table;
 
 use std::sync::Arc;

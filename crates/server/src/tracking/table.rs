@@ -15,10 +15,9 @@ use abreast_cluster::Service;
 use abreast_commands::stored_expiry;
 use abreast_log::Position;
 use abreast_store::{IoMode, KeyId, Store, Written};
-use abreast_view::{Author, HashedKey};
+use abreast_view::{Author, HashedKey, ReadKey, Reads};
 use bytes::Bytes;
 
-use super::reads::{ReadKey, Reads};
 use super::{Recipient, SWEEP_MS};
 use crate::Server;
 use crate::key_changes::newest_position;

@@ -76,11 +76,6 @@ impl Catalogs {
         found.map(|(_, catalog)| catalog.clone()).ok_or(Interrupted::SnapshotTooOld)
     }
 
-    /// Whether even the newest version has never moved `database`.
-    pub(crate) fn has_never_moved(&self, database: Database) -> bool {
-        self.at(Position::MAX).is_ok_and(|newest| newest.moves(database) == 0)
-    }
-
     /// As [`Versioned::first_move_after`](crate::Versioned::first_move_after).
     pub(crate) fn first_move_after(
         &self,

@@ -26,7 +26,7 @@ use abreast_view::Interrupted;
 use arc_swap::ArcSwap;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
-use super::obstacle::Obstacle;
+use super::obstacle::{MayWait, Obstacle};
 use crate::IoMode;
 use crate::key::{SHARDS, shard_of};
 use crate::mvcc::memory::Memory;
@@ -43,6 +43,7 @@ pub struct Reservation<'a> {
     all: &'a Reservations,
     claim: Arc<Claim>,
     is_everything: bool,
+    may_wait: MayWait<'a>,
 }
 
 struct Claim {
@@ -103,7 +104,7 @@ impl Reservation<'_> {
             if !younger.iter().any(|other| other.is_granted.load(Relaxed) && has_it(other)) {
                 break false;
             }
-            all.await_change(&mut changing, sequencer, Obstacle(Some(hash)))?;
+            self.await_change(&mut changing, sequencer, Obstacle(Some(hash)))?;
         };
         own.is_granted.store(!is_lost, Relaxed);
         own.added.write().insert(hash);
@@ -133,7 +134,7 @@ impl Reservation<'_> {
             let obstacle = (older.iter().find_map(|it| wanted_by(it)))
                 .or_else(|| older.iter().chain(granted).find_map(|it| shared_with(it)));
             let Some(obstacle) = obstacle else { break };
-            all.await_change(&mut changing, sequencer, obstacle)?;
+            self.await_change(&mut changing, sequencer, obstacle)?;
         }
         own.is_granted.store(true, Relaxed);
         drop(changing);
@@ -145,6 +146,17 @@ impl Reservation<'_> {
         }
         own.added.read().iter().for_each(|&hash| pass(shard_of(hash)));
         Ok(())
+    }
+
+    fn await_change(
+        &self,
+        changing: &mut MutexGuard<'_, ()>,
+        sequencer: &Sequencer,
+        obstacle: Obstacle,
+    ) -> Result<(), Interrupted> {
+        obstacle.ask_to_wait(self.may_wait)?;
+        self.all.changed.wait_for(changing, CLOSED_POLL);
+        if sequencer.is_closed() { Err(Interrupted::Closed) } else { Ok(()) }
     }
 }
 
@@ -195,18 +207,19 @@ impl Reservations {
     }
 
     /// Reserves the keys with these `hashes`, or every key, once the earlier reservations of them have ended.
-    pub(crate) fn reserve(
-        &self,
+    pub(crate) fn reserve<'a>(
+        &'a self,
         memory: &Memory,
         sequencer: &Sequencer,
         mut hashes: Option<Vec<u64>>,
         is_everything: bool,
-    ) -> Result<Reservation<'_>, Interrupted> {
+        may_wait: MayWait<'a>,
+    ) -> Result<Reservation<'a>, Interrupted> {
         hashes.iter_mut().for_each(|hashes| hashes.sort_unstable());
         let (added, wanted, is_granted, has_ended, ended) = Default::default();
         let claim = Arc::new(Claim { hashes, added, wanted, is_granted, has_ended, ended });
         let earlier = self.change(|claims| claims.push(Arc::clone(&claim)));
-        let reservation = Reservation { all: self, claim, is_everything };
+        let reservation = Reservation { all: self, claim, is_everything, may_wait };
         let hashes = || reservation.claim.hashes.as_ref().map(|hashes| hashes.iter().copied());
         for other in earlier.iter() {
             let Some(obstacle) = other.first_of(hashes()) else { continue };
@@ -215,7 +228,7 @@ impl Reservations {
                 if sequencer.is_closed() {
                     return Err(Interrupted::Closed);
                 }
-                obstacle.ask_to_wait()?;
+                obstacle.ask_to_wait(may_wait)?;
                 other.ended.wait_for(&mut has_ended, CLOSED_POLL);
             }
         }
@@ -242,17 +255,6 @@ impl Reservations {
     pub(crate) fn is_in_the_way(&self, Obstacle(hash): Obstacle) -> bool {
         let hashes = || hash.map(std::iter::once);
         self.claims.load().iter().any(|it| it.has_any_of(hashes()) || *it.wanted.lock() == hash)
-    }
-
-    fn await_change(
-        &self,
-        changing: &mut MutexGuard<'_, ()>,
-        sequencer: &Sequencer,
-        obstacle: Obstacle,
-    ) -> Result<(), Interrupted> {
-        obstacle.ask_to_wait()?;
-        self.changed.wait_for(changing, CLOSED_POLL);
-        if sequencer.is_closed() { Err(Interrupted::Closed) } else { Ok(()) }
     }
 
     /// Returns the claims as they were.
@@ -287,7 +289,7 @@ mod tests {
         let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
         let (sequencer, memory) =
             (&Sequencer::new(store.readable(), Epoch(1)), &store.shared.memory);
-        let reserve = |key: &[u8]| store.reserve(sequencer, |add| add(key)).unwrap();
+        let reserve = |key: &[u8]| store.reserve(sequencer, &|_| true, |add| add(key)).unwrap();
         let widen = |it: &Reservation<'_>, key| it.widen(memory, sequencer, memory.key(key).hash);
         let holds_back = |key, own| {
             store.shared.reservations.has_any_of(|| Some([memory.key(key).hash].into_iter()), own)

@@ -5,7 +5,7 @@ use std::cell::OnceCell;
 use abreast_log::{Mark, Position, Totals};
 use abreast_view::{
     Borrower, Catalog, ClockUse, Database, Direction, FieldRange, HashSecret, HashedKey,
-    Interrupted, Space, SpaceTotals, View, Visitor,
+    Interrupted, Notes, Space, SpaceTotals, View, Visitor,
 };
 
 use crate::cache::reader::Reader;
@@ -23,11 +23,8 @@ pub struct Snapshot<'a> {
     clock_ms: OnceCell<u64>,
     required_clock: ClockUse,
     catalog: KnownCatalog,
-    is_current: IsCurrent<'a>,
+    notes: Notes,
 }
-
-/// Says whether the store has all that any node had shown when the request came.
-type IsCurrent<'a> = &'a dyn Fn() -> Result<bool, Interrupted>;
 
 impl<'a> Snapshot<'a> {
     pub(crate) fn new(reader: Reader<'a>) -> Self {
@@ -37,7 +34,7 @@ impl<'a> Snapshot<'a> {
             clock_ms: OnceCell::new(),
             required_clock: ClockUse::NONE,
             catalog: KnownCatalog::Unread,
-            is_current: &|| Ok(false),
+            notes: Notes::default(),
         }
     }
 
@@ -46,12 +43,6 @@ impl<'a> Snapshot<'a> {
     #[must_use]
     pub fn with_clock(self, clock: &'a dyn Fn() -> u64) -> Self {
         Self { clock, ..self }
-    }
-
-    /// Lets it ask whether its node is behind others. Otherwise it takes that to be so.
-    #[must_use]
-    pub fn with_currency(self, is_current: IsCurrent<'a>) -> Self {
-        Self { is_current, ..self }
     }
 
     /// Whether it has told a time to live.
@@ -106,10 +97,9 @@ impl View for Snapshot<'_> {
         self.end().time_ms.max(*self.clock_ms.get_or_init(self.clock))
     }
 
-    fn has_never_moved(&mut self, database: Database) -> Result<bool, Interrupted> {
-        let is_unmoved = || self.reader.store.catalogs.has_never_moved(database);
-        // A move may be replayed just before the store is found current.
-        Ok(is_unmoved() && (self.is_current)()? && is_unmoved())
+    #[inline]
+    fn notes(&mut self) -> Option<&mut Notes> {
+        Some(&mut self.notes)
     }
 
     fn clock_offset_ms(&self) -> u64 {

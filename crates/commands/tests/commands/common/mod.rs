@@ -14,7 +14,7 @@ use abreast_commands::{
     stored_expiry, unknown_command,
 };
 use abreast_resp::{Protocol, Reply};
-use abreast_view::{HEADER, MapView, Space, Totals};
+use abreast_view::{HEADER, MapView, Notes, Space, Totals};
 use strict::StrictView;
 pub(crate) use strict::{Cost, Wear};
 
@@ -134,6 +134,7 @@ pub(crate) struct Local {
     pub(crate) wear: Wear,
     /// The kind and the payload of each event that it logged.
     pub(crate) events: Vec<(u8, Vec<u8>)>,
+    pub(crate) notes: Notes,
 }
 
 impl Local {
@@ -146,7 +147,7 @@ impl Local {
     /// Runs a command on a view that is interrupted after `reads` reads.
     pub(crate) fn try_call(&mut self, args: &[&str], reads: usize) -> Option<Value> {
         let args: Vec<_> = args.iter().map(|arg| arg.as_bytes()).collect();
-        (self.cost, self.events) = Default::default();
+        (self.cost, self.events, self.notes) = Default::default();
         let mut out = Vec::new();
         let mut reply = Reply::new(&mut out, self.protocol);
         match Command::of(args.iter().copied()) {
@@ -176,7 +177,7 @@ impl Local {
                 let store = (&mut self.map, &mut self.wear);
                 let mut view = StrictView::new(store, command, &args, writable, reads);
                 let outcome = command.run(&mut view, &args, &mut reply);
-                (self.cost, self.events) = (view.cost, view.events);
+                (self.cost, self.events, self.notes) = (view.cost, view.events, view.notes);
                 if outcome.is_err() {
                     assert_eq!(out, b"", "an interrupted command leaves no reply");
                     return None;

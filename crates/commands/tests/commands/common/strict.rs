@@ -6,7 +6,7 @@ use std::ops::Bound::Included;
 use abreast_commands::{Args, Command};
 use abreast_view::{
     Borrower, Catalog, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted,
-    MapView, SpaceTotals, Totals, View, Visitor,
+    MapView, Notes, SpaceTotals, Totals, View, Visitor,
 };
 
 /// What a command asked of its view.
@@ -42,6 +42,7 @@ pub(super) struct StrictView<'a> {
     max_reads: usize,
     pub(super) cost: Cost,
     pub(super) events: Vec<(u8, Vec<u8>)>,
+    pub(super) notes: Notes,
 }
 
 impl<'a> StrictView<'a> {
@@ -56,7 +57,8 @@ impl<'a> StrictView<'a> {
         command.stored_keys(args, |key| keys.push(key.to_vec()));
         let declared = (!command.needs_whole_keyspace()).then_some(keys);
         (wear.tombstones_passed, wear.bytes_read, wear.bytes_written) = (0, 0, 0);
-        Self { map, wear, declared, writable, max_reads, cost: Cost::default(), events: Vec::new() }
+        let (cost, events, notes) = Default::default();
+        Self { map, wear, declared, writable, max_reads, cost, events, notes }
     }
 
     /// Checks that a key, or with `None` the whole keyspace, was declared.
@@ -81,6 +83,10 @@ impl<'a> StrictView<'a> {
 impl View for StrictView<'_> {
     fn hash_secret(&self) -> &HashSecret {
         &HashSecret::PUBLIC
+    }
+
+    fn notes(&mut self) -> Option<&mut Notes> {
+        Some(&mut self.notes)
     }
 
     fn now_ms(&self) -> u64 {

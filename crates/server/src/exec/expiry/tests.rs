@@ -33,7 +33,11 @@ impl Primary {
         let args: Vec<_> = line.split(' ').map(str::as_bytes).collect();
         let (job, store) = (Single::of(&args), &self.store);
         let mut transaction = store.begin(&self.sequencer, job.lock_set(store), now_ms, mode)?;
-        job.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2))?;
+        job.run(
+            &mut transaction,
+            &mut Reply::new(&mut Vec::new(), Protocol::Resp2),
+            &mut Default::default(),
+        )?;
         Ok(transaction)
     }
 
@@ -198,7 +202,8 @@ fn a_slow_write_deletes_an_entry_that_moves_while_it_runs() {
     primary.publish(Point::Plain);
     let job = Single::of(&[b"PERSIST", b"k"]);
     let mut slow = store.dry_run(sequencer, START_MS + 2000, IoMode::Blocking).unwrap();
-    job.run(&mut slow, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
+    job.run(&mut slow, &mut Reply::new(&mut Vec::new(), Protocol::Resp2), &mut Default::default())
+        .unwrap();
     assert_eq!(primary.sweep(START_MS + 10_500), (0, 1));
     assert_eq!(slow.lock_if_unchanged(job.lock_set(store), |visit| job.keys(visit)), Ok(true));
     slow.commit().unwrap();

@@ -15,9 +15,9 @@ use crate::client::plan::Plan;
 use crate::client::request::Request;
 use crate::client::{Client, Settings, changed};
 use crate::commands::sentinel;
-use crate::exec::Job;
+use crate::exec::{Attempt, Job};
 use crate::scripting::{CacheChanges, EarlierRuns, NodeState, ScriptRequest};
-use crate::stats::attempt::{Caller, note_call};
+use crate::stats::inner::{Caller, Inner};
 
 /// `EXEC`: all the block's commands, as one record or on one prefix.
 pub(crate) struct Block<'a> {
@@ -104,17 +104,19 @@ impl Job for Block<'_> {
         &self,
         view: &mut dyn Versioned,
         reply: &mut Reply<'_>,
+        attempt: &mut Attempt,
     ) -> Result<Self::Effect, Interrupted> {
         if self.queue.is_frugal.get() {
             view.be_frugal();
         }
-        self.run_the_rest(view, &[], &[], reply)
+        self.run_the_rest(view, &[], &[], reply, &mut attempt.inner)
     }
 
     fn run_in_stages(
         &self,
         transaction: &mut Transaction<'_>,
         reply: &mut Reply<'_>,
+        attempt: &mut Attempt,
     ) -> Result<Self::Effect, Interrupted> {
         if self.queue.is_frugal.get() {
             transaction.be_frugal();
@@ -126,7 +128,7 @@ impl Job for Block<'_> {
             || transaction.catalog()?.notifications != 0
         {
             transaction.lock_the_rest()?;
-            return self.run_the_rest(transaction, &[], &[], reply);
+            return self.run_the_rest(transaction, &[], &[], reply, &mut attempt.inner);
         }
         let mut early = SPARE.take();
         early.bytes.clear();
@@ -136,7 +138,8 @@ impl Job for Block<'_> {
             self.run_early(transaction, &mut early)?;
             transaction.lock_more()?;
         }
-        let ran = self.run_the_rest(transaction, &early.places, &early.bytes, reply);
+        let ran =
+            self.run_the_rest(transaction, &early.places, &early.bytes, reply, &mut attempt.inner);
         if early.bytes.capacity() <= KEEP_BYTES {
             SPARE.set(early);
         }
@@ -230,6 +233,7 @@ impl Block<'_> {
         early_places: &[Option<Range<usize>>],
         early_replies: &[u8],
         reply: &mut Reply<'_>,
+        inner: &mut Inner,
     ) -> Result<BlockEffect, Interrupted> {
         if self.watched.has_changed(view, self.context)? {
             reply.null_array();
@@ -242,7 +246,7 @@ impl Block<'_> {
             let (caller, start) = ((Caller::Block, draft.database), reply.mark());
             if let Some(Some(place)) = places.next() {
                 reply.encoded(&early_replies[place.clone()]);
-                note_call(caller, command, || request.words(), reply.since(start));
+                inner.note_call(caller, command, || request.words(), reply.since(start));
                 return Ok(());
             }
             // The space stays the one that the keys were declared in, whatever `SELECT` has chosen.
@@ -251,7 +255,7 @@ impl Block<'_> {
                 Access::Server if command.script().is_some() => {
                     let caller = (self.client, self.earlier_runs);
                     let script = ScriptRequest::new(command, *args, caller, self.node_state);
-                    script.run_in_block(self.writes(), view, &mut scripts, reply)
+                    script.run_in_block(self.writes(), view, &mut scripts, reply, inner)
                 }
                 Access::Server if command.server() == Some(ServerCommand::Role) => {
                     let Client { server, port, .. } = self.client;
@@ -278,7 +282,7 @@ impl Block<'_> {
                 }
                 Access::Read | Access::Write => command.run(view, args, reply),
             })?;
-            note_call(caller, command, || request.words(), reply.since(start));
+            inner.note_call(caller, command, || request.words(), reply.since(start));
             Ok::<_, Interrupted>(())
         })?;
         Ok(BlockEffect { settings: changed(draft).map(Box::new), scripts })

@@ -6,7 +6,7 @@ use abreast_store::{LockSet, Store, Versioned};
 use abreast_view::Interrupted;
 
 use super::wipes;
-use crate::exec::Job;
+use crate::exec::{Attempt, Job};
 
 /// One data command.
 pub(crate) struct Single<'a> {
@@ -45,7 +45,12 @@ impl Job for Single<'_> {
         self.command.stored_keys(&self.args, visit);
     }
 
-    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+        _: &mut Attempt,
+    ) -> Result<(), Interrupted> {
         self.command.run(view, &self.args, reply)
     }
 }

@@ -9,7 +9,7 @@ use abreast_resp::Reply;
 use abreast_store::{LockSet, Store, Versioned};
 use abreast_view::{Database, HEADER, Interrupted, Space};
 
-use crate::exec::Job;
+use crate::exec::{Attempt, Job};
 
 /// What a `WATCH` saw of a key.
 #[derive(Clone, Copy, Debug)]
@@ -233,6 +233,7 @@ impl Job for Watch<'_> {
         &self,
         view: &mut dyn Versioned,
         reply: &mut Reply<'_>,
+        _: &mut Attempt,
     ) -> Result<Self::Effect, Interrupted> {
         // Of a key that it lacks, the table cannot always tell that it has not changed.
         view.read_ahead();
@@ -285,8 +286,9 @@ mod tests {
 
             let (view, mut out) = (&mut store.snapshot(IoMode::Blocking), Vec::new());
             let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-            let (location, time_ms, lives) =
-                Watch { keys: &[b"job"], context }.run(view, reply).unwrap();
+            let (location, time_ms, lives) = Watch { keys: &[b"job"], context }
+                .run(view, reply, &mut Default::default())
+                .unwrap();
             let seen = Seen { position: view.end().position, time_ms, life: lives[0], location };
             write("SWAPDB 0 1", watched_ms);
             write("SET other 2", 1200);

@@ -13,7 +13,7 @@ use abreast_vfs::sim::SimDisk;
 
 use super::*;
 use crate::exec::jobs::{Single, Watch};
-use crate::exec::{self, Job, Lack, Outcome};
+use crate::exec::{self, Attempt, Job, Lack, Outcome};
 
 /// A command that counts how often it runs.
 struct Counted<'a>(Single<'a>, &'a Cell<usize>);
@@ -33,9 +33,14 @@ impl Job for Counted<'_> {
         self.0.keys(visit);
     }
 
-    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+        attempt: &mut Attempt,
+    ) -> Result<(), Interrupted> {
         self.1.update(|runs| runs + 1);
-        self.0.run(view, reply)
+        self.0.run(view, reply, attempt)
     }
 }
 

@@ -6,9 +6,9 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use abreast_cluster::ClockTrust;
-use abreast_log::{Draft, Epoch, Point, Refusal};
+use abreast_log::{Draft, Epoch, Point, Refusal, Sequencer};
 use abreast_resp::Protocol;
-use abreast_store::{LockSet, Options, Versioned};
+use abreast_store::{LockSet, Options, Store, Versioned};
 use abreast_view::ByName;
 
 use super::*;
@@ -37,8 +37,13 @@ impl Job for Staged<'_> {
         self.command.keys(visit);
     }
 
-    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
-        self.command.run(view, reply)?;
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+        attempt: &mut Attempt,
+    ) -> Result<(), Interrupted> {
+        self.command.run(view, reply, attempt)?;
         (self.meanwhile)(self.runs.replace(self.runs.get() + 1));
         Ok(())
     }
@@ -129,7 +134,12 @@ impl Primary {
             let mut transaction = store
                 .begin(&self.sequencer, set.lock_set(store), now_ms, IoMode::Blocking)
                 .unwrap();
-            set.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
+            set.run(
+                &mut transaction,
+                &mut Reply::new(&mut Vec::new(), Protocol::Resp2),
+                &mut Default::default(),
+            )
+            .unwrap();
             transaction.commit().unwrap();
         }
         self.publish();
@@ -220,7 +230,8 @@ fn a_sweep_during_a_slow_write_does_not_hide_its_deadline() {
     let mut slow = store.dry_run(sequencer, 0, IoMode::Blocking).unwrap();
     let args: [&[u8]; 5] = [b"SET", b"k", b"v", b"PX", b"1000"];
     let set = Single::of(&args);
-    set.run(&mut slow, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
+    set.run(&mut slow, &mut Reply::new(&mut Vec::new(), Protocol::Resp2), &mut Default::default())
+        .unwrap();
     // A store with no deadlines is not swept.
     let expiring = abreast_log::Totals { keys: 1, expiring: 1 };
     sequencer.append(Draft { change: expiring, ..Draft::tick(0) }).unwrap();
@@ -304,7 +315,12 @@ fn force(primary: &Primary, line: &str) -> Result<(), Refusal> {
     let job = Single::of(&args);
     let Primary { store, sequencer, .. } = primary;
     let mut transaction = store.begin(sequencer, job.lock_set(store), 0, IoMode::Blocking).unwrap();
-    job.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
+    job.run(
+        &mut transaction,
+        &mut Reply::new(&mut Vec::new(), Protocol::Resp2),
+        &mut Default::default(),
+    )
+    .unwrap();
     transaction.commit().map(drop)
 }
 
@@ -367,12 +383,12 @@ fn a_write_that_lists_keys_holds_back_writers_and_no_readers() {
 #[test]
 fn a_reserved_run_reads_nothing_once_the_node_is_deposed() {
     let Primary { store, sequencer, .. } = &Primary::new();
-    let reservation = store.reserve(sequencer, |visit| visit(b"n")).unwrap();
+    let reservation = store.reserve(sequencer, &|_| true, |visit| visit(b"n")).unwrap();
     let mut slow = store.dry_run(sequencer, 0, IoMode::Blocking).unwrap();
     slow.rely_on(&reservation);
     sequencer.close();
     assert_eq!(slow.get(b"n", b"", &mut Vec::new()), Err(Interrupted::Closed));
-    assert_eq!(store.reserve_everything(sequencer).err(), Some(Interrupted::Closed));
+    assert_eq!(store.reserve_everything(sequencer, &|_| true).err(), Some(Interrupted::Closed));
 }
 
 /// It writes nothing, so its encoding tells nothing of how long its commit takes.
@@ -397,8 +413,13 @@ fn a_write_that_is_slow_to_lock_among_keys_that_keep_expiring_is_answered() {
             self.0.keys(visit);
         }
 
-        fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
-            self.0.run(view, reply)
+        fn run(
+            &self,
+            view: &mut dyn Versioned,
+            reply: &mut Reply<'_>,
+            attempt: &mut Attempt,
+        ) -> Result<(), Interrupted> {
+            self.0.run(view, reply, attempt)
         }
     }
     let primary = Primary::new();
@@ -429,9 +450,14 @@ impl Job for Before<'_> {
         self.0.keys(visit);
     }
 
-    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+        attempt: &mut Attempt,
+    ) -> Result<(), Interrupted> {
         (self.1)(view)?;
-        self.0.run(view, reply)
+        self.0.run(view, reply, attempt)
     }
 }
 
@@ -443,7 +469,15 @@ impl Primary {
     fn write(&self, job: &impl Job) -> String {
         let (now_ms, mut out) = (|| self.now_ms(), Vec::new());
         let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-        match transact(job, &self.store, &self.sequencer, now_ms, Limits::default(), reply) {
+        match exec::transact(
+            job,
+            &self.store,
+            &self.sequencer,
+            now_ms,
+            IoMode::Blocking,
+            Limits::default(),
+            reply,
+        ) {
             Ok(Outcome::Refused(error)) => error.text().to_owned(),
             Ok(_) => String::from_utf8(out).unwrap().trim_end().replace("\r\n", " "),
             Err(why) => format!("{why:?}"),
@@ -470,8 +504,13 @@ impl Job for Listed<'_> {
         self.0.keys(visit);
     }
 
-    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
-        self.0.run(view, reply).map(drop)
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+        attempt: &mut Attempt,
+    ) -> Result<(), Interrupted> {
+        self.0.run(view, reply, attempt).map(drop)
     }
 }
 
@@ -495,7 +534,15 @@ fn a_bulky_write_is_validated_with_no_locks_and_its_keys_cannot_change_meanwhile
     let job = Listed(Single::of(&args), &meanwhile);
     let (Primary { store, sequencer, .. }, mut out) = (&primary, Vec::new());
     let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-    let outcome = transact(&job, store, sequencer, || primary.now_ms(), Limits::default(), reply);
+    let outcome = exec::transact(
+        &job,
+        store,
+        sequencer,
+        || primary.now_ms(),
+        IoMode::Blocking,
+        Limits::default(),
+        reply,
+    );
     assert!(matches!(outcome, Ok(Outcome::Tentative(..))));
     assert_eq!(answers.take(), ["$-1", ":0", "$-1", ":0"]);
 }

@@ -7,7 +7,7 @@ use super::Transaction;
 use crate::cache::reader::Reader;
 use crate::key::{IndexShard, Key};
 use crate::mvcc::rows::Context;
-use crate::{KeyId, Undeclared};
+use crate::{KeyId, OwnReports, Undeclared};
 
 impl Transaction<'_> {
     /// Whether it must give way, since it has written a key that another has [reserved](crate::Store::reserve).
@@ -51,13 +51,18 @@ impl Transaction<'_> {
     ///
     /// If this is a rehearsal, or has not locked all its keys.
     pub fn commit(mut self) -> Result<Position, Refusal> {
-        self.commit_when(|| true)
+        self.commit_when(|| true, None)
     }
 
     /// The same, but last of all it calls `is_due`, which may wait. If that says no, it is outdated.
+    /// The awaited keys that it has written go to `reports`, if the caller keeps its own.
     /// Afterwards the transaction must be dropped. It is borrowed only because it is large.
     #[inline]
-    pub fn commit_when(&mut self, is_due: impl FnOnce() -> bool) -> Result<Position, Refusal> {
+    pub fn commit_when(
+        &mut self,
+        is_due: impl FnOnce() -> bool,
+        reports: Option<&mut OwnReports>,
+    ) -> Result<Position, Refusal> {
         let outcome = self.log_and_install(is_due);
         self.reader.locks = None;
         if let Ok(position) = outcome
@@ -67,7 +72,7 @@ impl Transaction<'_> {
             let awaited = &self.reader.store.awaited;
             if !awaited.is_empty() || self.has_wiped() {
                 let keys = self.writes.keys().map(|(key, _)| KeyId(key.hash));
-                awaited.report((position, self.writes.record()), keys, self.has_wiped());
+                awaited.report((position, self.writes.record()), keys, self.has_wiped(), reports);
             }
         }
         outcome

@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use abreast_log::{MAX_RECORD_BYTES, Position, Totals};
 use abreast_view::{
     Annotation, Borrower, ByName, Catalog, ClockUse, Database, Direction, Expiry, FieldRange,
-    HEADER, HashSecret, HashedKey, ImportBlock, Interrupted, Space, SpaceTotals, View, Visitor,
-    is_reserved,
+    HEADER, HashSecret, HashedKey, ImportBlock, Interrupted, Notes, Space, SpaceTotals, View,
+    Visitor, is_reserved,
 };
 
 use super::Transaction;
@@ -129,6 +129,11 @@ impl Versioned for Transaction<'_> {
 impl View for Transaction<'_> {
     fn hash_secret(&self) -> &HashSecret {
         &self.reader.store.memory.secret
+    }
+
+    #[inline]
+    fn notes(&mut self) -> Option<&mut Notes> {
+        Some(&mut self.notes)
     }
 
     fn now_ms(&self) -> u64 {
@@ -282,12 +287,6 @@ impl View for Transaction<'_> {
     #[inline]
     fn catalog(&mut self) -> Result<&Catalog, Interrupted> {
         self.catalog.get(self.reader.store, self.reader.position)
-    }
-
-    fn has_never_moved(&mut self, database: Database) -> Result<bool, Interrupted> {
-        // Only its own catalog has its own moves, and a rehearsal's may lack others'.
-        Ok(self.catalog()?.moves(database) == 0
-            && self.reader.store.catalogs.has_never_moved(database))
     }
 
     fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {

@@ -50,7 +50,8 @@ fn a_slow_write_waits_for_another_that_has_reserved_its_counts() {
                     assert_eq!(primary.quick("SET first 3"), "+OK");
                 } else if run == spoiled_runs {
                     let keys = (0..4096_u16).map(|it| [&[0xff][..], &it.to_be_bytes()].concat());
-                    let other = store.reserve(sequencer, |add| keys.for_each(|it| add(&it)));
+                    let other =
+                        store.reserve(sequencer, &|_| true, |add| keys.for_each(|it| add(&it)));
                     threads.spawn(move || {
                         std::thread::sleep(Duration::from_millis(100));
                         drop(other);

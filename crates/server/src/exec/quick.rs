@@ -1,0 +1,125 @@
+//! The common path: one attempt, on a thread that has other clients.
+//!
+//! It waits for nothing but a brief lock. What it cannot do at once, it says that it [lacks](Lack).
+
+use abreast_cluster::Service;
+use abreast_log::Sequencer;
+use abreast_resp::Reply;
+use abreast_store::{IoMode, Snapshot, Undeclared};
+use abreast_view::{Interrupted, View};
+
+use super::admission::{Admission, not_admitted};
+use super::reading::Reading;
+use super::writing::{Limits, Writing, closed};
+use super::{Arrival, Attempt, Job, Lack, Outcome, Tried, conclude};
+
+/// Whether a transaction locks its hot keys last, each time that it has lost a race for a lock or with a deadline.
+/// Most find their hot keys soon free. One that is not in stages can make all the others give up, so if
+/// they followed it there would be no end.
+const IN_STAGES: [bool; 3] = [true, true, false];
+
+/// Runs `job`, and writes its reply unless it is refused or lacks something.
+#[inline]
+pub(crate) fn run_quickly<J: Job>(
+    job: &J,
+    service: &Service,
+    admission: &mut Admission,
+    arrival: Arrival,
+    reply: &mut Reply<'_>,
+    attempt: &mut Attempt,
+) -> Outcome<J::Effect> {
+    let clock = match admission.admit(job, service, arrival.at) {
+        Ok(clock) => clock,
+        Err(why) => return not_admitted(why, job.writes(), service, arrival.at),
+    };
+    let (store, now_ms, start) = (&*service.store, || admission.now_ms(service), reply.mark());
+    let tried = match service.sequencer.as_deref() {
+        Some(sequencer) if job.writes() || arrival.after_own_writes => {
+            let limits = Limits { disks: job.writes().then_some(service), clock };
+            transact(job, Writing { store, sequencer, now_ms, limits }, reply, attempt)
+        }
+        sequencer => read(job, Reading { store, sequencer, now_ms, clock }, reply, attempt),
+    };
+    conclude(job, store, tried, reply, start).unwrap_or(Outcome::Lacks(Lack::Thread))
+}
+
+pub(super) fn transact<J: Job>(
+    job: &J,
+    writing: Writing<'_, impl Fn() -> u64 + Copy>,
+    reply: &mut Reply<'_>,
+    attempt: &mut Attempt,
+) -> Tried<J::Effect> {
+    let Writing { store, sequencer, now_ms, limits } = writing;
+    if sequencer.is_closed() {
+        return Ok(closed(job));
+    }
+    let (start, mut undeclared) = (reply.mark(), Undeclared::default());
+    let mut run = |in_stages: bool| {
+        reply.rewind(start);
+        attempt.begin_run();
+        let lock_set = undeclared.widen(job.lock_set(store));
+        let lock_set = if in_stages { lock_set.in_stages() } else { lock_set };
+        let mut transaction = store.begin(sequencer, lock_set, now_ms(), IoMode::NonBlocking)?;
+        transaction.count_from(limits.clock.count_from_ms());
+        transaction.swap_undeclared(&mut undeclared);
+        let ran = job.run_in_stages(&mut transaction, reply, attempt);
+        transaction.swap_undeclared(&mut undeclared);
+        let effect = match ran {
+            Err(Interrupted::WouldBlock) => {
+                return Ok(Outcome::Lacks(Lack::Disk(transaction.into_misses())));
+            }
+            ran => ran?,
+        };
+        transaction.check_reservations()?;
+        limits.commit(job, &mut transaction, effect, attempt, || true)
+    };
+    for in_stages in IN_STAGES {
+        match run(in_stages) {
+            Err(Interrupted::Retry) => {}
+            tried => return tried,
+        }
+    }
+    Err(Interrupted::Retry)
+}
+
+pub(super) fn read<J: Job>(
+    job: &J,
+    reading: Reading<'_, impl Fn() -> u64 + Copy>,
+    reply: &mut Reply<'_>,
+    attempt: &mut Attempt,
+) -> Tried<J::Effect> {
+    let (start, count_from_ms) = (reply.mark(), || reading.count_from_ms());
+    let mut snapshot = reading.store.snapshot(IoMode::NonBlocking).with_clock(&count_from_ms);
+    attempt.begin_run();
+    let effect = match job.run(&mut snapshot, reply, attempt) {
+        Err(Interrupted::WouldBlock) => {
+            return Ok(Outcome::Lacks(Lack::Disk(snapshot.into_misses())));
+        }
+        ran => ran?,
+    };
+    // Most reads meet no deadline, and so never ask for the time.
+    let time_ms = snapshot.valid_before_ms().map_or(0, |_| (reading.now_ms)());
+    if let Some(sequencer) = reading.must_expire(job, &snapshot, time_ms) {
+        drop(effect);
+        reply.rewind(start);
+        return expire(job, reading, (snapshot, sequencer), reply, attempt);
+    }
+    Ok(reading.answer(&mut snapshot, time_ms, effect, attempt))
+}
+
+/// Runs a read again as a transaction, which logs the expiry that its snapshot lacked.
+#[cold]
+fn expire<J: Job>(
+    job: &J,
+    reading: Reading<'_, impl Fn() -> u64 + Copy>,
+    (mut snapshot, sequencer): (Snapshot<'_>, &Sequencer),
+    reply: &mut Reply<'_>,
+    attempt: &mut Attempt,
+) -> Tried<J::Effect> {
+    // An import may yet renew the key, so this takes the slow way, which deletes nothing.
+    if snapshot.catalog()?.claims.is_some() {
+        return Ok(Outcome::Lacks(Lack::Thread));
+    }
+    drop(snapshot);
+    transact(job, reading.as_write(sequencer), reply, attempt)
+}
