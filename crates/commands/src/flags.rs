@@ -23,7 +23,7 @@ bitflags::bitflags! {
         /// It writes only to remove keys or members, so it is worth running on a full disk.
         const ONLY_DELETES = 1 << 7;
         /// It may write what stays of a collection again, as far as
-        /// [there is room](abreast_view::View::written_bytes) in the record.
+        /// [there is room](abreast_view::Writes::written_bytes) in the record.
         const MAY_REWRITE = 1 << 8;
         /// It can have millions of arguments, and goes through them without a list of them all.
         const STREAMED = 1 << 9;
@@ -35,7 +35,7 @@ bitflags::bitflags! {
         const MAY_STORE = 1 << 12;
         /// Its first argument is a shard channel, which cluster clients route by as if it were a key.
         const SHARD_CHANNEL = 1 << 13;
-        /// It may [declare](abreast_view::View::declare) keys that its words do not name.
+        /// It may [declare](abreast_view::Objects::declare) keys that its words do not name.
         const FINDS_KEYS = 1 << 15;
         /// It leaves a line in the node's log, unless it fails.
         const LOGGED = 1 << 16;

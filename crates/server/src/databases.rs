@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use abreast_cluster::Service;
 use abreast_commands::{FullDisk, delete_stored};
 use abreast_store::{IoMode, Versioned};
-use abreast_view::{Catalog, Database, Interrupted, Space, View};
+use abreast_view::{Catalog, Database, Interrupted, Keyspace, Space, View};
 
 use self::standstill::Standstill;
 use crate::Server;

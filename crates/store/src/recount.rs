@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use abreast_log::{Record, Totals, Write};
-use abreast_view::{HashedKey, Interrupted, View};
+use abreast_view::{HashedKey, Interrupted, Objects};
 
 use crate::databases::counts;
 use crate::{IndexShard, IoMode, Store};

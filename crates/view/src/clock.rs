@@ -11,7 +11,7 @@ use crate::{ByName, Interrupted, RESERVED_PREFIX, View};
 pub const FORMER_OFFSET: &[u8] = &[RESERVED_PREFIX, 0x10, 0x30];
 const FIELD: &[u8] = b"o";
 
-/// The [clock offset](View::clock_offset_ms) before the last reset that [noted it](note_former_offset),
+/// The [clock offset](crate::Time::clock_offset_ms) before the last reset that [noted it](note_former_offset),
 /// or else the present one.
 pub fn former_offset_ms(view: &mut dyn View) -> Result<u64, Interrupted> {
     let mut offset_ms = view.clock_offset_ms();

@@ -7,7 +7,7 @@ use abreast_log::{Record, Write};
 
 use crate::{
     Borrower, ByName, Catalog, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey,
-    Interrupted, Space, SpaceTotals, Totals, View, Visitor,
+    Interrupted, Keyspace, Objects, Space, SpaceTotals, Time, Totals, Visitor, Writes,
 };
 
 /// All the data, in one ordered map.
@@ -15,15 +15,15 @@ use crate::{
 pub struct MapView {
     /// Each key's fields and their values. No key is here without any.
     pub objects: BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, Vec<u8>>>,
-    /// What [`View::now_ms`] answers.
+    /// What [`now_ms`](crate::Time::now_ms) answers.
     pub now_ms: u64,
-    /// What [`View::clock_offset_ms`] answers.
+    /// What [`clock_offset_ms`](crate::Time::clock_offset_ms) answers.
     pub clock_offset_ms: u64,
-    /// What [`View::totals`] answers.
+    /// What [`totals`](crate::Keyspace::totals) answers.
     pub totals: Totals,
-    /// What [`View::record_expiry`] was last told of each key. Nothing acts on it.
+    /// What [`record_expiry`](crate::Writes::record_expiry) was last told of each key. Nothing acts on it.
     pub expiries: BTreeMap<Vec<u8>, Expiry>,
-    /// What [`View::catalog`] answers.
+    /// What [`catalog`](crate::Keyspace::catalog) answers.
     pub catalog: Catalog,
 }
 
@@ -61,21 +61,9 @@ fn checked(key: HashedKey<'_>) -> &[u8] {
     key.bytes()
 }
 
-impl View for MapView {
+impl Objects for MapView {
     fn hash_secret(&self) -> &HashSecret {
         &HashSecret::PUBLIC
-    }
-
-    fn now_ms(&self) -> u64 {
-        self.now_ms
-    }
-
-    fn clock_offset_ms(&self) -> u64 {
-        self.clock_offset_ms
-    }
-
-    fn has_passed(&mut self, deadline_ms: u64) -> bool {
-        deadline_ms <= self.now_ms
     }
 
     fn read(
@@ -109,7 +97,23 @@ impl View for MapView {
         };
         Ok(())
     }
+}
 
+impl Time for MapView {
+    fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    fn clock_offset_ms(&self) -> u64 {
+        self.clock_offset_ms
+    }
+
+    fn has_passed(&mut self, deadline_ms: u64) -> bool {
+        deadline_ms <= self.now_ms
+    }
+}
+
+impl Keyspace for MapView {
     fn keys(
         &mut self,
         cursor: u64,
@@ -134,11 +138,6 @@ impl View for MapView {
         Ok(&self.catalog)
     }
 
-    fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
-        self.catalog = catalog;
-        Ok(())
-    }
-
     fn space_totals(&mut self) -> Result<SpaceTotals, Interrupted> {
         let mut sums = SpaceTotals::new();
         for (key, _) in self.objects.iter().filter(|(_, fields)| fields.contains_key(HEADER)) {
@@ -146,6 +145,13 @@ impl View for MapView {
             *sum = *sum + Totals { keys: 1, expiring: self.expiries.contains_key(key).into() };
         }
         Ok(sums)
+    }
+}
+
+impl Writes for MapView {
+    fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
+        self.catalog = catalog;
+        Ok(())
     }
 
     fn count_key(&mut self, key: HashedKey<'_>, change: Totals) {

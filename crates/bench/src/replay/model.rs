@@ -8,8 +8,8 @@ use abreast_log::{RecordBuilder, Totals, Write};
 use abreast_resp::{Protocol, Reply};
 use abreast_store::Digest;
 use abreast_view::{
-    Borrower, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted, View,
-    Visitor,
+    Borrower, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted, Keyspace,
+    Objects, Time, Visitor, Writes,
 };
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
@@ -75,21 +75,9 @@ impl Model {
 
 const ONE_KEY: &str = "the workload's commands each name one key";
 
-impl View for Model {
+impl Objects for Model {
     fn hash_secret(&self) -> &HashSecret {
         &HashSecret::PUBLIC
-    }
-
-    fn now_ms(&self) -> u64 {
-        0
-    }
-
-    fn clock_offset_ms(&self) -> u64 {
-        0
-    }
-
-    fn has_passed(&mut self, _: u64) -> bool {
-        false
     }
 
     fn read(
@@ -119,7 +107,23 @@ impl View for Model {
         };
         Ok(())
     }
+}
 
+impl Time for Model {
+    fn now_ms(&self) -> u64 {
+        0
+    }
+
+    fn clock_offset_ms(&self) -> u64 {
+        0
+    }
+
+    fn has_passed(&mut self, _: u64) -> bool {
+        false
+    }
+}
+
+impl Keyspace for Model {
     fn keys(&mut self, _: u64, _: usize, _: &mut Vec<Vec<u8>>) -> Result<u64, Interrupted> {
         unreachable!("{ONE_KEY}")
     }
@@ -127,7 +131,9 @@ impl View for Model {
     fn totals(&self) -> Totals {
         unreachable!("{ONE_KEY}")
     }
+}
 
+impl Writes for Model {
     fn is_writable(&self) -> bool {
         true
     }
@@ -156,6 +162,10 @@ impl View for Model {
     fn erase_members(&mut self, key: HashedKey<'_>) {
         self.cleared = true;
         self.members.remove(key.bytes());
+    }
+
+    fn set_catalog(&mut self, _: abreast_view::Catalog) -> Result<(), Interrupted> {
+        unreachable!("{ONE_KEY}")
     }
 
     fn clear_all(&mut self) {

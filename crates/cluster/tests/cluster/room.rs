@@ -13,7 +13,7 @@ use abreast_engine::Lsm;
 use abreast_store::{ExportedFile, IoMode, Transaction};
 use abreast_vfs::Vfs;
 use abreast_vfs::sim::SimDisk;
-use abreast_view::{ByName, View};
+use abreast_view::{ByName, Writes};
 
 use crate::bad_disks::on_watched_disks;
 use crate::harness::{Cluster, PLENTY, eventually, get, name, noise, put, unsuspecting};

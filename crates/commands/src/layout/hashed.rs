@@ -212,7 +212,7 @@ impl Hashed {
 mod tests {
     use std::collections::HashMap;
 
-    use abreast_view::{ByName, MapView};
+    use abreast_view::{ByName, MapView, Objects};
 
     use super::*;
 

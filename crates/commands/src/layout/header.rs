@@ -422,7 +422,7 @@ pub fn deadline(view: &mut dyn View, key: Key<'_>) -> Result<Option<u64>, Interr
     Ok(entry.deadline)
 }
 
-/// Deletes a key that [`View::keys`] has returned, if it still exists.
+/// Deletes a key that [`keys`](abreast_view::Keyspace::keys) has returned, if it still exists.
 pub fn delete_stored(view: &mut dyn View, stored: &[u8]) -> Result<(), Interrupted> {
     let key = Key::nameless(view.hash_secret(), stored);
     Head::load(view, key).map(|head| head.delete(view))

@@ -148,7 +148,7 @@ pub(crate) fn is_alias(key: &[u8]) -> bool {
     key.len() == 1 + blake3::OUT_LEN && key[0] == ALIAS_MARKER
 }
 
-/// What clients call a key that [`View::keys`] has just returned, if it is in `space`.
+/// What clients call a key that [`keys`](abreast_view::Keyspace::keys) has just returned, if it is in `space`.
 pub fn key_name(
     view: &mut dyn View,
     space: Space,

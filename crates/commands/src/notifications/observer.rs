@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use abreast_budget::Charge;
 use abreast_view::{
     Annotation, Borrower, Catalog, ClockUse, Database, Direction, Expiry, FieldRange, HEADER,
-    HashSecret, HashedKey, ImportBlock, Interrupted, Notes, Space, SpaceTotals, Totals, View,
-    Visitor, is_reserved,
+    HashSecret, HashedKey, ImportBlock, Interrupted, Keyspace, Notes, Objects, Space, SpaceTotals,
+    Time, Totals, View, Visitor, Writes, is_reserved,
 };
 
 use super::EXPIRED;
@@ -108,42 +108,14 @@ macro_rules! pass_on {
 }
 
 #[deny(clippy::missing_trait_methods)]
-impl View for Observer<'_> {
+impl Objects for Observer<'_> {
     pass_on! {
         fn hash_secret(self: &Self) -> &HashSecret;
         fn notes(self: &mut Self) -> Option<&mut Notes>;
-        fn now_ms(self: &Self) -> u64;
-        fn count_from_ms(self: &Self) -> u64;
-        fn clock_offset_ms(self: &Self) -> u64;
-        fn require_clock(self: &mut Self, used: ClockUse);
-        fn has_passed(self: &mut Self, deadline_ms: u64) -> bool;
-        fn expiry_time_ms(self: &Self) -> u64;
         fn peek(self: &mut Self, key: &[u8], field: &[u8], take: &mut Borrower<'_>) -> Result<bool, Interrupted>;
         fn read_members(self: &mut Self, key: HashedKey<'_>, range: FieldRange<'_>, direction: Direction, visit: &mut Visitor<'_>) -> Result<(), Interrupted>;
-        fn keys(self: &mut Self, cursor: u64, count: usize, keys: &mut Vec<Vec<u8>>) -> Result<u64, Interrupted>;
-        fn hold_deadlines(self: &mut Self);
-        fn holds_deadlines(self: &Self) -> bool;
-        fn set_import_block(self: &mut Self, block: ImportBlock);
-        fn import_block(self: &Self) -> Option<ImportBlock>;
-        fn spare_space(self: &mut Self, database: Database) -> Result<Option<Space>, Interrupted>;
         fn is_provisional(self: &Self) -> bool;
-        fn totals(self: &Self) -> Totals;
-        fn catalog(self: &mut Self) -> Result<&Catalog, Interrupted>;
-        fn set_catalog(self: &mut Self, catalog: Catalog) -> Result<(), Interrupted>;
-        fn space_totals(self: &mut Self) -> Result<SpaceTotals, Interrupted>;
-        fn skip_to_spaces(self: &mut Self, spaces: &[Space], cursor: u64) -> Result<Option<u64>, Interrupted>;
         fn declare(self: &mut Self, key: HashedKey<'_>) -> Result<(), Interrupted>;
-        fn written_bytes(self: &Self) -> usize;
-        fn has_written_outside(self: &Self, space: Space) -> bool;
-        fn annotate(self: &mut Self, annotation: Annotation<'_>);
-        fn clear_all(self: &mut Self);
-        fn add_to_totals(self: &mut Self, change: Totals);
-        fn postponement(self: &mut Self, old: Expiry, deadline_ms: u64) -> u32;
-        fn save_counts(self: &mut Self) -> Result<(), Interrupted>;
-    }
-
-    fn is_writable(&self) -> bool {
-        !self.keeps_expired_keys
     }
 
     fn read(
@@ -157,6 +129,52 @@ impl View for Observer<'_> {
             self.fates.note(key).found = true;
         }
         Ok(exists)
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl Time for Observer<'_> {
+    pass_on! {
+        fn now_ms(self: &Self) -> u64;
+        fn count_from_ms(self: &Self) -> u64;
+        fn clock_offset_ms(self: &Self) -> u64;
+        fn require_clock(self: &mut Self, used: ClockUse);
+        fn has_passed(self: &mut Self, deadline_ms: u64) -> bool;
+        fn expiry_time_ms(self: &Self) -> u64;
+        fn hold_deadlines(self: &mut Self);
+        fn holds_deadlines(self: &Self) -> bool;
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl Keyspace for Observer<'_> {
+    pass_on! {
+        fn keys(self: &mut Self, cursor: u64, count: usize, keys: &mut Vec<Vec<u8>>) -> Result<u64, Interrupted>;
+        fn totals(self: &Self) -> Totals;
+        fn catalog(self: &mut Self) -> Result<&Catalog, Interrupted>;
+        fn space_totals(self: &mut Self) -> Result<SpaceTotals, Interrupted>;
+        fn skip_to_spaces(self: &mut Self, spaces: &[Space], cursor: u64) -> Result<Option<u64>, Interrupted>;
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl Writes for Observer<'_> {
+    pass_on! {
+        fn set_import_block(self: &mut Self, block: ImportBlock);
+        fn import_block(self: &Self) -> Option<ImportBlock>;
+        fn spare_space(self: &mut Self, database: Database) -> Result<Option<Space>, Interrupted>;
+        fn set_catalog(self: &mut Self, catalog: Catalog) -> Result<(), Interrupted>;
+        fn written_bytes(self: &Self) -> usize;
+        fn has_written_outside(self: &Self, space: Space) -> bool;
+        fn annotate(self: &mut Self, annotation: Annotation<'_>);
+        fn clear_all(self: &mut Self);
+        fn add_to_totals(self: &mut Self, change: Totals);
+        fn postponement(self: &mut Self, old: Expiry, deadline_ms: u64) -> u32;
+        fn save_counts(self: &mut Self) -> Result<(), Interrupted>;
+    }
+
+    fn is_writable(&self) -> bool {
+        !self.keeps_expired_keys
     }
 
     fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]) {

@@ -8,7 +8,7 @@ use abreast_commands::limits::MAX_STRING_BYTES;
 use abreast_commands::{Classes, Glob};
 use abreast_resp::{Reply, parse_integer};
 use abreast_store::IoMode;
-use abreast_view::{Database, View};
+use abreast_view::{Database, Keyspace};
 
 use crate::commands::sentinel::Port;
 use crate::stats::{slow_log, spikes};

@@ -9,7 +9,7 @@ use abreast_cluster::{Cause, Service, Status, bottleneck_label};
 use abreast_commands::Subscription;
 use abreast_resp::Reply;
 use abreast_store::{IoMode, LockSet, Stats, Store, Versioned};
-use abreast_view::{Catalog, Database, Interrupted, SpaceTotals, View};
+use abreast_view::{Catalog, Database, Interrupted, Keyspace as _, SpaceTotals};
 
 use crate::Server;
 use crate::commands::sentinel::{self, Port};

@@ -11,7 +11,7 @@ use abreast_commands::{Access, Args, Command, Context, Key};
 use abreast_log::Sequencer;
 use abreast_resp::{Protocol, Reply};
 use abreast_store::{IoMode, Misses, Snapshot, Store, Versioned};
-use abreast_view::{HEADER, HashedKey, Interrupted, View};
+use abreast_view::{HEADER, HashedKey, Interrupted, Objects};
 use tokio::sync::oneshot;
 
 use crate::client::memory::allowance_for_misses;

@@ -84,7 +84,7 @@ pub(crate) trait Job {
     fn effect_of_repeat(&self, _saved_reply: &[u8]) -> Option<Self::Effect> {
         None
     }
-    /// The keys that it names. It may [declare](abreast_view::View::declare) more as it runs.
+    /// The keys that it names. It may [declare](abreast_view::Objects::declare) more as it runs.
     fn lock_set(&self, store: &Store) -> LockSet;
     /// Shows `visit` each key of its lock set. A slow write is validated by these, and those that it declares.
     fn keys(&self, visit: &mut dyn FnMut(&[u8]));

@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 use abreast_cluster::{LogClaim, Service, Unavailable};
 use abreast_resp::Reply;
 use abreast_store::{IoMode, Reservation, Transaction, Undeclared};
-use abreast_view::{Interrupted, View};
+use abreast_view::{Interrupted, Time};
 
 use super::writing::{Limits, Writing};
 use super::{Attempt, Job, Lack, Outcome, Queueing, Tried};

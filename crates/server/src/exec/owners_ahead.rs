@@ -8,7 +8,7 @@ use abreast_commands::{list_owners_ahead, unlist_owners};
 use abreast_log::MAX_RECORD_BYTES;
 use abreast_resp::Reply;
 use abreast_store::{IoMode, LockSet, Store, Transaction, Versioned};
-use abreast_view::{ImportBlock, Interrupted, View};
+use abreast_view::{ImportBlock, Interrupted, Keyspace, Writes};
 
 use super::slow::wait_until_readable;
 use super::writing::Writing;

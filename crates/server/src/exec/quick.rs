@@ -6,7 +6,7 @@ use abreast_cluster::Service;
 use abreast_log::Sequencer;
 use abreast_resp::Reply;
 use abreast_store::{IoMode, Snapshot, Undeclared};
-use abreast_view::{Interrupted, View};
+use abreast_view::{Interrupted, Keyspace};
 
 use super::admission::{Admission, not_admitted};
 use super::reading::Reading;

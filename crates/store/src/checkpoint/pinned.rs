@@ -10,8 +10,8 @@ use std::ops::{ControlFlow, RangeBounds};
 use abreast_engine::{ALL_HASHES, Bytes, Found, Lookup, Snapshot, Target};
 use abreast_log::{Mark, Totals};
 use abreast_view::{
-    Borrower, Catalog, Direction, FieldRange, HEADER, HashSecret, HashedKey, Interrupted, View,
-    Visitor,
+    Borrower, Catalog, Direction, FieldRange, HEADER, HashSecret, HashedKey, Interrupted, Keyspace,
+    Objects, ReadOnly, Time, View, Visitor,
 };
 
 use crate::Error;
@@ -97,21 +97,9 @@ struct PinnedView<'a> {
     known_header: Option<(&'a [u8], &'a [u8])>,
 }
 
-impl View for PinnedView<'_> {
+impl Objects for PinnedView<'_> {
     fn hash_secret(&self) -> &HashSecret {
         self.checkpoint.secret
-    }
-
-    fn now_ms(&self) -> u64 {
-        self.checkpoint.mark.time_ms
-    }
-
-    fn clock_offset_ms(&self) -> u64 {
-        self.checkpoint.mark.clock_offset_ms
-    }
-
-    fn has_passed(&mut self, deadline_ms: u64) -> bool {
-        deadline_ms <= self.now_ms()
     }
 
     fn read(
@@ -172,7 +160,23 @@ impl View for PinnedView<'_> {
             }
         }
     }
+}
 
+impl Time for PinnedView<'_> {
+    fn now_ms(&self) -> u64 {
+        self.checkpoint.mark.time_ms
+    }
+
+    fn clock_offset_ms(&self) -> u64 {
+        self.checkpoint.mark.clock_offset_ms
+    }
+
+    fn has_passed(&mut self, deadline_ms: u64) -> bool {
+        deadline_ms <= self.now_ms()
+    }
+}
+
+impl Keyspace for PinnedView<'_> {
     fn catalog(&mut self) -> Result<&Catalog, Interrupted> {
         let mut catalog = Catalog::INITIAL;
         if self.checkpoint.catalog.get().is_none() {
@@ -190,3 +194,5 @@ impl View for PinnedView<'_> {
         panic!("a checkpoint's view only reads keys by name");
     }
 }
+
+impl ReadOnly for PinnedView<'_> {}

@@ -74,7 +74,7 @@ impl CountCache {
         outcome
     }
 
-    /// As [`View::space_totals`], for a snapshot at `position`.
+    /// As [`space_totals`](abreast_view::Keyspace::space_totals), for a snapshot at `position`.
     pub(crate) fn sum(
         &self,
         snapshot: &mut dyn View,
@@ -123,7 +123,7 @@ impl CountCache {
 #[cfg(test)]
 mod tests {
     use abreast_log::{Epoch, Point};
-    use abreast_view::{Expiry, HashedKey, SPACE_MARKER};
+    use abreast_view::{Expiry, HashedKey, Keyspace, SPACE_MARKER, Writes};
 
     use super::*;
     use crate::{Options, Store};

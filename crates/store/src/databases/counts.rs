@@ -74,6 +74,8 @@ pub(crate) fn with_space_zero(mut sums: SpaceTotals, totals: Totals) -> SpaceTot
 pub(crate) struct Uncounted(BTreeMap<(usize, Space), Totals>);
 
 impl Uncounted {
+    pub(crate) const NONE: Self = Self(BTreeMap::new());
+
     #[inline]
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -128,7 +130,7 @@ impl Uncounted {
     }
 }
 
-/// As [`View::read`].
+/// As [`read`](abreast_view::Objects::read).
 type Read<V> = fn(&mut V, HashedKey<'_>, &[u8], &mut Borrower<'_>) -> Result<bool, Interrupted>;
 
 /// Whether any shard may have a count.
@@ -136,7 +138,7 @@ pub(super) fn has_counts(view: &mut dyn View) -> Result<bool, Interrupted> {
     Ok(view.catalog()?.has_prefixed_keys && view.totals().keys > 0)
 }
 
-/// As [`View::space_totals`]. If any key has a prefix it reads every shard, which takes a thread.
+/// As [`space_totals`](abreast_view::Keyspace::space_totals). If any key has a prefix it reads every shard, which takes a thread.
 pub(crate) fn sum(view: &mut dyn View, io_mode: IoMode) -> Result<SpaceTotals, Interrupted> {
     let (mut sums, totals) = (SpaceTotals::new(), view.totals());
     let shards = match has_counts(view)? {
@@ -150,7 +152,7 @@ pub(crate) fn sum(view: &mut dyn View, io_mode: IoMode) -> Result<SpaceTotals, I
     Ok(with_space_zero(sums, totals))
 }
 
-/// As [`View::skip_to_spaces`].
+/// As [`skip_to_spaces`](abreast_view::Keyspace::skip_to_spaces).
 pub(crate) fn skip_to(
     view: &mut dyn View,
     spaces: &[Space],
@@ -251,7 +253,7 @@ impl NewestSum {
         Some(with_space_zero(sums.by_space, totals))
     }
 
-    /// As [`View::spare_space`], for such a transaction.
+    /// As [`spare_space`](abreast_view::Writes::spare_space), for such a transaction.
     pub(crate) fn spare_space(
         &self,
         (own, totals): (&SpaceTotals, Totals),

@@ -1,4 +1,4 @@
-//! Validates what transactions have [peeked](abreast_view::View::peek) at.
+//! Validates what transactions have [peeked](abreast_view::Objects::peek) at.
 //!
 //! Some objects, such as a function's code, are read by very many transactions and are seldom written.
 //! Locking them would make all those run in turn. So a reader *pins* the object before it peeks, and a

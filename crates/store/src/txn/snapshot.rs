@@ -5,7 +5,7 @@ use std::cell::OnceCell;
 use abreast_log::{Mark, Position, Totals};
 use abreast_view::{
     Borrower, Catalog, ClockUse, Database, Direction, FieldRange, HashSecret, HashedKey,
-    Interrupted, Notes, Space, SpaceTotals, View, Visitor,
+    Interrupted, Keyspace, Notes, Objects, ReadOnly, Space, SpaceTotals, Time, Visitor,
 };
 
 use crate::cache::reader::Reader;
@@ -88,34 +88,14 @@ impl Versioned for Snapshot<'_> {
     }
 }
 
-impl View for Snapshot<'_> {
+impl Objects for Snapshot<'_> {
     fn hash_secret(&self) -> &HashSecret {
         &self.reader.store.memory.secret
-    }
-
-    fn now_ms(&self) -> u64 {
-        self.end().time_ms.max(*self.clock_ms.get_or_init(self.clock))
     }
 
     #[inline]
     fn notes(&mut self) -> Option<&mut Notes> {
         Some(&mut self.notes)
-    }
-
-    fn clock_offset_ms(&self) -> u64 {
-        self.end().clock_offset_ms
-    }
-
-    fn require_clock(&mut self, used: ClockUse) {
-        self.required_clock = self.required_clock.and(used);
-    }
-
-    fn expiry_time_ms(&self) -> u64 {
-        self.end().time_ms
-    }
-
-    fn has_passed(&mut self, deadline_ms: u64) -> bool {
-        self.reader.has_passed(deadline_ms, self.end().time_ms)
     }
 
     fn read(
@@ -136,7 +116,31 @@ impl View for Snapshot<'_> {
     ) -> Result<(), Interrupted> {
         self.reader.scan(key.into(), Window::of_members(range), direction, visit)
     }
+}
 
+impl Time for Snapshot<'_> {
+    fn now_ms(&self) -> u64 {
+        self.end().time_ms.max(*self.clock_ms.get_or_init(self.clock))
+    }
+
+    fn clock_offset_ms(&self) -> u64 {
+        self.end().clock_offset_ms
+    }
+
+    fn require_clock(&mut self, used: ClockUse) {
+        self.required_clock = self.required_clock.and(used);
+    }
+
+    fn expiry_time_ms(&self) -> u64 {
+        self.end().time_ms
+    }
+
+    fn has_passed(&mut self, deadline_ms: u64) -> bool {
+        self.reader.has_passed(deadline_ms, self.end().time_ms)
+    }
+}
+
+impl Keyspace for Snapshot<'_> {
     fn keys(
         &mut self,
         cursor: u64,
@@ -174,3 +178,5 @@ impl View for Snapshot<'_> {
         counts::skip_to(self, spaces, cursor)
     }
 }
+
+impl ReadOnly for Snapshot<'_> {}

@@ -9,7 +9,7 @@ use crate::LockSet;
 /// What a key takes in the set, besides its bytes.
 const ENTRY_BYTES: usize = 64;
 
-/// Keys that were [declared](abreast_view::View::declare) while a transaction ran. The next attempt at
+/// Keys that were [declared](abreast_view::Objects::declare) while a transaction ran. The next attempt at
 /// the same work should start with them.
 #[derive(Debug, Default)]
 pub struct Undeclared {

@@ -10,7 +10,7 @@ use abreast_engine::InMemory;
 use abreast_log::{Batch, Epoch, Mark, Point, Record, Sequencer, Write};
 use abreast_store::{IoMode, Options, Store, Versioned};
 use abreast_vfs::sim::SimDisk;
-use abreast_view::{ByName, Direction, HEADER, Interrupted, View};
+use abreast_view::{ByName, Direction, HEADER, Interrupted, Writes};
 
 /// The table's room is under 12 MiB, and readers may take it some 17 MiB further.
 const MEMORY: u64 = 16 << 20;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use abreast_log::{Draft, Epoch, Point, Sequencer};
 use abreast_store::{IoMode, Options, Store, SweepHooks, Transaction};
-use abreast_view::{ByName, Direction, Expiry, HEADER, Totals, View};
+use abreast_view::{ByName, Direction, Expiry, HEADER, Keyspace, Totals, Writes};
 use rand::prelude::*;
 
 /// A key is due at most this long after its deadline.

@@ -6,7 +6,7 @@ use std::ops::Bound::Included;
 use abreast_commands::{Args, Command};
 use abreast_view::{
     Borrower, Catalog, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted,
-    MapView, Notes, SpaceTotals, Totals, View, Visitor,
+    Keyspace, MapView, Notes, Objects, SpaceTotals, Time, Totals, Visitor, Writes,
 };
 
 /// What a command asked of its view.
@@ -80,25 +80,13 @@ impl<'a> StrictView<'a> {
     }
 }
 
-impl View for StrictView<'_> {
+impl Objects for StrictView<'_> {
     fn hash_secret(&self) -> &HashSecret {
         &HashSecret::PUBLIC
     }
 
     fn notes(&mut self) -> Option<&mut Notes> {
         Some(&mut self.notes)
-    }
-
-    fn now_ms(&self) -> u64 {
-        self.map.now_ms
-    }
-
-    fn clock_offset_ms(&self) -> u64 {
-        self.map.clock_offset_ms
-    }
-
-    fn has_passed(&mut self, deadline_ms: u64) -> bool {
-        self.map.has_passed(deadline_ms)
     }
 
     fn read(
@@ -141,6 +129,27 @@ impl View for StrictView<'_> {
         Ok(())
     }
 
+    fn declare(&mut self, key: HashedKey<'_>) -> Result<(), Interrupted> {
+        self.declared.iter_mut().for_each(|keys| keys.push(key.bytes().to_vec()));
+        Ok(())
+    }
+}
+
+impl Time for StrictView<'_> {
+    fn now_ms(&self) -> u64 {
+        self.map.now_ms
+    }
+
+    fn clock_offset_ms(&self) -> u64 {
+        self.map.clock_offset_ms
+    }
+
+    fn has_passed(&mut self, deadline_ms: u64) -> bool {
+        self.map.has_passed(deadline_ms)
+    }
+}
+
+impl Keyspace for StrictView<'_> {
     fn keys(
         &mut self,
         cursor: u64,
@@ -160,18 +169,15 @@ impl View for StrictView<'_> {
         self.map.catalog()
     }
 
-    fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
-        self.map_to_write(None).set_catalog(catalog)
-    }
-
     fn space_totals(&mut self) -> Result<SpaceTotals, Interrupted> {
         self.touch(None);
         self.map.space_totals()
     }
+}
 
-    fn declare(&mut self, key: HashedKey<'_>) -> Result<(), Interrupted> {
-        self.declared.iter_mut().for_each(|keys| keys.push(key.bytes().to_vec()));
-        Ok(())
+impl Writes for StrictView<'_> {
+    fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
+        self.map_to_write(None).set_catalog(catalog)
     }
 
     fn log_event(&mut self, kind: u8, parts: &[&[u8]]) {

@@ -8,7 +8,7 @@ use std::path::Path;
 use abreast_log::{Draft, Epoch, Point, Refusal, Sequencer};
 use abreast_resp::{Protocol, Reply};
 use abreast_store::{Options, Store, Swept, Versioned};
-use abreast_view::{ByName, Direction, HEADER, HashedKey, RESERVED_PREFIX, Totals, View};
+use abreast_view::{ByName, Direction, HEADER, HashedKey, RESERVED_PREFIX, Totals, Writes};
 use rand::prelude::*;
 
 use super::*;

@@ -7,7 +7,7 @@ use std::ops::Range;
 use abreast_commands::{Access, Command, Context, Flags, ServerCommand};
 use abreast_resp::{Reply, items_of_array};
 use abreast_store::{LockSet, Store, Transaction, Versioned};
-use abreast_view::{Interrupted, Space, View};
+use abreast_view::{Interrupted, Keyspace, Space};
 
 use super::{Queue, Watched, wipes};
 use crate::client::memory::KEEP_BYTES;

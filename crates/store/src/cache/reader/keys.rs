@@ -80,7 +80,7 @@ impl ShardKeys {
 }
 
 impl Reader<'_> {
-    /// As [`View::keys`](abreast_view::View::keys).
+    /// As [`keys`](abreast_view::Keyspace::keys).
     pub(crate) fn keys(
         &mut self,
         cursor: Cursor,

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use abreast_engine::InMemory;
 use abreast_log::{Batch, Mark, Point, Record, Write};
-use abreast_view::{ByName, Direction, View};
+use abreast_view::{ByName, Direction, Keyspace};
 
 use super::*;
 use crate::key::Cursor;

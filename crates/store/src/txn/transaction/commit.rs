@@ -16,7 +16,7 @@ impl Transaction<'_> {
     pub fn check_reservations(&self) -> Result<(), Interrupted> {
         let hashes = || (!self.has_wiped()).then(|| self.contested_keys().map(|key| key.hash));
         let reservations = &self.reader.store.reservations;
-        match reservations.has_any_of(hashes, self.reservation) && !self.writes.is_empty() {
+        match reservations.has_any_of(hashes, self.rare.reservation) && !self.writes.is_empty() {
             true => Err(Interrupted::Locked),
             false => Ok(()),
         }
@@ -25,7 +25,8 @@ impl Transaction<'_> {
     /// The keys that it has written. Those of the expiry index are reserved only for their counts,
     /// since each entry there belongs to one key.
     fn contested_keys(&self) -> impl Iterator<Item = Key<'_>> + Clone {
-        let has_count = |shard: IndexShard| self.counted_shards.binary_search(&shard.0).is_ok();
+        let has_count =
+            |shard: IndexShard| self.rare.counted_shards.binary_search(&shard.0).is_ok();
         let keys = self.writes.keys().map(|(key, _)| key);
         keys.filter(move |key| IndexShard::of_reserved_key(key.bytes).is_none_or(has_count))
     }
@@ -35,7 +36,7 @@ impl Transaction<'_> {
     pub fn note_reserved(&self, undeclared: &mut Undeclared) -> Result<bool, Interrupted> {
         let reservations = &self.reader.store.reservations;
         let is_reserved = |key: &Key<'_>| {
-            reservations.has_any_of(|| Some([key.hash].into_iter()), self.reservation)
+            reservations.has_any_of(|| Some([key.hash].into_iter()), self.rare.reservation)
         };
         let of_store = self.contested_keys().filter(|key| abreast_view::is_reserved(key.bytes));
         Ok(of_store
@@ -85,8 +86,8 @@ impl Transaction<'_> {
         assert!(locks.holds_all(), "a transaction locks all its keys before it commits");
         // A write that was over the memory budget has been dropped, so the others must be too.
         abreast_budget::check().map_err(|_| Refusal::TooLarge)?;
-        assert!(self.uncounted.is_empty(), "the counts are saved before the commit");
-        assert!(self.shared_reads.is_empty(), "shared reads are validated before the commit");
+        assert!(self.rare.uncounted.is_empty(), "the counts are saved before the commit");
+        assert!(self.rare.shared_reads.is_empty(), "shared reads are validated before the commit");
         let clock_offset = ClockOffset::Assumed(self.clock_offset_ms);
         let valid_before_ms = self.unswept_before_ms.min(*valid_before_ms);
         let draft = Draft { valid_before_ms, clock_offset, ..Draft::tick(self.now_ms) };
@@ -112,15 +113,15 @@ impl Transaction<'_> {
         if self.writes.wiped {
             let Totals { keys, expiring } = self.sequencer.end().totals;
             change = change + Totals { keys: -keys, expiring: -expiring };
-            self.counted_shards = (0..crate::key::SHARDS).collect();
+            self.rare.edit().counted_shards = (0..crate::key::SHARDS).collect();
         }
         let record = self.writes.record();
         let take_position = || {
             self.catalog.commit(store, locks.is_everything(), || {
                 let append = || self.sequencer.append(Draft { record, change, ..draft });
                 let slot =
-                    store.count_cache.commit(&self.counted_shards, self.sequencer, append)?;
-                store.newest_space_totals.commit(&self.counted, self.writes.wiped);
+                    store.count_cache.commit(&self.rare.counted_shards, self.sequencer, append)?;
+                store.newest_space_totals.commit(&self.rare.counted, self.writes.wiped);
                 Ok(slot)
             })
         };

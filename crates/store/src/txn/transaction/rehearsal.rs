@@ -31,7 +31,11 @@ impl<'a> Transaction<'a> {
         take: &mut Borrower<'_>,
     ) -> Result<bool, Interrupted> {
         let hash = self.hash_of_newest(key, field, take)?;
-        self.shared_reads.push(SharedRead { key: key.bytes.into(), field: field.into(), hash });
+        self.rare.edit().shared_reads.push(SharedRead {
+            key: key.bytes.into(),
+            field: field.into(),
+            hash,
+        });
         Ok(hash.is_some())
     }
 
@@ -53,7 +57,7 @@ impl<'a> Transaction<'a> {
     /// key](crate::Versioned::read_shared) has changed. That key is then added to `undeclared`, so that
     /// its writers cannot spoil run after run, and the rehearsal must be dropped.
     pub fn note_shared_change(&mut self, undeclared: &mut Undeclared) -> Result<bool, Interrupted> {
-        for SharedRead { key, field, hash } in std::mem::take(&mut self.shared_reads) {
+        for SharedRead { key, field, hash } in std::mem::take(&mut self.rare.edit().shared_reads) {
             if self.hash_of_newest(self.reader.key(&key), &field, &mut |_| {})? != hash {
                 undeclared.add(&key)?;
                 return Ok(true);
@@ -66,7 +70,7 @@ impl<'a> Transaction<'a> {
     /// It must be the first step.
     pub fn rely_on(&mut self, reservation: &'a Reservation<'a>) {
         assert!(self.reader.locks.is_none() && self.writes.is_empty());
-        self.reservation = Some(reservation);
+        self.rare.edit().reservation = Some(reservation);
         self.reader.read_reserved(self.sequencer);
     }
 
@@ -89,7 +93,7 @@ impl<'a> Transaction<'a> {
         reservation: &'a Reservation<'a>,
         keys: impl FnOnce(&mut dyn FnMut(&[u8])),
     ) -> bool {
-        assert!(self.reader.locks.is_none() && self.reservation.is_none());
+        assert!(self.reader.locks.is_none() && self.rare.reservation.is_none());
         assert!(!reservation.is_everything(), "only the keys that it names are checked");
         let (memory, read_at) = (&self.reader.store.memory, self.reader.prefix.end.position);
         let mut is_unchanged = true;
@@ -98,19 +102,19 @@ impl<'a> Transaction<'a> {
             let shard = memory.read_at(key.shard(), IoMode::Blocking);
             is_unchanged &= shard.is_some_and(|shard| is_as_read(&shard, key, read_at));
         });
-        self.reservation = is_unchanged.then_some(reservation);
+        self.rare.edit().reservation = is_unchanged.then_some(reservation);
         is_unchanged
     }
 
     /// Shows `visit` the keys of the counts that it has changed, which [`Self::encode_early`] reserves.
     pub fn keys_of_counts(&self, visit: &mut dyn FnMut(&[u8])) {
-        self.unsettled.keys(visit);
+        self.rare.unsettled.keys(visit);
     }
 
     /// Makes its record now. It must have a reservation, and write nothing more. If the record is too
     /// large, the commit fails.
     pub fn encode_early(&mut self) -> Result<(), Interrupted> {
-        let reservation = self.reservation.expect("its counts must not change from here on");
+        let reservation = self.rare.reservation.expect("its counts must not change from here on");
         let (memory, mut widened) = (&self.reader.store.memory, Ok(()));
         self.keys_of_counts(&mut |key| {
             let widen = |()| reservation.widen(memory, self.sequencer, memory.key(key).hash);
@@ -124,10 +128,10 @@ impl<'a> Transaction<'a> {
 
     /// Writes its counts again, on top of the newest. They must be locked or reserved.
     fn settle_counts(&mut self) -> Result<(), Interrupted> {
-        if self.unsettled.is_empty() {
+        if self.rare.unsettled.is_empty() {
             return Ok(());
         }
-        std::mem::take(&mut self.unsettled)
+        std::mem::take(&mut self.rare.edit().unsettled)
             .save(self, |this, key, field, take| this.reader.get_newest(key.into(), field, take))
     }
 
@@ -140,8 +144,10 @@ impl<'a> Transaction<'a> {
         keys: impl FnOnce(&mut dyn FnMut(&[u8])),
     ) -> Result<bool, Interrupted> {
         assert!(self.reader.locks.is_none());
-        assert!(lock_set.is_everything() || !self.writes.wiped && self.counts.is_empty());
-        if self.depends_on_all_keys() && !self.reservation.is_some_and(Reservation::is_everything) {
+        assert!(lock_set.is_everything() || !self.writes.wiped && self.rare.counts.is_empty());
+        if self.depends_on_all_keys()
+            && !self.rare.reservation.is_some_and(Reservation::is_everything)
+        {
             return Ok(false);
         }
         let (store, read_at) = (self.reader.store, self.reader.prefix.end.position);
@@ -152,7 +158,7 @@ impl<'a> Transaction<'a> {
             return Err(Interrupted::Closed);
         }
         let mut is_unchanged = true;
-        if self.reservation.is_none() {
+        if self.rare.reservation.is_none() {
             keys(&mut |key| {
                 let key = store.memory.key(key);
                 is_unchanged &= is_as_read(locks.get(key.shard()), key, read_at);
@@ -161,7 +167,7 @@ impl<'a> Transaction<'a> {
         if !is_unchanged {
             return Ok(false);
         }
-        if self.reservation.is_some() && !self.has_wiped() {
+        if self.rare.reservation.is_some() && !self.has_wiped() {
             locks.shards().for_each(ShardGuard::write_only_reserved);
         }
         // A sweep may have raised the bounds since its entries in the expiry index lowered them.
@@ -187,7 +193,7 @@ impl<'a> Transaction<'a> {
     /// The tag and the result of each count that it has [put off](crate::Versioned::defer_count). It must
     /// have locked every key.
     pub fn take_counts(&mut self) -> Vec<(usize, i64)> {
-        let mut counts = std::mem::take(&mut self.counts);
+        let mut counts = std::mem::take(&mut self.rare.edit().counts);
         if !counts.is_empty() {
             let keys = self.sequencer.end().totals.keys;
             counts.iter_mut().for_each(|(_, count)| *count += keys);

@@ -87,7 +87,7 @@ fn no_transaction_commits_after_what_it_has_pinned_is_replaced() {
 
 #[test]
 fn a_transaction_with_a_reservation_holds_up_only_the_readers_of_its_own_keys() {
-    use abreast_view::{ByName, HEADER};
+    use abreast_view::{ByName, HEADER, Writes};
 
     let dir = tempfile::tempdir().unwrap();
     let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
@@ -111,7 +111,7 @@ fn a_transaction_with_a_reservation_holds_up_only_the_readers_of_its_own_keys() 
 
 #[test]
 fn a_listing_gives_a_transactions_own_keys_a_page_at_a_time() {
-    use abreast_view::{ByName, HEADER};
+    use abreast_view::{ByName, HEADER, Keyspace};
 
     let dir = tempfile::tempdir().unwrap();
     let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();

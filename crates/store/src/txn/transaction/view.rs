@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use abreast_log::{MAX_RECORD_BYTES, Position, Totals};
 use abreast_view::{
     Annotation, Borrower, ByName, Catalog, ClockUse, Database, Direction, Expiry, FieldRange,
-    HEADER, HashSecret, HashedKey, ImportBlock, Interrupted, Notes, Space, SpaceTotals, View,
-    Visitor, is_reserved,
+    HEADER, HashSecret, HashedKey, ImportBlock, Interrupted, Keyspace, Notes, Objects, Space,
+    SpaceTotals, Time, Visitor, Writes, is_reserved,
 };
 
 use super::Transaction;
@@ -43,7 +43,8 @@ impl Versioned for Transaction<'_> {
     }
 
     fn tell_time(&mut self, clock_ms: u64) -> Result<u64, Interrupted> {
-        self.told_time.as_mut().map_or(Ok(clock_ms.max(self.now_ms)), |told| told.tell(clock_ms))
+        let told = self.rare.told_time.is_some().then(|| self.rare.edit().told_time.as_mut());
+        told.flatten().map_or(Ok(clock_ms.max(self.now_ms)), |told| told.tell(clock_ms))
     }
 
     fn recent_space_totals(&mut self) -> Result<SpaceTotals, Interrupted> {
@@ -54,13 +55,15 @@ impl Versioned for Transaction<'_> {
         if !self.catalog()?.has_prefixed_keys {
             return Ok(counts::with_space_zero(SpaceTotals::new(), totals));
         }
-        let newest = store.newest_space_totals.get(&self.counted, totals);
-        Ok(newest.unwrap_or_else(|| store.space_totals.with(&self.counted, self.change)))
+        let newest = store.newest_space_totals.get(&self.rare.counted, totals);
+        Ok(newest.unwrap_or_else(|| store.space_totals.with(&self.rare.counted, self.change)))
     }
 
     fn defer_count(&mut self, tag: usize) -> bool {
         let defers = self.may_defer_counts && self.reader.locks.is_none() && !self.writes.wiped;
-        self.counts.extend(defers.then_some((tag, self.change.keys)));
+        if defers {
+            self.rare.edit().counts.push((tag, self.change.keys));
+        }
         defers
     }
 
@@ -106,7 +109,7 @@ impl Versioned for Transaction<'_> {
     }
 
     fn be_frugal(&mut self) {
-        self.is_frugal = true;
+        self.rare.edit().is_frugal = true;
     }
 
     fn changed_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
@@ -126,7 +129,7 @@ impl Versioned for Transaction<'_> {
     }
 }
 
-impl View for Transaction<'_> {
+impl Objects for Transaction<'_> {
     fn hash_secret(&self) -> &HashSecret {
         &self.reader.store.memory.secret
     }
@@ -134,50 +137,6 @@ impl View for Transaction<'_> {
     #[inline]
     fn notes(&mut self) -> Option<&mut Notes> {
         Some(&mut self.notes)
-    }
-
-    fn now_ms(&self) -> u64 {
-        self.now_ms
-    }
-
-    fn count_from_ms(&self) -> u64 {
-        self.now_ms.max(self.count_from_ms)
-    }
-
-    fn clock_offset_ms(&self) -> u64 {
-        self.clock_offset_ms
-    }
-
-    fn require_clock(&mut self, used: ClockUse) {
-        self.required_clock = self.required_clock.and(used);
-    }
-
-    fn has_passed(&mut self, deadline_ms: u64) -> bool {
-        let has_passed = !self.holds_deadlines && self.reader.has_passed(deadline_ms, self.now_ms);
-        if has_passed {
-            self.passed_ms = self.passed_ms.max(deadline_ms);
-        }
-        has_passed
-    }
-
-    fn expiry_time_ms(&self) -> u64 {
-        if self.holds_deadlines { 0 } else { self.now_ms }
-    }
-
-    fn hold_deadlines(&mut self) {
-        self.holds_deadlines = true;
-    }
-
-    fn set_import_block(&mut self, block: ImportBlock) {
-        self.import_block = Some(block);
-    }
-
-    fn import_block(&self) -> Option<ImportBlock> {
-        self.import_block
-    }
-
-    fn holds_deadlines(&self) -> bool {
-        self.holds_deadlines
     }
 
     fn is_provisional(&self) -> bool {
@@ -242,6 +201,69 @@ impl View for Transaction<'_> {
         Ok(())
     }
 
+    fn declare(&mut self, key: HashedKey<'_>) -> Result<(), Interrupted> {
+        let (key, memory) = (Key::from(key), &self.reader.store.memory);
+        let Some(locks) = &mut self.reader.locks else {
+            self.undeclared.add(key.bytes)?;
+            return self
+                .rare
+                .reservation
+                .map_or(Ok(()), |it| it.widen(memory, self.sequencer, key.hash));
+        };
+        let is_included = locks.includes(key.shard());
+        if is_included && locks.holds(key.shard()) {
+            return Ok(());
+        }
+        self.undeclared.add(key.bytes)?;
+        // A shard that is included and not held belongs to a later stage.
+        if is_included || !locks.widen(memory, key.shard()) {
+            return Err(Interrupted::Retry);
+        }
+        // As at the start.
+        if self.sequencer.is_closed() { Err(Interrupted::Closed) } else { Ok(()) }
+    }
+}
+
+impl Time for Transaction<'_> {
+    fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    fn count_from_ms(&self) -> u64 {
+        self.now_ms.max(self.count_from_ms)
+    }
+
+    fn clock_offset_ms(&self) -> u64 {
+        self.clock_offset_ms
+    }
+
+    fn require_clock(&mut self, used: ClockUse) {
+        self.required_clock = self.required_clock.and(used);
+    }
+
+    fn has_passed(&mut self, deadline_ms: u64) -> bool {
+        let has_passed =
+            !self.rare.holds_deadlines && self.reader.has_passed(deadline_ms, self.now_ms);
+        if has_passed {
+            self.passed_ms = self.passed_ms.max(deadline_ms);
+        }
+        has_passed
+    }
+
+    fn expiry_time_ms(&self) -> u64 {
+        if self.rare.holds_deadlines { 0 } else { self.now_ms }
+    }
+
+    fn hold_deadlines(&mut self) {
+        self.rare.edit().holds_deadlines = true;
+    }
+
+    fn holds_deadlines(&self) -> bool {
+        self.rare.holds_deadlines
+    }
+}
+
+impl Keyspace for Transaction<'_> {
     fn keys(
         &mut self,
         cursor: u64,
@@ -250,7 +272,7 @@ impl View for Transaction<'_> {
     ) -> Result<u64, Interrupted> {
         if !self.writes.wiped {
             self.depends_on_all_keys.set(true);
-            if self.reservation.is_some_and(|it| !it.is_everything()) {
+            if self.rare.reservation.is_some_and(|it| !it.is_everything()) {
                 return Err(Interrupted::Retry);
             }
         }
@@ -289,6 +311,38 @@ impl View for Transaction<'_> {
         self.catalog.get(self.reader.store, self.reader.position)
     }
 
+    fn space_totals(&mut self) -> Result<SpaceTotals, Interrupted> {
+        let (newest, io_mode) = (&self.reader.store.newest_space_totals, self.reader.io_mode);
+        if !self.writes.wiped
+            && let Some(sums) = newest.get(&self.rare.counted, self.totals())
+        {
+            return Ok(sums);
+        }
+        let sums = counts::sum(self, io_mode)?;
+        if self.rare.reservation.is_some_and(Reservation::is_everything) && !self.writes.wiped {
+            newest.start(&sums, &self.rare.counted, self.sequencer);
+        }
+        Ok(sums)
+    }
+
+    fn skip_to_spaces(
+        &mut self,
+        spaces: &[Space],
+        cursor: u64,
+    ) -> Result<Option<u64>, Interrupted> {
+        counts::skip_to(self, spaces, cursor)
+    }
+}
+
+impl Writes for Transaction<'_> {
+    fn set_import_block(&mut self, block: ImportBlock) {
+        self.rare.edit().import_block = Some(block);
+    }
+
+    fn import_block(&self) -> Option<ImportBlock> {
+        self.rare.import_block
+    }
+
     fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
         self.declare_name(Catalog::KEY)?;
         self.write_catalog(catalog);
@@ -304,7 +358,7 @@ impl View for Transaction<'_> {
         let store = self.reader.store;
         let catalog = self.catalog.get(store, self.reader.position)?;
         let find = || {
-            let own = (&self.counted, self.sequencer.end().totals + self.change);
+            let own = (&self.rare.counted, self.sequencer.end().totals + self.change);
             store.newest_space_totals.spare_space(own, catalog, database)
         };
         let is_quick = store.catalogs.orders_commits() && !self.writes.wiped;
@@ -314,71 +368,29 @@ impl View for Transaction<'_> {
         }
     }
 
-    fn space_totals(&mut self) -> Result<SpaceTotals, Interrupted> {
-        let (newest, io_mode) = (&self.reader.store.newest_space_totals, self.reader.io_mode);
-        if !self.writes.wiped
-            && let Some(sums) = newest.get(&self.counted, self.totals())
-        {
-            return Ok(sums);
-        }
-        let sums = counts::sum(self, io_mode)?;
-        if self.reservation.is_some_and(Reservation::is_everything) && !self.writes.wiped {
-            newest.start(&sums, &self.counted, self.sequencer);
-        }
-        Ok(sums)
-    }
-
-    fn skip_to_spaces(
-        &mut self,
-        spaces: &[Space],
-        cursor: u64,
-    ) -> Result<Option<u64>, Interrupted> {
-        counts::skip_to(self, spaces, cursor)
-    }
-
     fn count_key(&mut self, key: HashedKey<'_>, change: Totals) {
         self.add_to_totals(change);
         let (space, _) = Space::of(self.hash_secret(), key.bytes());
         if space != Space::ZERO {
-            self.uncounted.add(Key::from(key).shard(), space, change);
+            self.rare.edit().uncounted.add(Key::from(key).shard(), space, change);
         }
     }
 
     fn save_counts(&mut self) -> Result<(), Interrupted> {
-        if self.uncounted.is_empty() {
+        if self.rare.uncounted.is_empty() {
             Ok(())
         } else {
-            self.uncounted.add_to(&mut self.counted);
-            self.uncounted.add_shards_to(&mut self.counted_shards);
-            let changes = std::mem::take(&mut self.uncounted);
+            let rare = self.rare.edit();
+            let changes = std::mem::take(&mut rare.uncounted);
+            changes.add_to(&mut rare.counted);
+            changes.add_shards_to(&mut rare.counted_shards);
             changes.save(self, Self::read)?;
             // After a wipe the counts are all its own.
             if self.reader.locks.is_none() && !self.writes.wiped {
-                self.unsettled.absorb(changes);
+                self.rare.edit().unsettled.absorb(changes);
             }
             Ok(())
         }
-    }
-
-    fn declare(&mut self, key: HashedKey<'_>) -> Result<(), Interrupted> {
-        let (key, memory) = (Key::from(key), &self.reader.store.memory);
-        let Some(locks) = &mut self.reader.locks else {
-            self.undeclared.add(key.bytes)?;
-            return self
-                .reservation
-                .map_or(Ok(()), |it| it.widen(memory, self.sequencer, key.hash));
-        };
-        let is_included = locks.includes(key.shard());
-        if is_included && locks.holds(key.shard()) {
-            return Ok(());
-        }
-        self.undeclared.add(key.bytes)?;
-        // A shard that is included and not held belongs to a later stage.
-        if is_included || !locks.widen(memory, key.shard()) {
-            return Err(Interrupted::Retry);
-        }
-        // As at the start.
-        if self.sequencer.is_closed() { Err(Interrupted::Closed) } else { Ok(()) }
     }
 
     fn is_writable(&self) -> bool {
@@ -386,7 +398,7 @@ impl View for Transaction<'_> {
     }
 
     fn written_bytes(&self) -> usize {
-        if self.is_frugal { MAX_RECORD_BYTES } else { self.memory_bytes() }
+        if self.rare.is_frugal { MAX_RECORD_BYTES } else { self.memory_bytes() }
     }
 
     fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]) {
@@ -416,7 +428,8 @@ impl View for Transaction<'_> {
 
     fn clear_all(&mut self) {
         _ = self.writes.wipe(&self.reader.store.memory.secret);
-        (self.change, self.uncounted, self.unsettled, self.counted) = Default::default();
+        let rare = self.rare.edit();
+        (self.change, rare.uncounted, rare.unsettled, rare.counted) = Default::default();
         if let Some(catalog) = self.catalog.after_wipe(self.reader.store) {
             self.write_catalog(catalog);
         }
