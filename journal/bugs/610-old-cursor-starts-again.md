@@ -25,6 +25,7 @@ The cursor is taken, the scan ends, and it lists all that stayed.
 
 One page of such a scan waits for a heartbeat, on a backup.
 
-## What remains
+## Later
 
-[B661](661-old-cursor-in-moved-database.md) is open.
+The fix was withdrawn once 0.3 was two releases old, since every read paid for it: see [the request's structure](../decisions/request-structure.md).
+Any cursor of 0.3 may now start its scan again once, as in [B661](661-old-cursor-in-moved-database.md). The test checks that no key is missed, and that none is listed more than twice.

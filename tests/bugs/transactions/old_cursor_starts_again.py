@@ -1,13 +1,14 @@
-# case: B610 mended alone
+# case: B610 mended
 # case: B661 mended -- swapped
-"""A cursor that release 0.3 gave out starts its scan again, though its database has never been swapped or flushed.
+"""A cursor that release 0.3 gave out goes on, and its scan misses no key.
 
 commands.md: a cursor "is valid on any node, and never expires". Those of 0.3 have no mark of their space in their low
 bits. Here one is made from this release's, by taking off 1, which is the place just before. The scan goes on at each
-node, by itself, in a block and in a script. It must list just the keys that are left.
+node, by itself, in a block and in a script. It may start again once, as upgrading.md says, so it must list each key
+once or twice.
 
-With `swapped` the database was swapped before any key was written. The scan may then start again once, as
-upgrading.md says, so it must list each key once or twice. With `control` the cursor is left as it is.
+With `swapped` the database was swapped before any key was written. With `control` the cursor is left as it is, and
+each key must be listed once.
 
 usage: old_cursor_starts_again.py ABREAST [swapped] [control]
 """
@@ -29,7 +30,7 @@ def scene(program: str, is_control: bool) -> tuple[object, str]:
     primary.pipe([*(("SET", key, "v") for key in KEYS), ("WAIT", 2, 10_000)])
     cursor, first_page = primary("SCAN", 0, "COUNT", 1000)
     scan = ["SCAN", int(cursor) - (not is_control), "COUNT", 2000]
-    most = 2 if "swapped" in sys.argv[2:] else 1
+    most = 1 if is_control else 2
     for node in map(cluster.conn, range(3)):
         in_block = node.pipe([["MULTI"], scan, ["EXEC"]])[-1][0]
         for _, page in node(*scan), in_block, node("EVAL", "return redis.call(unpack(ARGV))", 0, *scan):
