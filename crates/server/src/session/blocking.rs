@@ -317,7 +317,7 @@ impl Session {
             Next::End(Ending::TimedOut) if request.ticket.is_some() => {
                 parked.has_timed_out = true;
                 let position = parked.position;
-                return self.save_nil(position, load, flags);
+                return self.save_nil(&request, position, load, flags);
             }
             Next::End(Ending::TimedOut) if is_stale(&request.service) => {
                 return self.answer_parked(Ending::CutOff);
@@ -330,7 +330,13 @@ impl Session {
 
     /// Saves nil under the command's ticket. It reports the `position` at which it found nothing, as any write
     /// that changes nothing does: by the record that saves the nil, its keys may have items.
-    fn save_nil(&mut self, position: Position, load: Load, flags: RequestFlags) -> Handled {
+    fn save_nil(
+        &mut self,
+        request: &BlockedRequest,
+        position: Position,
+        load: Load,
+        flags: RequestFlags,
+    ) -> Handled {
         let offset = self.output.end();
         let ran = self.runner().run_unless_repeat(&TimedOut, load, flags)?;
         let Ok((saved, true)) = ran else {
@@ -342,6 +348,7 @@ impl Session {
             self.output.wrap(offset, position);
             self.output.hold(offset, saved.position, saved.error_if_lost());
         }
+        self.track_awaited_keys(request);
         let answer = self.end_attempt(Ok(saved))?;
         self.client.position = Some(position);
         Ok(answer)
@@ -398,10 +405,20 @@ impl Session {
         }
     }
 
+    /// Tracks the keys of a command whose reply is not that of an attempt in this try.
+    fn track_awaited_keys(&mut self, request: &BlockedRequest) {
+        let BlockedRequest { command, context, .. } = request;
+        if context.tracked.is_some() && command.access == Access::Read {
+            let (space, notes) = (request.newest_space(), &mut self.attempt.notes);
+            request.awaited_keys(space, |_, key| context.note_use(Some(notes), key, false));
+            notes.reads().has_unknown_deadlines = true;
+        }
+    }
+
     fn answer_parked(&mut self, ending: Ending) -> Handled {
         let (parked, offset) =
             (self.request.parked.take().expect("a command is parked"), self.output.end());
-        let BlockedRequest { service, command, context, .. } = &*parked.request;
+        let service = &parked.request.service;
         let done = match ending {
             Ending::Served(served) => {
                 self.reply().encoded(&served.reply);
@@ -421,12 +438,7 @@ impl Session {
         if service.sequencer.is_some() {
             self.output.hold(offset, done.position, done.error_if_lost());
         }
-        // Its attempts ran on other threads, or before this one served other clients.
-        if context.tracked.is_some() && command.access == Access::Read {
-            let (space, notes) = (parked.request.newest_space(), &mut self.attempt.notes);
-            parked.request.awaited_keys(space, |_, key| context.note_use(Some(notes), key, false));
-            notes.reads().has_unknown_deadlines = true;
-        }
+        self.track_awaited_keys(&parked.request);
         self.note_answer(Some(done));
         Ok(Answer::Replied)
     }
