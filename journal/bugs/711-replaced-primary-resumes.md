@@ -15,7 +15,7 @@ Only elections checked whether the coordinator may have gone back. A leader neve
 
 By [the fault model](../decisions/fault-model.md), a leader that has been out of touch passes an election's test before it feeds a restarted node or changes its sync set. It steps down if it cannot for 5 s.
 
-The first form of that still lost the writes in two of five runs. Reports that b and c had sent just before the cut lay in a's sockets, and it read them on waking as if they were new. So a report now counts only if it is recent.
+The first form of that still lost the writes in two of five runs. Reports that b and c had sent just before the cut lay in a's sockets, and it read them on waking as if they were new. So a report now counts only if it is recent: see [B730](730-old-report-vouches.md).
 
 ## Test
 

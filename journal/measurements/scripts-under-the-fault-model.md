@@ -31,6 +31,8 @@ Each now asserts the refusal, its reason, and that the saved write comes back.
 | B239, B241 `many_epochs_stop_elections.py`, B248 `many_epochs_stop_search.py` | A restart elects a primary within 20 s, while a member that keeps the log from being trimmed is away. | Within 20 s it asks about that member, which it does only once its logs allow an election. The rest follows `resume`, and is unchanged. |
 | `recover::running_nodes_restart_in_place_on_a_recovered_value` | A write that was saved while the value was lost survives `recover`. It had three nodes, with one down. | The same with four, so that the write has a witness. The cluster must ask, `resume` without its flag does nothing, and with it the write is there. |
 | `copied_folders::a_cluster_that_was_stopped_cleanly_starts_from_copies`, `hashing::the_secret_outlives_the_coordinator` | The cluster serves on a copied or remade value. | It must ask for a confirmation first. |
+| `abreast-check`'s fault `Split` | A primary and one backup that are cut off go on saving writes. | So they do if they reach the coordinator. Without etcd they must save none, and go on once they reach it again. |
+| `tls::etcd_is_reached_with_a_certificate_and_not_without` | Two nodes whose etcd user may write no watermark take writes, and `status` says that there is none. | They refuse writes, and say why. Once the user is granted the prefix, the write is saved. |
 | promise P54, `restored_etcd` | Once every member has started, the last write is there. | It must wait and say why, and the write is there after `resume`. |
 
 `feature_checks.py` has a new scene, `waits_of_the_fault_model`, for the waits in P51, P53, P56 and P126.
