@@ -152,6 +152,8 @@ fn a_node_keeps_what_it_has_called_durable() {
     crate::init(url.clone(), members.to_vec()).unwrap();
 
     let [primary, backup] = [0, 1].map(|index| Watched::start(&members[index], &url));
+    // They begin without the late one.
+    eventually(|| block_on(primary.node().resume()).ok());
     let mut written = Written::new();
     primary.write(8, &mut written);
     eventually(|| (!primary.has("log/00000000000000000001.log")).then_some(()));
