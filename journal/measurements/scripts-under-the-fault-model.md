@@ -45,7 +45,7 @@ Their claims and verdicts are unchanged.
 | --- | --- |
 | `recover` gets `--nothing-was-put-back`. Where the story has put a disk back, that word is false, so the test's own guard must still do the work. | B360, B361, B362, B408, B469, B580, B581, B590, B647, B698, B705; the `recover` cases of B86 (`old_disks_have_a_witness.py`), B88, B107, B139, B140 and B247; B171; the promise checker's faults `etcd_value_lost` and `old_value`; in `crates/abreast/tests/contract`, three tests of `recover.rs`, two of `losses.rs` and one of `released_data.rs` |
 | An operator confirms a remade or restored value as soon as `status` asks. Otherwise a script that passes on any stop would pass on that wait. | B4; B22 `remade`; the other cases of B88, B107, B139, B140 and B247; B85 `remade_value_cuts_short_history.py restored` |
-| Only some members start, so an operator tells them to go on without the others. | B15, B190, B213, B289, B291, `lock_ends_early.py`; B133 (`plant_values`); B408, whose second history begins so; `losses::a_node_whose_epoch_an_old_value_has_used_again_…`; `scrub::trust_compares_a_node_that_missed_a_digest_though_nobody_remembers_the_dispute`; `crash_tests::nodes` |
+| Only some members start, so an operator tells them to go on without the others. | B15, B190, B213, B289, B291, `lock_ends_early.py`; B133 (`plant_values`); B408, whose second history begins so; `losses::a_node_whose_epoch_an_old_value_has_used_again_…`; `scrub::trust_compares_a_node_that_missed_a_digest_though_nobody_remembers_the_dispute`; `crash_tests::nodes`; `clocks::no_lock_ends_early_when_a_third_node_settles_the_time` |
 | `ready` has become strict, and the nodes are meant to halt, so the script waits with `primary`. | B3 `old_coordinator_value_loses_writes.py` |
 | b learns of the new member, so its disk is put back with etcd. | B590 |
 | The coordinator is put back too, where it had been away while two nodes saved a write. | `copied_folders::two_folders_that_are_put_back_stop_the_cluster_…`, whose name now ends in `though_the_coordinator_went_back_too` |

@@ -9,6 +9,7 @@ use serde_json::Value as Json;
 
 use crate::after;
 use crate::common::{Cluster, RaiseOnDrop, Value, eventually, wait_until};
+use crate::losses::{UNHEARD, confirm};
 
 const HOUR: i64 = 3600;
 const DAY: i64 = 24 * HOUR;
@@ -311,6 +312,7 @@ fn no_lock_ends_early_when_a_third_node_settles_the_time() {
     (0..2).for_each(|node| cluster.0.kill(node));
     [0, 2].into_iter().for_each(|node| cluster.set(node, HOUR));
     (0..2).for_each(|node| cluster.start_node(node));
+    confirm(&cluster.0, 0, UNHEARD);
     cluster.check_refusals();
 
     cluster.start_node(2);
