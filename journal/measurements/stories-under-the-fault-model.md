@@ -116,13 +116,13 @@ Each test in `seeds.rs` searches 100,000 seeds for one that its weakening breaks
 | `TrustAtCommitted` | 22134 | the same seed, with rule 2 off | the new story below |
 | `ShrinkToOwnZone` | zoned 4846 | the same seed, with rule 2 off | `a_zone_that_is_cut_off_but_reaches_the_coordinator_…`, as `Recovers` |
 | `CountAnyStuckLog` | 7055 | 7308, with no witness | `a_node_whose_disk_hangs_is_waited_for_…` |
-| `PromiseFromDisk` | 60118, with no witness | forgetful 658, with no other rule off | itself |
+| `PromiseFromDisk` | 60118, with no witness | forgetful 975, with no other rule off | itself |
 | `TrustRestarted` | 726 | 1515 | itself |
 | `ElectWithTwoMissing`, `CountOutsiders`, `ShrinkEarly`, `LeadWithoutBestLog` | 453, 5486, 5991, 64 | 502, 6503, 6747, 120 | themselves |
 | `IgnoreLease`, `IgnorePause`, `VouchWithoutLease`, `LeaseFromOwnZone` | 1444, 836, 98, zoned 1067 | 1743, 960, 189, zoned 1281 | themselves |
 
 The last three rows were found by each test's own search. For `CountAnyStuckLog` switching off rule 2 was the wrong guess: it is rule 1 that gives the stuck node's writes another copy.
-Ten minutes of search found no seed for `PromiseFromDisk`. Peers ignore a process whose start the value lacks, which masked it, so the weakening now hides its start too.
+Ten minutes of search found no usual seed for `PromiseFromDisk`. A short-lived rule had masked it, under which peers ignored a process whose start the value lacked.
 
 ## New stories
 
