@@ -10,6 +10,7 @@ Each read must be of one prefix, not older than that node's last, and not over 2
 After `finish-upgrade` the load goes on through one more crash, and the last release must refuse to start.
 """
 
+import json
 import os
 import random
 import sys
@@ -17,6 +18,7 @@ import threading
 import time
 from contextlib import suppress
 from itertools import pairwise
+from pathlib import Path
 
 from clients_rig import Network
 from cluster import Err
@@ -104,8 +106,10 @@ for program in NEW, OLD, NEW:
             restart(other, program, is_crash=True)
 if (said := cluster.cli("finish-upgrade", cluster.primary()))[0] or "level 9" not in said[1]:
     faults.append(said[1])
-time.sleep(2)
-victim = cluster.primary()
+victim, count = cluster.primary(), sum(map(len, saved))
+label = Path(cluster.dir, f"n{victim}/node.json")
+if not wait_for(lambda: sum(map(len, saved)) > count + 100 and json.loads(label.read_text())["format"] == 9):
+    faults.append(f"writes have stopped, or the folder keeps its old level: {label.read_text()}")
 cluster.kill(victim)
 cluster.bin = OLD
 cluster.start(victim)
