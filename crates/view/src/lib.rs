@@ -26,7 +26,7 @@ mod writes;
 use std::ops::{Bound, ControlFlow};
 
 use abreast_budget::OverBudget;
-pub use abreast_log::Totals;
+pub use abreast_log::{FormatLevel, Totals};
 pub use annotations::{Annotation, DATABASE_MAP_EVENT, DatabaseMap, LONG_NAME_EVENT};
 pub use author::{Author, author_of, sign};
 pub use by_name::ByName;

@@ -1,7 +1,8 @@
 //! How a view is changed.
 
 use crate::{
-    Annotation, Catalog, Database, Expiry, HashedKey, ImportBlock, Interrupted, Space, Totals,
+    Annotation, Catalog, Database, Expiry, FormatLevel, HashedKey, ImportBlock, Interrupted, Space,
+    Totals,
 };
 
 /// Gathers writes, which the view's later reads see.
@@ -11,6 +12,11 @@ use crate::{
 pub trait Writes {
     /// Whether it may be written through. A command that only reads asks, before it deletes an expired key.
     fn is_writable(&self) -> bool;
+
+    /// The newest forms that it may write. The log has reached this level, so every member can read them.
+    fn level(&self) -> FormatLevel {
+        FormatLevel::FIRST
+    }
 
     /// About the size of its writes so far, if they have to fit in one record. A command writes more
     /// than it must, to spare later ones some work, only while this leaves room.

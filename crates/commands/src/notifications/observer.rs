@@ -164,6 +164,7 @@ impl Writes for Observer<'_> {
         fn import_block(self: &Self) -> Option<ImportBlock>;
         fn spare_space(self: &mut Self, database: Database) -> Result<Option<Space>, Interrupted>;
         fn set_catalog(self: &mut Self, catalog: Catalog) -> Result<(), Interrupted>;
+        fn level(self: &Self) -> abreast_view::FormatLevel;
         fn written_bytes(self: &Self) -> usize;
         fn has_written_outside(self: &Self, space: Space) -> bool;
         fn annotate(self: &mut Self, annotation: Annotation<'_>);

@@ -134,3 +134,29 @@ fn a_listing_gives_a_transactions_own_keys_a_page_at_a_time() {
     keys.sort_unstable();
     assert!(keys.into_iter().eq((0..1000_u32).map(u32::to_be_bytes)));
 }
+
+#[test]
+fn a_transaction_has_a_new_level_once_that_is_committed_and_after_a_restart() {
+    use abreast_log::{Draft, FormatLevel, Point};
+    use abreast_view::Writes;
+
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
+    let level = |store: &Store, sequencer: &Sequencer| {
+        store.begin(sequencer, store.lock_set(), 0, IoMode::Blocking).unwrap().level()
+    };
+    let store = open();
+    let sequencer = Sequencer::new(store.readable(), Epoch(1));
+    sequencer.raise_level(FormatLevel::NEWEST);
+    sequencer.append(Draft::tick(0)).unwrap();
+    let batches = sequencer.seal(Point::Checkpoint);
+    assert_eq!(level(&store, &sequencer), FormatLevel::FIRST);
+    store.publish(batches[0].header());
+    assert_eq!(level(&store, &sequencer), FormatLevel::NEWEST);
+
+    store.hurry_checkpoints_until(|| store.checkpointed() == batches[0].end());
+    store.close();
+    drop(store);
+    let store = open();
+    assert_eq!(level(&store, &Sequencer::new(store.readable(), Epoch(2))), FormatLevel::NEWEST);
+}

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use abreast_log::{MAX_RECORD_BYTES, Position, Totals};
+use abreast_log::{FormatLevel, MAX_RECORD_BYTES, Position, Totals};
 use abreast_view::{
     Annotation, Borrower, ByName, Catalog, ClockUse, Database, Direction, Expiry, FieldRange,
     HEADER, HashSecret, HashedKey, ImportBlock, Interrupted, Keyspace, Notes, Objects, Space,
@@ -335,6 +335,10 @@ impl Keyspace for Transaction<'_> {
 }
 
 impl Writes for Transaction<'_> {
+    fn level(&self) -> FormatLevel {
+        self.reader.prefix.end.level
+    }
+
     fn set_import_block(&mut self, block: ImportBlock) {
         self.rare.edit().import_block = Some(block);
     }
