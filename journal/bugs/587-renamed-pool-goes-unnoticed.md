@@ -18,7 +18,7 @@ A segment that `copytruncate` had emptied took writes behind its hole. An emptie
 `cluster/src/node/files.rs` has the whole rule.
 
 - The pool goes by its path. That is safe, since a store is always closed before its folder is swapped or set aside. The manifest and the runs are looked at a few times a second. A run that is cut short is marked for compaction, which mends it or reports damage.
-- A file system in front of the node's own remembers each small file as it is renamed into place (`keeper.rs`), and puts back one that is missing or shorter. A lost lock is taken anew.
+- A file system in front of the node's own remembers each small file as it is renamed into place (now [part of `vfs`](../decisions/one-guard-of-files.md)), and puts back one that is missing or shorter. A lost lock is taken anew.
 - A truncated segment is left for a new one, and the primary is asked for a checkpoint. A checkpoint of the node's own would have raced with a direct replay.
 - All this is done once more before a stop or a restart in place. A file that vanishes just as it is needed now causes that restart, and no exit.
 - The node and the engine hold the folder itself open. If its path leads elsewhere, they write nothing there, and the node exits. To go on in a new folder would have turned the moved one into an old disk that nothing marks as a copy.

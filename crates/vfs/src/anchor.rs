@@ -22,6 +22,10 @@ impl Anchor {
         Self { path: path.to_owned(), folder: vfs.open(path, Open::Read).ok() }
     }
 
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Fails if the path is known to lead to another folder, or to none.
     pub fn check(&self) -> io::Result<()> {
         if self.folder.as_ref().is_some_and(|folder| folder.has_lost_name(&self.path)) {

@@ -3,16 +3,11 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crate::{BLOCK, File, FileId, Open, Vfs};
+use crate::{FileId, Open, Vfs};
 
-static BYTES_PUT_BACK: AtomicU64 = AtomicU64::new(0);
-
-/// How much this process has copied of files that had lost their names. It should not end while this grows.
-pub fn bytes_put_back() -> u64 {
-    BYTES_PUT_BACK.load(Relaxed)
-}
+/// The extension of a file that is being written.
+const DRAFT: &str = "new";
 
 impl dyn Vfs {
     /// Whether there is a file or folder at `path`. A failure of the disk is not taken for a no.
@@ -74,69 +69,6 @@ impl dyn Vfs {
         self.sync_dir(parent(path))
     }
 
-    /// Gives `path` a copy of a `file` that is still open but has lost that name, durably and atomically.
-    /// Zeros are left as holes. Its folder is made again if need be.
-    pub fn put_back(&self, file: &dyn File, path: &Path) -> io::Result<()> {
-        self.put_back_dir(parent(path))?;
-        self.copy_to(file, path, |copy| copy.sync())?;
-        self.sync_dir(parent(path))
-    }
-
-    /// The same for a file that only memory has. After a failure it takes no room.
-    pub fn put_back_bytes(&self, bytes: &[u8], path: &Path) -> io::Result<()> {
-        self.put_back_dir(parent(path))?;
-        self.write_atomically(path, bytes).inspect_err(|_| _ = self.remove_file(&draft_of(path)))
-    }
-
-    /// As `put_back`, for many `files` in `dir`. They all get their names before the first sync, so however slow
-    /// the disk is, they soon survive the process. A power cut may tear them, so they must have checksums.
-    pub fn put_back_all(&self, dir: &Path, files: &[(&dyn File, &Path)]) -> io::Result<()> {
-        self.put_back_dir(dir)?;
-        let mut copies = Vec::new();
-        let mut outcome = files.iter().try_for_each(|(file, path)| {
-            self.copy_to(*file, path, Ok).map(|copy| copies.push((copy, path)))
-        });
-        for (copy, path) in copies {
-            outcome = copy.sync().inspect_err(|_| _ = self.remove_file(path)).and(outcome);
-        }
-        self.sync_dir(dir).and(outcome)
-    }
-
-    /// Copies `file` to a draft, calls `finish` with that, and renames it to `path`.
-    fn copy_to<T>(
-        &self,
-        file: &dyn File,
-        path: &Path,
-        finish: impl FnOnce(Box<dyn File>) -> io::Result<T>,
-    ) -> io::Result<T> {
-        const STEP_BYTES: usize = 128 << 10;
-        /// No sync of a long copy is to take so long that it passes for a hung disk.
-        const SYNC_BYTES: u64 = 256 << 20;
-        let draft = draft_of(path);
-        let mut room = vec![0; STEP_BYTES + BLOCK];
-        // It may have direct I/O.
-        let skip = room.as_ptr().align_offset(BLOCK);
-        let write_draft = || {
-            let (copy, size) = (self.open(&draft, Open::Write)?, file.size()?);
-            copy.set_len(0)?;
-            for offset in (0..size).step_by(STEP_BYTES) {
-                let bytes = &mut room[skip..][..STEP_BYTES.min((size - offset) as usize)];
-                file.read_exact_at(bytes, offset)?;
-                if bytes.iter().any(|byte| *byte != 0) {
-                    copy.write_all_at(bytes, offset)?;
-                }
-                if (offset + STEP_BYTES as u64).is_multiple_of(SYNC_BYTES) {
-                    copy.sync()?;
-                }
-                BYTES_PUT_BACK.fetch_add(bytes.len() as u64, Relaxed);
-            }
-            copy.set_len(size)?;
-            finish(copy)
-        };
-        let finished = write_draft().inspect_err(|_| _ = self.remove_file(&draft))?;
-        self.rename(&draft, path).map(|()| finished)
-    }
-
     /// Makes a folder again if it has gone, but none above it.
     pub fn put_back_dir(&self, dir: &Path) -> io::Result<()> {
         self.size(parent(dir))?;
@@ -169,11 +101,15 @@ fn is_out_of_bounds(error: &io::Error) -> bool {
     matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | InvalidInput)
 }
 
-fn draft_of(path: &Path) -> PathBuf {
-    path.with_extension("new")
+pub(crate) fn draft_of(path: &Path) -> PathBuf {
+    path.with_extension(DRAFT)
 }
 
-fn parent(path: &Path) -> &Path {
+pub(crate) fn is_draft(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it == DRAFT)
+}
+
+pub(crate) fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."))
 }
 

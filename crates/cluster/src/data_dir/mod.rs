@@ -3,7 +3,6 @@
 mod config_copy;
 pub(crate) mod format;
 mod json;
-mod keeper;
 mod label;
 mod log_loss;
 mod note;
@@ -16,16 +15,15 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use abreast_replication::{Config, Name};
-use abreast_vfs::{Anchor, File, Open, TempDir, Vfs};
+use abreast_vfs::{Anchor, File, Guard, Open, TempDir, Vfs};
 use abreast_view::HashSecret;
 use parking_lot::Mutex;
 
 pub(crate) use self::config_copy::Remains;
 pub(crate) use self::json::{checksum_of, write_json};
-pub(crate) use self::keeper::Keeper;
 use self::label::Label;
 pub(crate) use self::log_loss::{Extent, Loss, Restoration, WayBack};
-use self::recognize::{strange_entry, was_used};
+use self::recognize::{is_note, strange_entry, was_used};
 use crate::space::ballast;
 use crate::{Error, clock};
 
@@ -95,9 +93,24 @@ impl DataDir {
         Ok(())
     }
 
-    /// Has the `keeper` remember the small files. They must all be written through it.
-    pub(crate) fn entrust_to(&self, keeper: &Keeper) {
-        keeper.begin(&self.dir, &[OWNER, SEEN, CONFIG_COPY, LOSS, RESTORED]);
+    /// Has the `guard` look after the files at the top of the folder, and the notes in the store. They must
+    /// all be written through it. The log and the engine have guards of their own.
+    pub(crate) fn entrust_to(&self, guard: &Guard) {
+        let (dir, store) = (self.dir.clone(), self.store());
+        guard.begin(&self.dir, move |path| {
+            let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+            match path.parent() {
+                // These are made afresh, and not copied.
+                Some(it) if it == dir => {
+                    ![LOCK, ballast::FILE].contains(&name) && !name.starts_with('.')
+                }
+                Some(it) if it == store => is_note(name),
+                _ => false,
+            }
+        });
+        for name in [OWNER, SEEN, CONFIG_COPY, LOSS, RESTORED, STORE] {
+            guard.remember(&self.dir.join(name));
+        }
     }
 
     pub(crate) fn vfs(&self) -> &Arc<dyn Vfs> {

@@ -52,9 +52,16 @@ pub(super) fn strange_entry(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option
     Ok(None)
 }
 
+/// What a node keeps in its store, beside the engine's files.
+const NOTES: [&str; 7] = [HEALTH, VERDICT, LINEAGE, COVERAGE, CASE, WAY_BACK, CONDEMNED];
+
+pub(super) fn is_note(name: &str) -> bool {
+    NOTES.contains(&name)
+}
+
 /// Whether a store has files of this name, or writes drafts under it.
 pub(super) fn is_store_file(name: &str) -> bool {
-    let known = ["manifest", "pool", HEALTH, VERDICT, LINEAGE, COVERAGE, CASE, WAY_BACK, CONDEMNED];
+    let known = [&["manifest", "pool"][..], &NOTES].concat();
     let is_draft_of = |file: &&str| Path::new(file).with_extension("new") == Path::new(name);
     let is_id = |id: &str| id.len() >= 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
     let is_run = name.split('.').next().is_some_and(is_id);

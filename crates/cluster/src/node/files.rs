@@ -3,8 +3,7 @@
 //! | what | is made good by |
 //! | --- | --- |
 //! | the lock | locking a new file |
-//! | small files | writing them again from [memory](crate::data_dir::Keeper) |
-//! | a segment of the log, or a file of the store | copying the open file. The store looks after its own. |
+//! | any other file that has lost its name, or a small one that is cut short | a [guard](abreast_vfs::Guard). The store calls on its own. |
 //! | a truncated segment | going on in a new one, and a checkpoint past the old |
 //! | the folder itself | nothing. The node stops, and a folder that was moved has all its data. |
 
@@ -35,13 +34,18 @@ fn try_to_put_back(shared: &Shared) -> Result<bool, Error> {
     let (vfs, checkpoint) = (shared.ballast.drawing_vfs(), shared.store().checkpointed().position);
     shared.folder.check_in_place()?;
     shared.folder.put_back_lock(&*vfs)?;
-    let small_files = shared.keeper.put_back().inspect_err(|error| {
-        shared.ballast.ask_for_slice();
-        tracing::debug!(
-            "a deleted file could not be written again, and will be tried again: {error}"
-        );
-    });
-    if !matches!(small_files, Ok(false)) {
+    let lost = shared.guard.lost(|_| true);
+    let small_files = shared.guard.put_back(&lost);
+    match &small_files {
+        Ok(()) => lost.iter().for_each(|file| {
+            tracing::warn!(path = %file.path.display(), "this file was deleted or cut short, and has been written again");
+        }),
+        Err(error) => {
+            shared.ballast.ask_for_slice();
+            tracing::debug!("a deleted file could not be written again, and will be tried again: {error}");
+        }
+    }
+    if !lost.is_empty() {
         // A `seen.json` that has been put back would make the folder pass for a copy.
         shared.evidence.seen.send_modify(|_| {});
     }

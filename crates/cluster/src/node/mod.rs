@@ -27,7 +27,7 @@ use crate::admin::{trust, verify};
 use crate::backup::replayer::Replayer;
 use crate::balancer::Balancers;
 use crate::coordinator::watermark;
-use crate::data_dir::{DataDir, Keeper, Loss};
+use crate::data_dir::{DataDir, Loss};
 use crate::driver::{self, Driver, Senders};
 use crate::link::Identity;
 use crate::primary::group_commit;
@@ -74,7 +74,7 @@ impl Node {
     /// not be called from a runtime's thread.
     pub fn start(mut options: Options) -> Result<Arc<Self>, Error> {
         let name: Name = options.name.parse()?;
-        let keeper = Keeper::interpose(&mut options.storage.vfs);
+        let guard = abreast_vfs::Guard::interpose(&mut options.storage.vfs);
         let ballast = Ballast::new(&options.storage.vfs, &options.dir);
         let folder = DataDir::lock(&ballast.retrying_vfs(), &options.dir)?;
         ballast.discard_if_hollow();
@@ -85,7 +85,7 @@ impl Node {
             coordinator::read_at_start(&options.coordinator, &folder)?;
         admit(&config, name, &options)?;
         folder.claim(&config, name, hash_secret)?;
-        folder.entrust_to(&keeper);
+        folder.entrust_to(&guard);
         let balancers = Balancers::new(&options.dir);
 
         let events = Arc::<Events>::default();
@@ -137,7 +137,7 @@ impl Node {
             },
             hash_secret,
             folder,
-            keeper,
+            guard,
             edition_at_start,
             clock: Arc::new(ClusterClock::new(writer.end())),
             control_lines: Default::default(),

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::backup::replayer::Replayer;
 use crate::coordinator::evidence::Evidence;
-use crate::data_dir::{DataDir, Keeper};
+use crate::data_dir::DataDir;
 use crate::driver::DriverLock;
 use crate::link::{Frame, Identity, Receiver};
 use crate::peers::clock_checks::ControlLines;
@@ -33,7 +33,7 @@ pub(crate) struct Shared {
     pub(crate) identity: Identity,
     pub(crate) hash_secret: HashSecret,
     pub(crate) folder: DataDir,
-    pub(crate) keeper: Arc<Keeper>,
+    pub(crate) guard: Arc<abreast_vfs::Guard>,
     /// The newest edition of the coordinator's value that the folder had seen then.
     pub(crate) edition_at_start: abreast_replication::Edition,
     pub(crate) clock: Arc<ClusterClock>,

@@ -31,9 +31,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use abreast_vfs::{Anchor, BLOCK, File, Open, Vfs};
+use abreast_vfs::{BLOCK, File, Guard, Open, Vfs};
 use abreast_view::prefetch::prefetch;
-use arc_swap::{ArcSwap, Guard};
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
@@ -65,14 +64,15 @@ pub(super) fn ranges_of(extents: &[Extent]) -> impl Iterator<Item = Range<Extent
 }
 
 pub(super) struct Pool {
+    /// The same as `guard`.
     vfs: Arc<dyn Vfs>,
+    guard: Arc<Guard>,
     dir: PathBuf,
-    /// An export has none. It is replaced if the file has to be [put back](Self::put_back).
-    opened: Option<ArcSwap<Opened>>,
-    /// Shared by those who change the file. Its copy takes this alone, so that it misses no change.
+    /// An export has none.
+    opened: Option<Opened>,
+    /// Changes wait here while the file is [put back](Self::put_back), so that its copy does not pass for
+    /// a slow disk.
     changing: RwLock<()>,
-    /// The folder that holds `dir`.
-    home: Anchor,
     /// The file has lost its name, and there was no room to put it back.
     is_stranded: AtomicBool,
     /// How runs are opened. A copy is only ever opened to be judged, so it is read from the disk.
@@ -154,15 +154,17 @@ impl Pool {
         how: Open,
     ) -> Result<Arc<Self>> {
         assert!(extent_bytes.is_multiple_of(BLOCK as u64), "no two runs share a disk block");
+        let guard = Guard::of_folder(vfs, dir);
+        let vfs: &Arc<dyn Vfs> = &(Arc::clone(&guard) as _);
         let opened = Opened::new(&**vfs, &dir.join(FILE), how)?;
         let size = opened.as_ref().map_or(Ok(0), |it| it.file.size())?;
         let end = size.div_ceil(extent_bytes) as Extent;
         Ok(Arc::new(Self {
             vfs: Arc::clone(vfs),
             dir: dir.to_owned(),
-            opened: opened.map(ArcSwap::from_pointee),
+            guard,
+            opened,
             changing: RwLock::default(),
-            home: Anchor::new(&**vfs, dir.parent().unwrap_or(dir)),
             is_stranded: false.into(),
             reading: if how == Open::Write { Open::Read } else { how },
             spare_handles: (vfs.max_open_files() / OPEN_FILES_SHARE).into(),
@@ -228,13 +230,8 @@ impl Pool {
     }
 
     #[inline]
-    fn slot(&self) -> &ArcSwap<Opened> {
+    fn opened(&self) -> &Opened {
         self.opened.as_ref().expect("only a pool that has a file has extents, or is written")
-    }
-
-    #[inline]
-    fn opened(&self) -> Guard<Arc<Opened>> {
-        self.slot().load()
     }
 
     /// Every change to the file goes through here.
@@ -422,12 +419,9 @@ impl RunFile {
 
     /// Fills `buffer` from `offset` on. Returns false instead if it gave up.
     pub(super) fn read(&self, buffer: &mut [u8], offset: u64, on_miss: OnMiss) -> Result<bool> {
-        let opened;
         let file = match &self.place {
-            Place::Extents { .. } => {
-                opened = self.pool.opened();
-                if on_miss == OnMiss::Wait { &*opened.file } else { opened.handle() }
-            }
+            Place::Extents { .. } if on_miss == OnMiss::Wait => &*self.pool.opened().file,
+            Place::Extents { .. } => self.pool.opened().handle(),
             Place::OwnFile(_, Some(file)) => &**file,
             // Opening it may take the disk.
             Place::OwnFile(_, None) if on_miss != OnMiss::Wait => return Ok(false),

@@ -1,16 +1,15 @@
-//! Writes segments again that were deleted or renamed while open, as by a job that rotates `*.log`.
-//!
-//! Such a file goes on taking writes and syncs, and all of it ends with the process. So nothing is risked by
-//! keeping it in memory instead, and on a full disk that frees just the room which its copy needs.
+//! Says which of the segments that its [guard](abreast_vfs::Guard) has found deleted or renamed are
+//! worth their room, as after a job that rotates `*.log`.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use abreast_vfs::{Vfs, is_no_room};
+use abreast_vfs::{Lost, Vfs, is_no_room};
 
-use super::file::BlockFile;
-use super::{Log, Segment, Writer, segment_path};
-use crate::{Mark, Position};
+use super::file::BLOCK;
+use super::{Log, Writer, segment_path};
+use crate::Position;
 
 impl Log {
     /// Whether a segment has been deleted that a start from the `checkpoint` would need.
@@ -18,25 +17,15 @@ impl Log {
         !self.deleted_segments(checkpoint).is_empty()
     }
 
-    fn deleted_segments(&self, checkpoint: Position) -> Vec<(Mark, Arc<BlockFile>)> {
+    /// Each has the size of its groups.
+    fn deleted_segments(&self, checkpoint: Position) -> Vec<(u64, Lost)> {
         let segments = self.segments.lock();
         let needed = segments.iter().filter(|segment| segment.end.position >= checkpoint);
-        let mut files = Vec::from_iter(needed.map(|it| (it.start, Arc::clone(&it.file))));
+        let sizes =
+            BTreeMap::from_iter(needed.map(|it| (segment_path(&self.dir, it.start), it.size())));
         drop(segments);
-        files.retain(|(start, file)| file.has_lost_name(&segment_path(&self.dir, *start)));
-        files
-    }
-
-    /// The caller holds the writer and `removing`.
-    fn with_segment<T>(&self, start: Mark, work: impl FnOnce(&mut Segment) -> T) -> T {
-        let mut segments = self.segments.lock();
-        let segment = segments.iter_mut().find(|segment| segment.start == start);
-        work(segment.expect("none is added or removed meanwhile"))
-    }
-
-    /// Closing the old one may wait for the disk, so it is not done under the lock.
-    fn replace_file(&self, start: Mark, file: Arc<BlockFile>) {
-        drop(self.with_segment(start, |segment| std::mem::replace(&mut segment.file, file)));
+        let lost = self.guard.lost(|path| sizes.contains_key(path));
+        lost.into_iter().map(|lost| (sizes[&lost.path], lost)).collect()
     }
 }
 
@@ -47,21 +36,19 @@ impl Writer {
         vfs: &Arc<dyn Vfs>,
         checkpoint: Position,
     ) -> io::Result<()> {
-        let log = self.log();
+        let log = Arc::clone(self.log());
         let _removing = log.removing.lock();
-        for (start, mut lost) in log.deleted_segments(checkpoint) {
-            let path = segment_path(&log.dir, start);
-            if let Err(error) = lost.put_back(&**vfs, &path) {
-                let size = log.with_segment(start, |segment| segment.size()).min(lost.size()?);
-                // One with a huge record could take more memory than there is.
-                if !is_no_room(&error) || !lost.is_deleted() || size / 2 > self.segment_bytes {
-                    return Err(error);
-                }
-                lost = Arc::new(BlockFile::InMemory(lost.read(0, size as usize)?));
-                log.replace_file(start, Arc::clone(&lost));
-                lost.put_back(&**vfs, &path)?;
+        for (size, lost) in log.deleted_segments(checkpoint) {
+            let put_back = || log.guard.put_back_through(vfs, std::slice::from_ref(&lost));
+            let Err(error) = put_back() else { continue };
+            let size = size.min(lost.size()? / BLOCK as u64 * BLOCK as u64);
+            // One with a huge record could take more memory than there is.
+            if !is_no_room(&error) || size / 2 > self.segment_bytes || !lost.move_to_memory(size)? {
+                return Err(error);
             }
-            log.replace_file(start, BlockFile::open(&*log.vfs, &path)?.into());
+            let is_last = self.with_last(|last| segment_path(&log.dir, last.start) == lost.path);
+            // It takes no writes there.
+            put_back().inspect_err(|_| self.must_begin_segment |= is_last)?;
         }
         Ok(())
     }

@@ -12,29 +12,22 @@ pub(super) const BLOCK: usize = 4096;
 const _: () = assert!(BLOCK == abreast_vfs::BLOCK);
 
 #[derive(Debug)]
-pub(super) enum BlockFile {
-    OnDisk(Box<dyn File>),
-    /// What a [deleted](super::deleted) file had, until its copy is on the disk. It takes no writes.
-    InMemory(Bytes),
-}
+pub(super) struct BlockFile(Box<dyn File>);
 
 impl BlockFile {
     /// Opens the file, or creates it.
     pub(super) fn open(vfs: &dyn Vfs, path: &Path) -> io::Result<Self> {
-        vfs.open(path, Open::Direct).map(Self::OnDisk)
+        vfs.open(path, Open::Direct).map(Self)
     }
 
     /// Opens a file that another thread may be about to remove.
     pub(super) fn open_to_read(vfs: &dyn Vfs, path: &Path) -> io::Result<Self> {
-        vfs.open(path, Open::Read).map(Self::OnDisk)
+        vfs.open(path, Open::Read).map(Self)
     }
 
     /// The size of the whole blocks in the file.
     pub(super) fn size(&self) -> io::Result<u64> {
-        match self {
-            Self::OnDisk(file) => Ok(file.size()? / BLOCK as u64 * BLOCK as u64),
-            Self::InMemory(bytes) => Ok(bytes.len() as u64),
-        }
+        Ok(self.0.size()? / BLOCK as u64 * BLOCK as u64)
     }
 
     /// A bad sector reads as zeros, and so fails its checksum as any other damage does. So does a
@@ -51,61 +44,22 @@ impl BlockFile {
     ) -> io::Result<(Bytes, Vec<u64>)> {
         let mut bytes = vec![0; len + BLOCK];
         let skip = bytes.as_ptr().align_offset(BLOCK);
-        let lost = match self {
-            Self::OnDisk(file) => file.read_with_losses(&mut bytes[skip..skip + len], offset)?,
-            Self::InMemory(held) => {
-                let rest = held.get(offset as usize..).unwrap_or_default();
-                let len = len.min(rest.len());
-                bytes[skip..skip + len].copy_from_slice(&rest[..len]);
-                Vec::new()
-            }
-        };
+        let lost = self.0.read_with_losses(&mut bytes[skip..skip + len], offset)?;
         Ok((Bytes::from(bytes).slice(skip..skip + len), lost))
     }
 
     /// Writes `blocks`, which come from [`aligned`].
     pub(super) fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
-        self.on_disk()?.write_all_at(blocks, offset)
-    }
-
-    fn on_disk(&self) -> io::Result<&dyn File> {
-        match self {
-            Self::OnDisk(file) => Ok(&**file),
-            Self::InMemory(_) => Err(io::ErrorKind::NotFound.into()),
-        }
-    }
-
-    pub(super) fn is_in_memory(&self) -> bool {
-        matches!(self, Self::InMemory(_))
+        self.0.write_all_at(blocks, offset)
     }
 
     pub(super) fn is_shorter_than(&self, size: u64) -> bool {
-        match self {
-            Self::OnDisk(file) => file.is_shorter_than(size),
-            Self::InMemory(bytes) => (bytes.len() as u64) < size,
-        }
-    }
-
-    pub(super) fn has_lost_name(&self, path: &Path) -> bool {
-        self.on_disk().map_or(true, |file| file.has_lost_name(path))
-    }
-
-    /// Whether closing it frees its room.
-    pub(super) fn is_deleted(&self) -> bool {
-        self.on_disk().is_ok_and(|file| file.is_deleted())
-    }
-
-    /// Gives `path` a copy of it.
-    pub(super) fn put_back(&self, vfs: &(dyn Vfs + 'static), path: &Path) -> io::Result<()> {
-        match self {
-            Self::OnDisk(file) => vfs.put_back(&**file, path),
-            Self::InMemory(bytes) => vfs.put_back_bytes(bytes, path),
-        }
+        self.0.is_shorter_than(size)
     }
 
     #[track_caller]
     pub(super) fn sync(&self) -> io::Result<()> {
-        self.on_disk()?.sync()
+        self.0.sync()
     }
 }
 

@@ -43,7 +43,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use abreast_vfs::{Anchor, Vfs};
+use abreast_vfs::{Guard, Vfs};
 use parking_lot::Mutex;
 
 use self::file::BlockFile;
@@ -104,10 +104,10 @@ impl History {
 /// The synced part of the log.
 #[derive(Debug)]
 pub struct Log {
+    /// The same as `guard`.
     vfs: Arc<dyn Vfs>,
+    guard: Arc<Guard>,
     dir: PathBuf,
-    /// The folder above. If that has been moved, `dir` must not be made again.
-    home: Anchor,
     /// Never empty. Each starts where the one before ends. Not held across I/O.
     segments: Mutex<VecDeque<Segment>>,
     /// Nothing up to here is read, because of damage. Changed only while `segments` is locked.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use abreast_vfs::{Anchor, Vfs};
+use abreast_vfs::{Guard, Vfs};
 
 use super::file::{BLOCK, BlockFile, aligned};
 use super::format::{
@@ -33,6 +33,8 @@ pub struct Writer {
     pub(super) segment_bytes: u64,
     /// The size of the last segment's file, which in a reused one is more than its groups take.
     file_size: u64,
+    /// The last segment has been [deleted](super::deleted), and only memory has it.
+    pub(super) must_begin_segment: bool,
     buffer: Vec<u8>,
     /// After a failed sync the system may have dropped the data, and report success next time.
     failed: bool,
@@ -97,6 +99,8 @@ impl Writer {
         vfs.ensure_dir(dir)?;
         // The last process may have died between a rename and its sync.
         vfs.sync_dir(dir)?;
+        let guard = Guard::of_folder(vfs, dir);
+        let vfs: &Arc<dyn Vfs> = &(Arc::clone(&guard) as _);
         let recover::Found { segments, given_up, last_group, torn } =
             recover::scan(&**vfs, dir, checkpoint, salvage, synced)?;
         if let Some((last, end)) = segments.back().zip(torn) {
@@ -108,14 +112,21 @@ impl Writer {
         let log = Arc::new(Log {
             vfs: Arc::clone(vfs),
             dir: dir.to_owned(),
-            home: Anchor::new(&**vfs, dir.parent().unwrap_or(dir)),
+            guard,
             segments: segments.into(),
             given_up: given_up.unwrap_or_default().into(),
             spares: Spares::new(recover::list(&**vfs, dir, "spare")?, Instant::now()).into(),
             removing: Default::default(),
             is_short_of_space: false.into(),
         });
-        let mut writer = Self { log, segment_bytes, file_size: 0, buffer: vec![], failed: false };
+        let mut writer = Self {
+            log,
+            segment_bytes,
+            file_size: 0,
+            must_begin_segment: false,
+            buffer: vec![],
+            failed: false,
+        };
         match (file_size, last_group) {
             (Some(size), None) => writer.file_size = size,
             (Some(_), Some(group)) => writer.begin_segment(writer.end(), &group)?,
@@ -218,7 +229,7 @@ impl Writer {
         Ok(outcome?)
     }
 
-    fn with_last<T>(&self, work: impl FnOnce(&mut Segment) -> T) -> T {
+    pub(super) fn with_last<T>(&self, work: impl FnOnce(&mut Segment) -> T) -> T {
         work(self.log.segments.lock().back_mut().expect("a log has a segment"))
     }
 
@@ -232,7 +243,9 @@ impl Writer {
         if file.is_shorter_than(size) {
             self.with_last(|last| last.is_truncated = true);
         }
-        if self.with_last(|last| last.is_truncated) || file.is_in_memory() || size >= segment_bytes
+        if self.with_last(|last| last.is_truncated)
+            || self.must_begin_segment
+            || size >= segment_bytes
         {
             self.begin_segment(self.end(), &[])?;
         }
@@ -296,7 +309,9 @@ impl Writer {
     fn create_segment(&mut self, start: Mark, first_group: &[Batch]) -> io::Result<Segment> {
         for _ in 1..CREATION_TRIES {
             match self.try_to_create_segment(start, first_group) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => self.log.home.check()?,
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    self.log.guard.check_home()?
+                }
                 outcome => return outcome,
             }
             match self.log.vfs.put_back_dir(&self.log.dir) {
@@ -327,7 +342,7 @@ impl Writer {
         segment.file.sync()?;
         vfs.rename(&spare, &segment_path(dir, start))?;
         vfs.sync_dir(dir)?;
-        self.file_size = segment.file.size()?;
+        (self.file_size, self.must_begin_segment) = (segment.file.size()?, false);
         Ok(segment)
     }
 }

@@ -106,6 +106,10 @@ impl File for SimFile {
         Ok(self.disk.begin(Access::Read, "size", &self.path)?.size(self.inode))
     }
 
+    fn has_lost_name(&self, path: &Path) -> bool {
+        self.disk.enter(Access::Read).names.find(path).ok() != Some(self.inode)
+    }
+
     fn set_len(&self, size: u64) -> io::Result<()> {
         self.resize(|_| size)
     }

@@ -1,13 +1,9 @@
-//! Writes files again that have lost their names while open, since they would end with the process.
+//! Says when the files that its [guard](abreast_vfs::Guard) has found deleted or renamed have room to be put back.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use abreast_vfs::Open;
-
-use super::{FILE, Opened, Place, Pool, RunFile};
+use super::{FILE, Place, Pool};
 use crate::Result;
 use crate::lsm::run::Run;
 
@@ -51,10 +47,10 @@ impl Pool {
         }
     }
 
-    /// Copies the file back under its name if it has lost that, and goes on in the copy. Any own files of
-    /// `runs` that went with it are copied too.
-    pub(in crate::lsm) fn put_back(&self, runs: &[Arc<RunFile>]) -> Result<()> {
-        self.home.check()?;
+    /// Copies the file back under its name if it has lost that, and goes on in the copy. Any runs' own
+    /// files that went with it are copied too.
+    pub(in crate::lsm) fn put_back(&self) -> Result<()> {
+        self.guard.check_home()?;
         let path = self.dir.join(FILE);
         if self.vfs.exists(&path)? && !self.has_lost_name() {
             return Ok(());
@@ -73,47 +69,22 @@ impl Pool {
             return Ok(());
         }
         tracing::error!(path = %path.display(), "this file has been deleted or replaced: writing it again");
-        let lost = self.move_to_copy()?;
-        self.is_stranded.store(false, Relaxed);
-        // Closing it frees its blocks, which is too slow for a reader's thread.
-        while Arc::strong_count(&lost) > 1 {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        drop(lost);
-        self.put_back_runs(runs.iter().map(|run| &**run))
-    }
-
-    /// Returns the old file, in which reads may still be under way. Nothing changes it any more.
-    fn move_to_copy(&self) -> Result<Arc<Opened>> {
-        let (_no_changes, path) = (self.changing.write(), self.dir.join(FILE));
-        let lost = self.slot().load_full();
-        // What the disk has failed to take must not be read back from it.
+        let no_changes = self.changing.write();
+        // After a failed sync the file may lack what was written.
         self.make_durable()?;
-        self.vfs.put_back(&*lost.file, &path)?;
-        match Opened::new(&*self.vfs, &path, Open::Write)? {
-            Some(copy)
-                if copy.file.size()? == lost.file.size()? && !copy.file.has_lost_name(&path) =>
-            {
-                Ok(self.slot().swap(copy.into()))
-            }
-            _ => Err(io::Error::new(io::ErrorKind::NotFound, "the pool's copy is gone too").into()),
-        }
+        self.guard.put_back(&self.guard.lost(|it| it == path))?;
+        drop(no_changes);
+        self.is_stranded.store(false, Relaxed);
+        self.put_back_others()
     }
 
-    /// Copies back the own files of `runs` that have lost their names, if they all fit.
-    fn put_back_runs<'a>(&self, runs: impl Iterator<Item = &'a RunFile>) -> Result<()> {
-        let (mut lost, mut lost_bytes) = (Vec::new(), 0);
-        for run in runs {
-            let Place::OwnFile(path, Some(file)) = &run.place else { continue };
-            let bytes = file.size()?;
-            if self.vfs.size_if_there(path)? != Some(bytes) {
-                lost.push((&**file, &**path));
-                lost_bytes += bytes;
-            }
-        }
-        if !lost.is_empty() && self.has_room_for(lost_bytes) {
+    /// Copies back all the other files that have lost their names, if they fit.
+    fn put_back_others(&self) -> Result<()> {
+        let lost = self.guard.lost(|path| !path.ends_with(FILE));
+        let bytes = lost.iter().map(|file| file.size()).sum::<io::Result<u64>>()?;
+        if !lost.is_empty() && self.has_room_for(bytes) {
             tracing::warn!("files of the store have been deleted: writing them again");
-            self.vfs.put_back_all(&self.dir, &lost)?;
+            self.guard.put_back(&lost)?;
         }
         Ok(())
     }
@@ -122,10 +93,10 @@ impl Pool {
     /// missing or too short. Says whether it would find them all.
     pub(in crate::lsm) fn look_after<'a>(
         &self,
-        runs: impl Iterator<Item = &'a Run> + Clone,
+        runs: impl Iterator<Item = &'a Run>,
     ) -> Result<bool> {
-        self.home.check()?;
-        self.put_back_runs(runs.clone().map(|run| &*run.file))?;
+        self.guard.check_home()?;
+        self.put_back_others()?;
         let (pool_bytes, mut is_whole) = (self.opened().file.size()?, !self.has_lost_name());
         for Run { file, about, .. } in runs {
             let is_short = match &file.place {
