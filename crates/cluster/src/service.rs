@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::clock::jumps::Jumps;
-use crate::space::accounting::{TRICKLE, UNLIMITED};
 use crate::space::ballast::Ballast;
 use crate::space::in_flight::{InFlight, LogClaim};
+use crate::space::room::{Effect, Room, SharedRoom, TRICKLE_BYTES};
 use crate::{ClockTrust, ClusterClock, Moment, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
@@ -29,7 +29,7 @@ const RESERVE_WAIT: Duration = Duration::from_secs(3);
 
 /// With more room for a wipe than this, deletions are refused only until merges have caught up.
 const LAST_ROOM_TO_WIPE: u64 = 15 << 20;
-/// About how often a [`TRICKLE`] is given.
+/// About how often a [`Room::TRICKLE`] is given.
 const TRICKLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Why a request must be refused. Nothing was written.
@@ -95,7 +95,7 @@ pub struct Service {
     /// The gate of admission control: it is open while [`Sequencer::filled_bytes`] is below this.
     admit_below: AtomicU64,
     /// What is left of the [allowance](crate::space::accounting::DiskSpace::allowance) on a nearly full disk.
-    allowance: AtomicU64,
+    allowance: SharedRoom,
     room_to_wipe: AtomicU64,
     /// See [`Self::borrow_from_trickle`].
     trickle_repaid_at: Mutex<Time>,
@@ -180,7 +180,7 @@ impl Service {
 
     /// Whether to take a write. Call it after the request has arrived.
     pub fn may_write(&self) -> Result<(), Unavailable> {
-        self.may_log(UNLIMITED)
+        self.may_log(Effect::Adds)
     }
 
     /// Whether all that [`Self::may_read`] or, if it `writes`, [`Self::may_write`] asks for holds, apart
@@ -199,21 +199,13 @@ impl Service {
 
     /// As [`Self::may_write`], for a write that only deletes, which a nearly full disk still has room for.
     pub fn may_delete(&self) -> Result<(), Unavailable> {
-        // The backlog may be waiting for the very room that a trickle of deletions will free.
-        let passes = || self.store.is_checkpoint_stuck() && self.allowance.load(SeqCst) <= TRICKLE;
-        match self.may_log(1) {
-            Err(Unavailable::Overloaded) if passes() && !self.store.is_wipe_held_up() => Ok(()),
-            verdict => verdict,
-        }
+        self.may_log(Effect::Deletes)
     }
 
     /// As [`Self::may_delete`], for a wipe, which passes the backlog on a nearly full disk. That
     /// may be waiting for the very room that the wipe will free. One is enough.
     pub fn may_wipe(&self) -> Result<(), Unavailable> {
-        match self.may_delete() {
-            Err(Unavailable::Overloaded) if !self.store.is_wipe_held_up() => Ok(()),
-            verdict => verdict,
-        }
+        self.may_log(Effect::Wipes)
     }
 
     /// Whether the disk has filled since it was last measured, so that a record of about `bytes` would
@@ -253,41 +245,36 @@ impl Service {
 
     /// Takes `bytes` of log for a deletion on such a disk, unless the disk cannot spare so many just now.
     pub fn take_room(&self, bytes: usize) -> bool {
-        let take = |left: u64| match left {
-            UNLIMITED => Some(left),
-            _ => left.checked_sub(bytes as u64).filter(|left| *left > 0),
-        };
-        self.allowance.fetch_update(SeqCst, SeqCst, take).is_ok()
+        self.allowance.update(|room| room.after(bytes as u64))
     }
 
     /// Lets in a record of background deletions that is larger than the trickle that is left, and so
     /// would never fit. The next has to wait until as much has trickled.
     pub fn borrow_from_trickle(&self, bytes: usize) -> bool {
         let (mut repaid_at, now) = (self.trickle_repaid_at.lock(), clock::now());
-        let may = (2..=TRICKLE).contains(&self.allowance.load(SeqCst)) && now >= *repaid_at;
+        let may = self.allowance.get().is_trickle() && now >= *repaid_at;
         if may {
-            *repaid_at = now + TRICKLE_INTERVAL * (bytes as u64).div_ceil(TRICKLE) as u32;
+            *repaid_at = now + TRICKLE_INTERVAL * (bytes as u64).div_ceil(TRICKLE_BYTES) as u32;
         }
         may
     }
 
     /// Gives back what [`Self::take_room`] took for a deletion that was not logged after all.
     pub fn return_room(&self, bytes: usize) {
-        // The allowance may have been set anew since, and these values are not amounts.
-        let give = |left: u64| (!matches!(left, 0 | 1 | UNLIMITED)).then(|| left + bytes as u64);
-        _ = self.allowance.fetch_update(SeqCst, SeqCst, give);
+        self.allowance.update(|room| Some(room.refunded(bytes as u64)));
     }
 
-    fn may_log(&self, needed: u64) -> Result<(), Unavailable> {
+    fn may_log(&self, effect: Effect) -> Result<(), Unavailable> {
         match self.may_read() {
             Err(Unavailable::Ended) => Err(Unavailable::Ended),
             _ if self.read_only.load(SeqCst) => Err(Unavailable::ReadOnly),
             Err(why @ (Unavailable::Waking | Unavailable::Outvoted)) => Err(why),
             Err(_) => Err(Unavailable::NoReplicas),
             _ if self.lacks_witness() => Err(Unavailable::NoReplicas),
-            _ if self.allowance.load(SeqCst) < needed => Err(Unavailable::Full),
-            _ if !self.is_gate_open() || self.store.is_congested() => Err(Unavailable::Overloaded),
-            Ok(()) => Ok(()),
+            Ok(()) => {
+                let is_overloaded = !self.is_gate_open() || self.store.is_congested();
+                self.allowance.get().admit(effect, is_overloaded, || self.store.holdups())
+            }
         }
     }
 
@@ -343,7 +330,7 @@ impl Service {
     /// How many bytes of deletions may be logged just now, if the disks are [full](Self::is_full).
     #[inline]
     pub fn room_to_delete(&self) -> Option<u64> {
-        Some(self.allowance.load(SeqCst)).filter(|bytes| *bytes != UNLIMITED)
+        self.allowance.get().limit()
     }
 
     /// How many bytes a wipe may log beyond that.
@@ -367,8 +354,8 @@ impl Service {
         self.room_to_wipe.store(bytes, SeqCst);
     }
 
-    pub(crate) fn set_allowance(&self, bytes: u64) {
-        self.allowance.store(bytes, SeqCst);
+    pub(crate) fn set_allowance(&self, room: Room) {
+        self.allowance.set(room);
     }
 
     fn advance(&self, readable: Position) {
@@ -414,7 +401,7 @@ impl Services {
         clock: &Arc<ClusterClock>,
         sequencer: &Arc<Sequencer>,
         until: Time,
-        allowance: u64,
+        allowance: Room,
     ) -> Arc<Service> {
         store.prepare_to_lead();
         self.begin(store, clock, Some(Arc::clone(sequencer)), until, allowance)
@@ -424,7 +411,7 @@ impl Services {
     pub(crate) fn follow(&self, store: &Arc<Store>, clock: &Arc<ClusterClock>, fresh: Time) {
         match &*self.current.load() {
             Some(service) if service.sequencer.is_none() => service.renew(fresh + MAX_LAG),
-            _ => drop(self.begin(store, clock, None, fresh + MAX_LAG, 0)),
+            _ => drop(self.begin(store, clock, None, fresh + MAX_LAG, Room::Elections)),
         }
     }
 
@@ -467,7 +454,7 @@ impl Services {
         clock: &Arc<ClusterClock>,
         sequencer: Option<Arc<Sequencer>>,
         until: Time,
-        allowance: u64,
+        allowance: Room,
     ) -> Arc<Service> {
         let progress = Progress { readable: store.readable().position, ended: false };
         let service = Arc::new(Service {
@@ -483,7 +470,7 @@ impl Services {
             is_outvoted: Arc::clone(&self.is_outvoted),
             ended: false.into(),
             admit_below: u64::MAX.into(),
-            allowance: allowance.into(),
+            allowance: SharedRoom::new(allowance),
             room_to_wipe: 0.into(),
             trickle_repaid_at: Mutex::default(),
             ballast: self.ballast.get().cloned(),
@@ -517,7 +504,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
         let clock = Arc::new(ClusterClock::new(Mark::default()));
-        let service = Services::default().begin(&store, &clock, None, Time::ZERO, 100);
+        let service =
+            Services::default().begin(&store, &clock, None, Time::ZERO, Room::Deletions(100));
         service.valid_until.store(u64::MAX, SeqCst);
         service.read_only.store(false, SeqCst);
         let verdicts = (service.may_delete(), service.may_wipe());
@@ -525,7 +513,7 @@ mod tests {
         if service.may_read().is_ok() {
             assert_eq!(verdicts, (Err(Unavailable::Overloaded), Ok(())));
         }
-        service.set_allowance(0);
+        service.set_allowance(Room::Elections);
         assert!(service.may_wipe().is_err());
     }
 
@@ -534,14 +522,15 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
         let clock = Arc::new(ClusterClock::new(Mark::default()));
-        let service = Services::default().begin(&store, &clock, None, Time::ZERO, 100);
+        let service =
+            Services::default().begin(&store, &clock, None, Time::ZERO, Room::Deletions(100));
         assert!(service.take_room(60) && !service.take_room(60));
         service.return_room(60);
         assert!(service.take_room(60));
-        for allowance in [0, 1, UNLIMITED] {
+        for allowance in [Room::Elections, Room::Wipes, Room::Ample] {
             service.set_allowance(allowance);
             service.return_room(60);
-            assert_eq!(service.allowance.load(SeqCst), allowance);
+            assert_eq!(service.allowance.get(), allowance);
         }
     }
 }

@@ -1,8 +1,4 @@
-//! How far behind the store is, and how that slows writers and replay.
-//!
-//! A store has three backlogs: log that is not yet checkpointed, runs that are not yet merged, and
-//! memory that is not yet evicted. Each becomes a level from 0 to 1, and the highest is the store's
-//! [`Backpressure`]. The primary admits fewer writes as its own level or its backups' rises.
+//! How the store's [verdict](crate::Verdict) slows writers and replay.
 //!
 //! Replay is the second line of defence, for a backup that is catching up or that the primary does
 //! not wait for. A backup that stops replaying soon refuses reads, so it goes on for as long as it
@@ -14,8 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::queue::{PRESSED, SMALL_ROOM};
-use crate::{Shared, Store};
+use crate::Store;
 
 /// See the module's comment.
 const HORIZON: Duration = Duration::from_millis(250);
@@ -64,28 +59,7 @@ pub struct Backpressure {
 impl Store {
     /// How far behind the store is, and with what. It takes no lock.
     pub fn backpressure(&self) -> Backpressure {
-        let shared = &self.shared;
-        let beyond_pressed = |share: f64| ((share - PRESSED) / (1.0 - PRESSED)).clamp(0.0, 1.0);
-        let share = |percent: u8| f64::from(percent) / 100.0;
-        let checkpoints = beyond_pressed(shared.backlog());
-        let compaction = share(shared.crowding_percent.load(Relaxed));
-        let memory = beyond_pressed(share(shared.excess_percent.load(Relaxed)));
-        let level = checkpoints.max(compaction).max(memory);
-        let bottleneck = if shared.is_out_of_space.load(Relaxed) {
-            Bottleneck::DiskFull
-        } else if memory > checkpoints.max(compaction)
-            || shared.is_memory_full.load(Relaxed)
-            || level == 0.0 && shared.queue.due() == 0
-        {
-            Bottleneck::Memory
-        } else if compaction > checkpoints || shared.awaits_compaction.load(Relaxed) {
-            Bottleneck::Compaction
-        } else {
-            Bottleneck::Checkpoints
-        };
-        let slows_replay = shared.slows_replay();
-        let bottleneck = (level > 0.0 || slows_replay).then_some(bottleneck);
-        Backpressure { level, bottleneck, slows_replay }
+        self.shared.verdict().backpressure
     }
 
     /// The [level](Backpressure::level) of its backpressure.
@@ -96,7 +70,7 @@ impl Store {
     /// Waits until a batch of `bytes` may be replayed, or the store is closed.
     pub fn pace_replay(&self, bytes: u64) {
         let shared = &self.shared;
-        while let Some(room) = shared.room_for_replay() {
+        while let Some(room) = shared.verdict().room_for_replay {
             let now = shared.opened.elapsed();
             let last = Duration::from_nanos(shared.replay_paced_at_ns.load(Relaxed));
             let wait = last.saturating_add(time_to_replay(bytes, room)).saturating_sub(now);
@@ -116,39 +90,6 @@ fn time_to_replay(bytes: u64, room: u64) -> Duration {
     match room {
         0 => Duration::MAX,
         _ => HORIZON.mul_f64(bytes.min(room) as f64 / room as f64),
-    }
-}
-
-impl Shared {
-    /// Whether replay is waiting for this store, or has just been.
-    pub(crate) fn slows_replay(&self) -> bool {
-        self.is_replay_waiting.load(Relaxed)
-            || self.opened.elapsed().as_nanos() < self.replay_slowed_until_ns.load(Relaxed).into()
-    }
-
-    /// How many more bytes replay may add, unless the store is keeping up and there is no limit.
-    fn room_for_replay(&self) -> Option<u64> {
-        let is_stuck = self.is_out_of_space.load(Relaxed);
-        if self.is_memory_full.load(Relaxed) || self.queue.has_too_many() && !is_stuck {
-            return Some(0);
-        }
-        // The table is also the cache, so it grows past its room only when nothing is left to evict.
-        let (room, used) = (self.room.load(Relaxed), self.memory.bytes());
-        let unsaved = self.queue.unsaved_bytes();
-        // One checkpoint of a larger primary can be as much as several of this node's.
-        let is_overlong = unsaved > self.options.usual_unsaved_bytes() && self.queue.due() > 0;
-        let for_checkpoints = (self.queue.has_piled_up() || is_overlong && !is_stuck).then(|| {
-            let in_log = self.options.most_unsaved_bytes().saturating_sub(unsaved);
-            // On a full disk a wipe must get in, so the table may take back what it has given up.
-            let least = if is_stuck { self.budget } else { room } + SMALL_ROOM;
-            in_log.min((room + self.most_excess()).max(least).saturating_sub(used))
-        });
-        // It does not go by the evictor's last report, which is stale just after a checkpoint.
-        let lags = used > room + (self.most_excess() as f64 * PRESSED) as u64;
-        let can_evict = self.nothing_to_evict_at.load(Relaxed) != self.queue.saved();
-        let for_eviction =
-            (lags && can_evict).then(|| (room + self.most_excess()).saturating_sub(used));
-        for_checkpoints.into_iter().chain(for_eviction).min()
     }
 }
 

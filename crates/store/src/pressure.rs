@@ -8,34 +8,20 @@ use abreast_log::{Point, Position};
 use parking_lot::Mutex;
 
 use crate::cache::admission::Need;
-use crate::checkpoint::queue::{PRESSED, SMALL_ROOM, URGENT};
-use crate::{Backlog, Bucket, Error, Shared, Store, cache, checkpoint, options};
+use crate::checkpoint::queue::PRESSED;
+use crate::{Backlog, Bucket, Error, Shared, Store, Verdict, cache, checkpoint, options};
 
 impl Store {
-    /// Whether a primary should take no writes: its checkpoints or eviction are too far behind, or
-    /// the process is at its memory bound. It passes by itself.
+    /// Whether it [is congested](Verdict::is_congested). It is cheap enough for every write.
+    #[inline]
     pub fn is_congested(&self) -> bool {
-        let shared = &self.shared;
-        (shared.is_behind()
-            || shared.is_memory_full.load(Ordering::Relaxed)
-            || shared.is_replay_waiting.load(Ordering::Relaxed)
-            || shared.excess_percent.load(Ordering::Relaxed) >= 100)
-            && shared.check_open().is_ok()
+        self.shared.may_be_congested() && self.shared.verdict().is_congested
     }
 
     /// Whether replay may install a batch of `bytes`. Ordinary ones are [paced](Self::pace_replay)
     /// instead, but a [huge](Self::huge_bytes) one comes all at once.
-    ///
-    /// Small objects take several times more memory than log, so it must fit both in the table and
-    /// beside the log that is not yet saved. It waits only for a checkpoint that is due, since the next
-    /// is marked further on in the log, and not on a full disk, since a wipe must get in.
     pub fn has_room_to_replay(&self, bytes: u64) -> bool {
-        let fits = self.unsaved_bytes() + bytes <= self.shared.options.usual_unsaved_bytes()
-            && !self.shared.would_overflow(bytes);
-        bytes < self.huge_bytes() as u64
-            || fits
-            || self.shared.queue.due() == 0
-            || self.is_out_of_space()
+        bytes < self.huge_bytes() as u64 || self.gauges().admit_huge_batch(bytes)
     }
 
     /// Waits until it [has room](Self::has_room_to_replay), or is closed. Checkpoints hurry meanwhile.
@@ -60,8 +46,8 @@ impl Store {
     pub fn keep_up_with_larger_nodes(&self, bytes: u64) -> Option<Position> {
         let Shared { queue, options, .. } = &*self.shared;
         let is_outgrown = || {
-            queue.unrequested_bytes() >= options.overlong_bytes()
-                && self.shared.would_overflow(bytes)
+            queue.places().unrequested_bytes() >= options.overlong_bytes()
+                && self.gauges().would_overflow(bytes)
         };
         let save_and_evict = || {
             self.hurry_checkpoints_until(|| queue.due() == 0);
@@ -98,9 +84,9 @@ impl Store {
         {}
     }
 
-    /// Whether it is short of memory that only a checkpoint can free, and none is due.
+    /// Whether it [wants one](Verdict::wants_checkpoint).
     pub fn wants_checkpoint(&self) -> bool {
-        self.shared.is_short_of_memory() && self.shared.queue.due() == 0
+        self.shared.verdict().wants_checkpoint
     }
 
     /// How many bytes of log a primary with this store should put between checkpoints. Larger ones
@@ -118,7 +104,7 @@ impl Store {
     /// About the most disk that checkpoints need for all that is readable. The log may take far less,
     /// since it compresses values together.
     pub fn unsaved_bytes(&self) -> u64 {
-        self.shared.queue.unsaved_bytes()
+        self.shared.queue.places().unsaved_bytes()
     }
 
     /// Tells the store the least `memory` that another member has. Every node has to hold all that
@@ -210,28 +196,8 @@ impl Shared {
         self.check_open().map(|()| waits)
     }
 
-    /// Whether checkpoints should go flat out, since memory is short, or writers will soon have to
-    /// wait, or replay or a full digest already does.
-    pub(crate) fn is_checkpoint_urgent(&self) -> bool {
-        self.backlog() >= URGENT
-            || self.is_short_of_memory()
-            || self.slows_replay()
-            || self.is_verify_due()
-    }
-
-    pub(crate) fn backlog(&self) -> f64 {
-        self.queue.backlog(self.checkpoint_bytes())
-    }
-
-    /// Whether `bytes` more would leave the table further over its budget than the node can bear.
-    pub(crate) fn would_overflow(&self, bytes: u64) -> bool {
-        self.memory.bytes() + bytes >= self.budget + SMALL_ROOM
-    }
-
-    pub(crate) fn is_behind(&self) -> bool {
-        let is_out_of_memory = || self.would_overflow(0);
-        let is_stuck = || self.is_out_of_space.load(Ordering::Relaxed);
-        self.queue.is_full(|| self.checkpoint_bytes(), is_out_of_memory, is_stuck)
+    pub(crate) fn verdict(&self) -> Verdict {
+        self.gauges().verdict()
     }
 
     /// Notes how far eviction lags, as a share of what it may. Every write reads that, so it is left

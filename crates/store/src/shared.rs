@@ -59,7 +59,7 @@ pub(crate) struct Shared {
     pub(crate) largest_block_bytes: AtomicU64,
     /// The checkpoint under way has found the disk full.
     pub(crate) is_out_of_space: AtomicBool,
-    /// See [`Store::is_checkpoint_stuck`].
+    /// See [`Holdups::is_checkpoint_stuck`](crate::Holdups::is_checkpoint_stuck).
     pub(crate) is_stuck: AtomicBool,
     /// See [`Store::take_refusal`].
     pub(crate) was_refused: AtomicBool,

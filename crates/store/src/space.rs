@@ -2,7 +2,9 @@
 
 use std::sync::atomic::Ordering;
 
-use crate::Store;
+use abreast_engine::MergesDue;
+
+use crate::{Holdups, Store};
 
 impl Store {
     /// The size of the engine's files just after the last checkpoint or merge. It does not ask the engine.
@@ -21,10 +23,10 @@ impl Store {
         engine.as_ref().map_or(0, |engine| engine.stats().working_bytes)
     }
 
-    /// What the compactions that are due have yet to read, the part of [`Self::largest_merge_bytes`]
-    /// that deletions may take meanwhile, and what the largest needs beyond [`Self::passing_bytes`].
-    pub fn merges_due(&self) -> (u64, u64, u64) {
-        self.shared.engine.load().as_ref().map_or((0, 0, 0), |engine| engine.stats().merges_due())
+    /// The room that the compactions which are due still need.
+    pub fn merges_due(&self) -> MergesDue {
+        let engine = self.shared.engine.load();
+        engine.as_ref().map(|engine| engine.stats().merges_due()).unwrap_or_default()
     }
 
     /// The disk that compactions take at present, beyond what the data does.
@@ -36,14 +38,14 @@ impl Store {
             .map_or(0, |engine| engine.stats().compaction_output_bytes)
     }
 
+    /// The part of its [gauges](Self::gauges) that is about a full disk.
+    pub fn holdups(&self) -> Holdups {
+        self.shared.holdups()
+    }
+
     /// Whether a checkpoint or a compaction has found the disk full, and is trying again.
     pub fn is_out_of_space(&self) -> bool {
-        self.shared.is_out_of_space.load(Ordering::Relaxed)
-            || self
-                .shared
-                .compaction_is_out_of_space
-                .iter()
-                .any(|flag| flag.load(Ordering::Relaxed))
+        self.holdups().any()
     }
 
     /// Whether a checkpoint or a compaction has found the disk full since the last call.
@@ -51,19 +53,9 @@ impl Store {
         self.shared.was_refused.swap(false, Ordering::Relaxed)
     }
 
-    /// Whether a checkpoint has found the disk full, and is trying again.
-    pub fn is_checkpoint_held_up(&self) -> bool {
-        self.shared.is_out_of_space.load(Ordering::Relaxed)
-    }
-
-    /// Whether that has lasted so long that deletions are being saved ahead of it, to make its room.
-    pub fn is_checkpoint_stuck(&self) -> bool {
-        self.shared.is_stuck.load(Ordering::Relaxed)
-    }
-
-    /// Whether it waits for a little room in order to save a wipe, which will free all that it has.
+    /// See [`Holdups::is_wipe_held_up`].
     pub fn is_wipe_held_up(&self) -> bool {
-        self.shared.is_wipe_held_up.load(Ordering::Relaxed)
+        self.holdups().is_wipe_held_up
     }
 
     /// Tells the store, several times a second, how much checkpoints may write without taking the room for merges.

@@ -7,6 +7,7 @@ use abreast_replication::Input;
 
 use crate::data_dir::WayBack;
 use crate::runtime::shared::Shared;
+use crate::space::room::Room;
 use crate::transfer::receive;
 use crate::{Error, clock};
 
@@ -72,7 +73,7 @@ fn choose_start(shared: &Shared) -> Option<Mark> {
             starts.iter().find(|(_, bytes)| room.lacks_for_copy(copy_bytes + bytes) == 0);
         let (start, bytes) = *earliest.or(starts.last())?;
         (room.could_catch_up(bytes)
-            && room.allowance() > 1
+            && room.allowance() > Room::Wipes
             && config.has_written(start) == Some(true))
         .then_some(start)
     })

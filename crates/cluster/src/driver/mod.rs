@@ -28,7 +28,8 @@ use crate::primary::leadership::Leadership;
 use crate::primary::send_stream::Outflow;
 use crate::runtime::shared::Shared;
 use crate::runtime::worker::Worker;
-use crate::space::accounting::{DiskSpace, UNLIMITED};
+use crate::space::accounting::DiskSpace;
+use crate::space::room::Room;
 use crate::{Service, clock};
 
 /// Ticks between two looks at the whole cluster.
@@ -305,7 +306,7 @@ impl Driver {
         shared.clock.note_log(self.end, self.leadership.is_some());
     }
 
-    pub(crate) fn allowance(&self, shared: &Shared) -> u64 {
+    pub(crate) fn allowance(&self, shared: &Shared) -> Room {
         self.room(shared, DiskSpace::allowance)
     }
 
@@ -314,7 +315,7 @@ impl Driver {
     }
 
     /// A write needs room here and on a backup. While none is in touch and working, it may be saved on any.
-    fn room(&self, shared: &Shared, measure: fn(DiskSpace) -> u64) -> u64 {
+    fn room<T: Ord>(&self, shared: &Shared, measure: fn(DiskSpace) -> T) -> T {
         let (own, Status { name, members, .. }) = (*shared.room.lock(), self.machine.status());
         let room_of = |member: &MemberStatus| {
             let room = self.peers.gossip(member.name).room;
@@ -327,7 +328,7 @@ impl Driver {
         let works = |m: &&MemberStatus| m.reachable && m.report.is_none_or(|it| !it.stalled);
         let roomiest = backups().filter(works).map(room_of).max();
         let theirs = roomiest.or_else(|| backups().map(room_of).min());
-        measure(own).min(theirs.unwrap_or(UNLIMITED))
+        theirs.into_iter().fold(measure(own), T::min)
     }
 
     /// See [`in_flight`](crate::space::in_flight).
@@ -443,7 +444,7 @@ impl Driver {
             StorePace::Blocking
         } else if !is_still {
             StorePace::Moving
-        } else if self.store.is_congested() || self.store.pressure() >= BLOCKING_PRESSURE {
+        } else if self.store.gauges().verdict().holds_back(BLOCKING_PRESSURE) {
             StorePace::Blocking
         } else {
             StorePace::Still

@@ -83,7 +83,7 @@ impl Rescue {
                 return is_replayed || is_in_vain();
             };
             self.checkpoint_progress.store(progress + 1, Relaxed);
-            is_in_vain() || store.is_checkpoint_stuck()
+            is_in_vain() || store.holdups().is_checkpoint_stuck
         });
         if shared.tail.log.ends_in_truncated_segment() {
             // If this fails, the hole remains.

@@ -12,6 +12,7 @@ use abreast_replication::Time;
 use abreast_store::Bottleneck;
 
 use crate::primary::admission::{Admission, Backup, Throttle};
+use crate::space::room::Room;
 use crate::{ClusterClock, Service, Tuning, clock};
 
 /// How often an idle primary moves the log's time on, while some key is about to expire.
@@ -331,7 +332,7 @@ impl Leadership {
     }
 
     /// Refuses writes for as long as there is no room for them.
-    pub(crate) fn set_room(&self, allowance: u64, room_to_wipe: u64, reserved_log_bytes: u64) {
+    pub(crate) fn set_room(&self, allowance: Room, room_to_wipe: u64, reserved_log_bytes: u64) {
         if let Some(service) = &self.service {
             service.set_allowance(allowance);
             service.set_room_to_wipe(room_to_wipe);
@@ -383,7 +384,8 @@ mod tests {
         let cluster_clock = Arc::new(ClusterClock::new(end));
         let mut leadership = Leadership::begin(end, Epoch(1), 0, tuning, cluster_clock.clone());
         let (sequencer, mut now) = (leadership.sequencer.clone(), clock::now());
-        let service = Services::default().lead(&store, &cluster_clock, &sequencer, now, u64::MAX);
+        let service =
+            Services::default().lead(&store, &cluster_clock, &sequencer, now, Room::Ample);
         leadership.service = Some(service);
         let mut write = |leadership: &mut Leadership| {
             sequencer.append(Draft::tick(0)).unwrap();
@@ -416,7 +418,7 @@ mod tests {
         let sequencer = leader.sequencer.clone();
         leader.seal(now);
         leader.service =
-            Some(Services::default().lead(&store, &cluster_clock, &sequencer, now, u64::MAX));
+            Some(Services::default().lead(&store, &cluster_clock, &sequencer, now, Room::Ample));
         let mut record = RecordBuilder::default();
         record.push(Write::Object { key: b"key", field: b"", value: Some(&vec![0; 9 << 20]) });
         let huge = || Draft { record: record.record(), ..Draft::tick(0) };
@@ -437,7 +439,7 @@ mod tests {
         let (sequencer, forever) =
             (leader.sequencer.clone(), clock::now() * 2 + IDLE_TICK * 99_999);
         let service =
-            Services::default().lead(&store, &cluster_clock, &sequencer, forever, u64::MAX);
+            Services::default().lead(&store, &cluster_clock, &sequencer, forever, Room::Ample);
         leader.service = Some(service);
         let expiring = Draft { change: Totals { keys: 1, expiring: 1 }, ..Draft::tick(0) };
         let written = sequencer.append(expiring).unwrap().position;

@@ -8,16 +8,14 @@
 mod measure;
 
 use abreast_replication::Name;
+use abreast_store::{Holdups, MergesDue};
 use serde::{Deserialize, Serialize};
 
 use crate::space::ballast::{Plan, SLICE};
+use crate::space::room::Room;
 
 /// The most log that is kept for a member that is following, or is being rebuilt.
 const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
-/// The [allowance](DiskSpace::allowance) of a disk that has room for every write.
-pub(crate) const UNLIMITED: u64 = u64::MAX;
-/// The allowance while others wait for room to be made. It is enough to delete a whole key, which may make it.
-pub(crate) const TRICKLE: u64 = 1 << 10;
 
 /// How a node's disk stands, in bytes. One that has not been measured is not short.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -56,6 +54,31 @@ pub(crate) struct DiskSpace {
     /// The node's [count of log](crate::runtime::shared::Shared::received_bytes) when it began to measure.
     #[serde(skip)]
     received: u64,
+}
+
+/// What a store is doing with its disk.
+#[derive(Clone, Copy, Debug, Default)]
+struct StoreWork {
+    holdups: Holdups,
+    /// Its backlog lets no more writes in.
+    admits_nothing: bool,
+    merges: MergesDue,
+    /// See their namesakes in [`Store`](abreast_store::Store).
+    passing_bytes: u64,
+    largest_merge_bytes: u64,
+    /// It is sound, and is giving way to a smaller one.
+    is_shrinking: bool,
+    /// False if the free bytes are only [pretended](crate::Options::free_bytes).
+    is_on_this_disk: bool,
+}
+
+/// Who may use a disk's room.
+struct Shares {
+    /// It has the [allowance](DiskSpace::allowance) for writes.
+    space: DiskSpace,
+    reserve: Plan,
+    /// What they may write without taking the room for merges.
+    for_checkpoints: u64,
 }
 
 impl DiskSpace {
@@ -136,16 +159,44 @@ impl DiskSpace {
         Self { owed: self.owed.saturating_sub(bytes).max(still_short), ..self }
     }
 
-    /// For a disk that is short, whose merges fit so far and have `due_bytes` to read. Once deletions
-    /// have taken the `deletion_bytes` that are owed to them, more would take the room of those merges,
-    /// and then none would ever come back. A few merges end before that matters.
+    /// For a disk that is short, whose `merges` fit so far. Once deletions have taken the room that is
+    /// owed to them, more would take the room of those merges, and then none would ever come back. A few
+    /// merges end before that matters.
     ///
-    /// Where even the `merge_bytes` of the largest are gone, there is nothing to keep for it, and a
-    /// deletion may be what makes it fit.
-    fn outrun(self, (due_bytes, deletion_bytes, merge_bytes): (u64, u64, u64)) -> Self {
-        let is_used_up = self.usable() + deletion_bytes < self.owed + self.for_deletions() / 2;
-        let fits = merge_bytes <= self.usable();
-        Self { awaits_merges: is_used_up && fits && due_bytes > self.margin(), ..self }
+    /// Where even the room for the largest is gone, there is nothing to keep for it, and a deletion may
+    /// be what makes it fit.
+    fn outrun(self, merges: MergesDue) -> Self {
+        let is_used_up =
+            self.usable() + merges.deletion_bytes < self.owed + self.for_deletions() / 2;
+        let fits = merges.unwritten_bytes <= self.usable();
+        Self { awaits_merges: is_used_up && fits && merges.unread_bytes > self.margin(), ..self }
+    }
+
+    /// Shares out what has been measured between deletions, the reserve and the store's `work`.
+    fn share_out(mut self, work: StoreWork) -> Shares {
+        let StoreWork { holdups, merges, passing_bytes, .. } = work;
+        let mut is_at_work = holdups.any();
+        if self.is_short() {
+            is_at_work |= passing_bytes > 0 || work.is_shrinking;
+            self = self.compacting(passing_bytes.min(work.largest_merge_bytes));
+        }
+        if work.is_on_this_disk && self.is_short() && !holdups.any() {
+            self = self.outrun(merges);
+        }
+        let plan = self.plan(is_at_work, holdups.is_wipe_held_up);
+        let plan = self.lend(plan, holdups.is_checkpoint_held_up);
+        let will_merge =
+            self.is_short() && (holdups.is_checkpoint_stuck || merges.unread_bytes > 0);
+        // What a merge has written comes back, whether it ends or fails.
+        let at_rest = Self { available: self.available + passing_bytes, ..self };
+        let spare = at_rest.available.saturating_sub(self.for_merges());
+        self.spares_merges = spare == 0 && (will_merge || holdups.is_checkpoint_held_up)
+            || holdups.is_checkpoint_stuck && work.admits_nothing;
+        Shares {
+            space: self,
+            reserve: at_rest.lend_to_merges(plan, will_merge),
+            for_checkpoints: if work.is_on_this_disk { spare } else { u64::MAX },
+        }
     }
 
     /// What must be freed before `bytes` more could be written without making the node short.
@@ -228,7 +279,7 @@ impl DiskSpace {
         self.lacks(new) <= old + self.margin() / 2
     }
 
-    /// How many bytes of deletions may be logged until the next measurement, unless it is [`UNLIMITED`].
+    /// What may be logged until the next measurement.
     ///
     /// A deletion takes room before it gives any, and one that trims a long list takes much. So
     /// they get a share of what is spare, which they cannot use up. Where nothing is, small ones
@@ -237,16 +288,17 @@ impl DiskSpace {
     ///
     /// Whatever filled the disk may have taken its free bytes by the time that a deletion is logged.
     /// So the share is no larger than that of the smallest reserve there.
-    pub(crate) fn allowance(self) -> u64 {
+    pub(crate) fn allowance(self) -> Room {
         let reserved = self.for_deletions();
         let held = self.least_held_by_neighbours.map_or(self.held, |least| least.min(self.held));
         match self.available {
-            _ if !self.is_short() => UNLIMITED,
-            left if left < reserved / 16 => 0,
-            left if left < reserved / 4 || self.awaits_merges => 1,
-            _ if self.spares_merges => TRICKLE,
+            _ if !self.is_short() => Room::Ample,
+            left if left < reserved / 16 => Room::Elections,
+            left if left < reserved / 4 || self.awaits_merges => Room::Wipes,
+            _ if self.spares_merges => Room::TRICKLE,
             left => {
-                (left.saturating_sub(self.owed + reserved / 2).min(held) / 4).max(reserved / 240)
+                let share = left.saturating_sub(self.owed + reserved / 2).min(held) / 4;
+                Room::below(share.max(reserved / 240))
             }
         }
     }
@@ -304,6 +356,7 @@ mod tests {
 
     use abreast_vfs::sim::SimDisk;
 
+    use super::Room::{Ample, Deletions, Elections, Wipes};
     use super::*;
     use crate::space::ballast::Ballast;
 
@@ -314,10 +367,36 @@ mod tests {
         DiskSpace { available, held, owed: 60_000, segment: 1024, ..DiskSpace::default() }
     }
 
+    fn merges(unread_bytes: u64, unwritten_bytes: u64) -> MergesDue {
+        MergesDue { unread_bytes, deletion_bytes: 10_000, unwritten_bytes }
+    }
+
+    #[test]
+    fn deletions_only_trickle_while_merges_have_the_last_room_or_a_stuck_store_is_full() {
+        let idle = StoreWork { is_on_this_disk: true, ..StoreWork::default() };
+        let merging = StoreWork { merges: merges(1, 0), ..idle };
+        let holdups =
+            Holdups { is_checkpoint_held_up: true, is_checkpoint_stuck: true, ..idle.holdups };
+        let stuck = StoreWork { holdups, ..idle };
+        let shares = |left, work| {
+            let Shares { space, for_checkpoints, .. } = room(left).share_out(work);
+            (space.allowance(), for_checkpoints)
+        };
+        assert_eq!(shares(192, idle), (Deletions(2), 0));
+        assert_eq!(shares(192, merging), (Room::TRICKLE, 0));
+        assert_eq!(shares(193, merging), (Deletions(2), 1));
+        assert_eq!(shares(192, StoreWork { passing_bytes: 8, ..merging }), (Deletions(2), 8));
+        assert_eq!(shares(1000, stuck), (Deletions(2), 808));
+        assert_eq!(shares(1000, StoreWork { admits_nothing: true, ..stuck }), (Room::TRICKLE, 808));
+    }
+
     #[test]
     fn writes_stop_first_then_large_deletions_then_small_ones_and_then_flushing() {
         let allowances = [68_192, 68_191, 60_512, 1000, 100, 31].map(|left| room(left).allowance());
-        assert_eq!(allowances, [UNLIMITED, 1983, 64, 2, 1, 0]);
+        assert_eq!(
+            allowances,
+            [Ample, Deletions(1983), Deletions(64), Deletions(2), Wipes, Elections]
+        );
         assert!(!room(64_096).is_out() && room(64_095).is_out());
     }
 
@@ -331,20 +410,20 @@ mod tests {
     #[test]
     fn deletions_wait_only_for_many_merges_whose_room_they_are_about_to_take() {
         let cases = [(50_256, 4097), (50_255, 4096), (50_255, 4097), (31, 4097)];
-        let allowances = cases.map(|(left, due)| room(left).outrun((due, 10_000, 0)).allowance());
-        assert_eq!(allowances, [2, 2, 1, 0]);
+        let allowances = cases.map(|(left, due)| room(left).outrun(merges(due, 0)).allowance());
+        assert_eq!(allowances, [Deletions(2), Deletions(2), Wipes, Elections]);
     }
 
     #[test]
     fn deletions_wait_only_for_a_merge_that_fits() {
-        let allowance = |left| room(left).outrun((50_000, 10_000, 40_000)).allowance();
-        assert_eq!([40_000, 39_999, 1000].map(allowance), [1, 2, 2]);
+        let allowance = |left| room(left).outrun(merges(50_000, 40_000)).allowance();
+        assert_eq!([40_000, 39_999, 1000].map(allowance), [Wipes, Deletions(2), Deletions(2)]);
     }
 
     #[test]
     fn the_longest_key_can_expire_while_small_deletions_go_on() {
         let room = DiskSpace { available: 8 << 20, segment: 64 << 20, ..DiskSpace::default() };
-        assert_eq!(room.allowance() >> 10, 136);
+        assert_eq!(room.allowance().limit().unwrap() >> 10, 136);
     }
 
     #[test]
@@ -352,23 +431,29 @@ mod tests {
         for (held, owed) in [(128, 0), (256, 0), (512, 0), (256, 1000), (1512, 1000)] {
             for free in 0..=4096 {
                 let room = DiskSpace { held, owed, ..room(held + free) };
-                assert!((2..=held / 4).contains(&room.allowance()), "{room:?}");
+                assert!(
+                    (Deletions(2)..=Deletions(held / 4)).contains(&room.allowance()),
+                    "{room:?}"
+                );
             }
         }
         let with = |held| DiskSpace { held, disk: Some(1), ..room(68_000) };
-        assert_eq!(with(60_512).among([with(256), with(1000)].into_iter()).allowance(), 64);
+        assert_eq!(
+            with(60_512).among([with(256), with(1000)].into_iter()).allowance(),
+            Deletions(64)
+        );
     }
 
     #[test]
     fn room_kept_for_a_copy_stops_writes_but_neither_deletions_nor_the_copy() {
         let room = |available| DiskSpace { for_copy: Some(30_000), ..room(available) };
-        assert_eq!([98_192, 98_191].map(|left| room(left).allowance()), [UNLIMITED, 9483]);
+        assert_eq!([98_192, 98_191].map(|left| room(left).allowance()), [Ample, Deletions(9483)]);
         assert!(room(98_191).lacks_for_copy(29_999) == 0 && !room(70_000).is_out());
     }
 
     #[test]
     fn a_node_with_no_store_keeps_room_for_its_copy_before_it_has_said_so() {
-        let is_short = |room: DiskSpace| room.awaiting_copy(30_000).allowance() != UNLIMITED;
+        let is_short = |room: DiskSpace| room.awaiting_copy(30_000).allowance() != Ample;
         assert!(
             is_short(DiskSpace::default()) && is_short(room(98_191)) && !is_short(room(98_192))
         );
@@ -382,7 +467,7 @@ mod tests {
             let room = DiskSpace { kept, ..room(free_without_log - kept) };
             let context = format!("{kept} of {free_without_log}");
             assert!(room.available >= room.owed + room.margin() / 2, "{context}");
-            assert!(room.allowance() > 1, "{context}");
+            assert!(room.allowance() > Wipes, "{context}");
         }
     }
 
@@ -445,12 +530,12 @@ mod tests {
         let floor =
             |is_wiping, is_held_up| room(0).lend(room(0).plan(true, is_wiping), is_held_up).floor;
         assert_eq!([floor(false, false), floor(false, true), floor(true, true)], [256, 128, 16]);
-        assert_eq!([128, 127].map(|left| room(left).allowance()), [2, 1]);
+        assert_eq!([128, 127].map(|left| room(left).allowance()), [Deletions(2), Wipes]);
     }
 
     #[test]
     fn a_compaction_is_not_counted_twice_and_lets_no_writes_in() {
-        assert_eq!(room(18_191).compacting(50_000).allowance(), 1983);
+        assert_eq!(room(18_191).compacting(50_000).allowance(), Deletions(1983));
         assert!(room(67_000).compacting(40_000).is_short());
         assert!(room(14_000).compacting(50_000).is_out());
     }

@@ -3,3 +3,4 @@
 pub(crate) mod accounting;
 pub(crate) mod ballast;
 pub(crate) mod in_flight;
+pub(crate) mod room;

@@ -73,7 +73,8 @@ pub(crate) fn is_worth_trying(shared: &Shared) -> bool {
     let (room, old) = (*shared.room.lock(), shared.store().live_bytes());
     let is_due = |attempts: &Attempts| clock::now() >= attempts.next || attempts.has_shrunk_to(new);
     // The merges that follow a difference have yet to show what it has freed.
-    let is_merging = || shared.store().merges_due().0 > 0 && !shared.store().is_out_of_space();
+    let is_merging =
+        || shared.store().merges_due().unread_bytes > 0 && !shared.store().is_out_of_space();
     let is_settling = || shared.failed_copies.lock().differences.follow_success;
     room.is_out()
         && !(is_settling() && is_merging())

@@ -97,7 +97,8 @@ impl Changes {
         while !visit.listed.is_empty() {
             self.bytes.reserve(ROOM);
             // A hot collection may take most of the checkpoint's time, so this is asked again.
-            let urgent = span.urgent || visit.resume.is_some() && store.is_checkpoint_urgent();
+            let urgent =
+                span.urgent || visit.resume.is_some() && store.verdict().is_checkpoint_urgent;
             memory.take_fair_turn(shard, (urgent, urgent), |shard| {
                 self.copy_collections(&mut shard.collections, &mut visit, span, &prefix);
                 !visit.listed.is_empty() && self.bytes.capacity() - self.bytes.len() >= ROOM

@@ -95,7 +95,7 @@ impl Store {
         ingest.set_metadata(metadata.encode());
         Ok(decide(metadata.mark, &|| {
             self.close_but_for(1);
-            match self.checkpointed() == base && !self.is_checkpoint_held_up() {
+            match self.checkpointed() == base && !self.holdups().is_checkpoint_held_up {
                 true => Ok(ingest.commit()?),
                 false => Err(Error::Overtaken),
             }

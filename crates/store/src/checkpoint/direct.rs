@@ -47,7 +47,7 @@ impl Store {
     /// instead: the batch must then be installed after all, so that a wipe behind it can get in.
     pub fn replay_directly(&self, batch: &Batch) -> bool {
         let (shared, is_idle) = (&*self.shared, || self.shared.queue.due() == 0);
-        self.hurry_checkpoints_until(|| is_idle() || self.is_checkpoint_held_up());
+        self.hurry_checkpoints_until(|| is_idle() || self.holdups().is_checkpoint_held_up);
         let Some(engine) = shared.engine.load_full().filter(|_| is_idle()) else { return false };
         match save(self, &**engine, batch) {
             Ok(()) => self.publish_saved(batch.header()),

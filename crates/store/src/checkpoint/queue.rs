@@ -23,7 +23,7 @@ pub(crate) const WORTHWHILE_BYTES: u64 = 32 << 20;
 /// Small checkpoints may pile up until one such set has arrived while another is written.
 pub(crate) const SMALL_ROOM: u64 = 2 * WORTHWHILE_BYTES;
 /// With this many checkpoints due, the queue is full.
-const FULL_AT: usize = 4;
+pub(crate) const FULL_AT: usize = 4;
 /// Even the smallest pile up no further than this many, and one more for each mebibyte in them.
 const TINY_FULL_AT: usize = 16;
 
@@ -98,53 +98,74 @@ impl Queue {
         self.saved.load(Relaxed)
     }
 
+    #[inline]
+    pub(crate) fn places(&self) -> Places {
+        Places {
+            due: self.due(),
+            published: self.published(),
+            requested: self.requested.load(Relaxed),
+            copied: self.copied.load(Relaxed),
+            saved: self.saved(),
+        }
+    }
+}
+
+/// How a [`Queue`] stood at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Places {
+    pub(crate) due: usize,
+    pub(crate) published: u64,
+    pub(crate) requested: u64,
+    pub(crate) copied: u64,
+    pub(crate) saved: u64,
+}
+
+impl Places {
     /// The log that no checkpoint covers, not even one that is due.
-    pub(crate) fn unrequested_bytes(&self) -> u64 {
-        self.published().saturating_sub(self.requested.load(Relaxed))
+    pub(crate) fn unrequested_bytes(self) -> u64 {
+        self.published.saturating_sub(self.requested)
     }
 
-    pub(crate) fn unsaved_bytes(&self) -> u64 {
-        self.published().saturating_sub(self.saved())
+    pub(crate) fn unsaved_bytes(self) -> u64 {
+        self.published.saturating_sub(self.saved)
     }
 
-    pub(crate) fn uncopied_bytes(&self) -> u64 {
-        self.published().saturating_sub(self.copied.load(Relaxed))
+    pub(crate) fn uncopied_bytes(self) -> u64 {
+        self.published.saturating_sub(self.copied)
     }
 
     /// The backlog of a store that would put `usual_bytes` between checkpoints. The primary may put
     /// more, and that is no backlog: stopping its writes would not make it go away.
-    pub(crate) fn backlog(&self, usual_bytes: u64) -> f64 {
-        let requested = self.requested.load(Relaxed);
-        let mean_bytes = requested.saturating_sub(self.saved()) / self.due().max(1) as u64;
+    pub(crate) fn backlog(self, usual_bytes: u64) -> f64 {
+        let mean_bytes = self.requested.saturating_sub(self.saved) / self.due.max(1) as u64;
         let limit = (FULL_AT as u64 - 1) * usual_bytes.max(mean_bytes);
-        let not_yet_due = self.published().saturating_sub(requested).min(usual_bytes);
-        let uncopied = requested.saturating_sub(self.copied.load(Relaxed)) + not_yet_due;
+        let not_yet_due = self.unrequested_bytes().min(usual_bytes);
+        let uncopied = self.requested.saturating_sub(self.copied) + not_yet_due;
         uncopied as f64 / limit.max(WORTHWHILE_BYTES) as f64
     }
 
-    /// Whether to stall. Small objects take more memory than log, so the caller has a say too.
-    /// While checkpoints are stuck on a full disk their number is no reason, since a wipe must get in.
-    #[inline]
+    /// Whether to stall. Small objects take more memory than log, so that counts too.
+    /// While checkpoints are held up by a full disk their number is no reason, since a wipe must get in.
     pub(crate) fn is_full(
-        &self,
-        usual_bytes: impl FnOnce() -> u64,
-        is_out_of_memory: impl FnOnce() -> bool,
-        is_stuck: impl FnOnce() -> bool,
+        self,
+        usual_bytes: u64,
+        is_out_of_memory: bool,
+        is_held_up: bool,
     ) -> bool {
         self.has_piled_up()
-            && (self.has_too_many() && !is_stuck()
-                || self.unsaved_bytes() >= SMALL_ROOM.max(FULL_AT as u64 * usual_bytes())
-                || is_out_of_memory())
+            && (self.has_too_many() && !is_held_up
+                || self.unsaved_bytes() >= SMALL_ROOM.max(FULL_AT as u64 * usual_bytes)
+                || is_out_of_memory)
     }
 
     /// Whether more are due than ever are while checkpoints keep up.
-    pub(crate) fn has_piled_up(&self) -> bool {
-        self.due() >= FULL_AT
+    pub(crate) fn has_piled_up(self) -> bool {
+        self.due >= FULL_AT
     }
 
     /// Each costs a pass over all shards, and a version of each hot object, however small it is.
-    pub(crate) fn has_too_many(&self) -> bool {
-        self.due() >= TINY_FULL_AT + (self.unsaved_bytes() >> 20) as usize
+    pub(crate) fn has_too_many(self) -> bool {
+        self.due >= TINY_FULL_AT + (self.unsaved_bytes() >> 20) as usize
     }
 }
 
@@ -162,7 +183,7 @@ mod tests {
             queue.request(end);
             queue.begin_copying();
             for _ in 0..10 {
-                assert_eq!(queue.backlog(USUAL), 1.0 / 3.0);
+                assert_eq!(queue.places().backlog(USUAL), 1.0 / 3.0);
                 queue.note_copied(USUAL / 10);
                 queue.publish(USUAL / 10);
             }
@@ -177,10 +198,10 @@ mod tests {
             [(USUAL, USUAL), (1 << 20, 1 << 20), (USUAL, 1 << 20)]
         {
             let queue = Queue::default();
-            while queue.backlog(usual_bytes) < 1.0 {
+            while queue.places().backlog(usual_bytes) < 1.0 {
                 queue.request(queue.publish(checkpoint_bytes));
             }
-            assert!(!queue.is_full(|| usual_bytes, || false, || false));
+            assert!(!queue.places().is_full(usual_bytes, false, false));
         }
     }
 
@@ -188,6 +209,6 @@ mod tests {
     fn log_that_no_checkpoint_covers_yet_holds_nobody_back() {
         let queue = Queue::default();
         queue.publish(10 * USUAL);
-        assert!(queue.backlog(USUAL) < NO_SLACK);
+        assert!(queue.places().backlog(USUAL) < NO_SLACK);
     }
 }

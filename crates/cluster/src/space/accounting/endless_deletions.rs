@@ -12,7 +12,7 @@ use abreast_vfs::sim::SimDisk;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 
-use super::DiskSpace;
+use super::{DiskSpace, Room};
 
 const SCALE: u64 = 32;
 const SEGMENT: u64 = (64 << 20) / SCALE;
@@ -109,10 +109,10 @@ impl Node {
 
     /// A client deletes all that one measurement lets in.
     fn measure(&mut self) {
-        let allowance = Some(self.room().allowance()).filter(|bytes| *bytes > 1);
+        let allowance = Some(self.room().allowance()).filter(|room| *room > Room::Wipes);
         self.refusals = if allowance.is_some() { 0 } else { self.refusals + 1 };
         self.most_refusals = self.most_refusals.max(self.refusals);
-        self.unsaved += allowance.unwrap_or(0);
+        self.unsaved += allowance.map_or(0, |room| room.limit().unwrap_or(u64::MAX));
         let row_bytes = self.engine.partitions() as u64 * MEMBER_BYTES;
         let count = self.unsaved / row_bytes;
         if self.unsaved >= CHECKPOINT_BYTES {

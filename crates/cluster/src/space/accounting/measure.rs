@@ -7,7 +7,7 @@ use abreast_log::Position;
 use abreast_replication::Footing;
 use abreast_store::Store;
 
-use super::DiskSpace;
+use super::{DiskSpace, Shares, StoreWork};
 use crate::runtime::shared::Shared;
 use crate::space::ballast::Plan;
 use crate::transfer::{RebuildBlocker, receive};
@@ -42,30 +42,21 @@ impl DiskSpace {
             has_quota: shared.ballast.has_quota(),
             ..Self::default()
         };
-        let mut room = shared.inspect(|driver| room.among(driver.reachable_rooms()));
-        let mut is_at_work = store.is_out_of_space();
-        if room.is_short() {
-            let written = store.passing_bytes();
-            // So is a sound store that is giving way to a smaller one.
-            let shrinks = shared.machine(|it| it.is_being_rebuilt()) && receive::is_sound(shared);
-            (room, is_at_work) =
-                (room.compacting(written.min(compaction)), is_at_work || written > 0 || shrinks);
-        }
-        if pretended.is_none() && room.is_short() && !store.is_out_of_space() {
-            room = room.outrun(store.merges_due());
-        }
-        let plan = room.plan(is_at_work, store.is_wipe_held_up());
-        let plan = room.lend(plan, store.is_checkpoint_held_up());
-        let will_merge =
-            room.is_short() && (store.is_checkpoint_stuck() || store.merges_due().0 > 0);
-        // What a merge has written comes back, whether it ends or fails.
-        let at_rest = Self { available: room.available + store.passing_bytes(), ..room };
-        let plan = at_rest.lend_to_merges(plan, will_merge);
-        let spare = at_rest.available.saturating_sub(room.for_merges());
-        room.spares_merges = spare == 0 && (will_merge || store.is_checkpoint_held_up());
-        room.spares_merges |=
-            store.is_checkpoint_stuck() && (store.is_congested() || store.pressure() >= 1.0);
-        store.note_spare_bytes(if pretended.is_none() { spare } else { u64::MAX });
+        let room = shared.inspect(|driver| room.among(driver.reachable_rooms()));
+        let gauges = store.gauges();
+        let work = StoreWork {
+            holdups: gauges.disk,
+            admits_nothing: gauges.verdict().holds_back(1.0),
+            merges: store.merges_due(),
+            passing_bytes: store.passing_bytes(),
+            largest_merge_bytes: compaction,
+            is_shrinking: room.is_short()
+                && shared.machine(|it| it.is_being_rebuilt())
+                && receive::is_sound(shared),
+            is_on_this_disk: pretended.is_none(),
+        };
+        let Shares { space: mut room, reserve: plan, for_checkpoints } = room.share_out(work);
+        store.note_spare_bytes(for_checkpoints);
         shared.log_reserve.follow(log_demand(shared), |extra| match pretended {
             None => shared.ballast.follow(Plan { target: plan.target + extra, ..plan }),
             Some(_) => Ok(()),
