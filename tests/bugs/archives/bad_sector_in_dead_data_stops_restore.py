@@ -22,6 +22,7 @@ BAD_SECTOR = r"""
 ssize_t pread64(int fd, void *buffer, size_t size, off64_t offset) {
     struct stat file;
     if (offset + size > START && offset < START + 4096 && !fstat(fd, &file) && file.st_ino == INODE) {
+        struck();
         errno = EIO;
         return -1;
     }

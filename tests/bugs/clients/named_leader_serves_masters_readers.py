@@ -8,13 +8,14 @@ usage: named_leader_serves_masters_readers.py ABREAST   (exit 1: the bug shows)"
 import contextlib, json, tempfile
 
 from rewind import *
+from shim import built
 
 SLOW = r"""
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 int fdatasync(int fd) {
-    if (access(getenv("SLOW_SYNCS"), F_OK) == 0) usleep(900000);
+    if (access(getenv("SLOW_SYNCS"), F_OK) == 0) struck(), usleep(900000);
     return syscall(SYS_fdatasync, fd);
 }
 """
@@ -27,8 +28,7 @@ def is_elected_and_not_serving(cl):
 
 def shows():
     with tempfile.TemporaryDirectory() as scratch:
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{scratch}/shim.so", "-xc", "-"], input=SLOW.encode(), check=True)
-        os.environ.update(LD_PRELOAD=f"{scratch}/shim.so", SLOW_SYNCS=f"{scratch}/slow")
+        os.environ.update(LD_PRELOAD=built(SLOW), SLOW_SYNCS=f"{scratch}/slow")
         cl = Cluster(sys.argv[1], 27560)
         assert cl.ready() == 0
         wait_for_sync_set(cl, 0, 1, 2)

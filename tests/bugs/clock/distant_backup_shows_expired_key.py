@@ -9,6 +9,7 @@ With `control` the link is not delayed."""
 
 from cluster import *
 import queue
+from shim import built
 
 BASE, FAR, TTL = 23840, 2, 0.3
 SOURCE = r"""
@@ -16,7 +17,7 @@ SOURCE = r"""
 #include <sys/syscall.h>
 #include <unistd.h>
 int fdatasync(int fd) {
-    while (access(FOLDER "/stall", F_OK) == 0) usleep(10000);
+    while (access(FOLDER "/stall", F_OK) == 0) struck(), usleep(10000);
     return syscall(SYS_fdatasync, fd);
 }
 """
@@ -61,9 +62,7 @@ class Stalling(Cluster):
     def start(s, i):
         env, peer = dict(os.environ), BASE + 20 if i == FAR else BASE + 10 + i
         if i == 0:
-            flags = ["-shared", "-fPIC", f'-DFOLDER="{s.dir}"', "-xc", "-", "-o", f"{s.dir}/disk.so"]
-            subprocess.run(["gcc", *flags], input=SOURCE, text=True, check=True)
-            env["LD_PRELOAD"] = f"{s.dir}/disk.so"
+            env["LD_PRELOAD"] = built(SOURCE, FOLDER=f'"{s.dir}"')
         options = ["--name", f"n{i}", "--dir", f"{s.dir}/n{i}", "--coordinator", s.url, "--memory", s.memory, "--threads", "2"]
         options += ["--listen", f"127.0.0.1:{BASE + i}", "--peer-listen", f"127.0.0.1:{peer}"]
         s.p[i] = subprocess.Popen([s.bin, "node", *options], stderr=open(f"{s.dir}/n{i}.log", "ab"), env=env)

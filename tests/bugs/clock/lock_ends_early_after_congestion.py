@@ -11,6 +11,7 @@ With `moved` the role then moves on."""
 
 from cluster import *
 import queue
+from shim import built
 
 BASE, FAR, TTL = 23870, 2, 2.0
 delay = 0.0
@@ -21,6 +22,7 @@ LATE_CLOCK = r"""
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
     if (clock == CLOCK_REALTIME) {
+        struck();
         long nanos = time->tv_sec * 1000000000L + time->tv_nsec - 350000000L;
         time->tv_sec = nanos / 1000000000L, time->tv_nsec = nanos % 1000000000L;
     }
@@ -69,8 +71,7 @@ class Proxied(Cluster):
         options += ["--listen", f"127.0.0.1:{BASE + i}", "--peer-listen", f"127.0.0.1:{BASE + (20 if i == FAR else 10 + i)}"]
         env = dict(os.environ)
         if i == FAR and "behind" in sys.argv:
-            env["LD_PRELOAD"] = f"{s.dir}/clock.so"
-            subprocess.run(["gcc", "-shared", "-fPIC", "-o", env["LD_PRELOAD"], "-xc", "-"], input=LATE_CLOCK.encode(), check=True)
+            env["LD_PRELOAD"] = built(LATE_CLOCK)
         s.p[i] = subprocess.Popen([s.bin, "node", *options], env=env, stderr=open(f"{s.dir}/n{i}.log", "ab"))
 
 

@@ -6,7 +6,6 @@ Should: one wrong clock does not affect expiry.
 usage: THIS ABREAST [right]   (exit 1: the bug shows; 2: the scene could not be set; needs gcc)
 Control: with `right` its clock stays right."""
 
-import os
 import sys
 
 from links import Linked
@@ -18,7 +17,6 @@ def shows() -> bool:
     cluster.lead(0)
     assert cluster.conn(0)("SET", "lock", 1, "PX", 1000) == "OK"
     cluster.kill(1)
-    os.remove(f"{cluster.dir}/shim1.so")
     cluster.late = {} if "right" in sys.argv else {1: -5}
     cluster.start(1)
     client = cluster.conn(cluster.ready())

@@ -8,6 +8,7 @@ With `often` it goes on jumping, by 0.09 s twenty times a second."""
 
 from cluster import *
 import struct
+from shim import built
 
 NODE = 0
 SOURCE = r"""
@@ -25,6 +26,7 @@ static volatile long *jump_ms;
 static int read_clock(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
     if (clock == CLOCK_BOOTTIME) {
+        if (*jump_ms) struck();
         time->tv_nsec += *jump_ms * 1000000;
         time->tv_sec += time->tv_nsec / 1000000000;
         time->tv_nsec %= 1000000000;
@@ -47,10 +49,7 @@ class Jumping(Cluster):
     def start(s, i):
         if i == NODE:
             open(f"{s.dir}/jump", "wb").write(bytes(8))
-            open(f"{s.dir}/clock.c", "w").write(SOURCE)
-            flags = ["-shared", "-fPIC", f'-DFOLDER="{s.dir}"']
-            subprocess.run(["gcc", *flags, "-o", f"{s.dir}/clock.so", f"{s.dir}/clock.c"], check=True)
-            os.environ["LD_PRELOAD"] = f"{s.dir}/clock.so"
+            os.environ["LD_PRELOAD"] = built(SOURCE, FOLDER=f'"{s.dir}"')
         super().start(i)
         os.environ.pop("LD_PRELOAD", None)
 

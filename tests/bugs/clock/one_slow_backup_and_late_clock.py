@@ -8,6 +8,7 @@ Controls: with `stays` the link does not clear, with `right` all clocks are righ
 
 from cluster import *
 import queue, re
+from shim import built
 
 BASE, TTL, delay, cl = 23870, 2.0, 0.0, None
 DELAY = float(sys.argv[-1]) if sys.argv[-1][0].isdigit() else 1.0
@@ -19,6 +20,7 @@ CLOCK = r"""
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
     if (clock == CLOCK_REALTIME) {
+        struck();
         long nanos = time->tv_sec * 1000000000L + time->tv_nsec - %dL;
         time->tv_sec = nanos / 1000000000L, time->tv_nsec = nanos %% 1000000000L;
     }
@@ -73,8 +75,7 @@ class Proxied(Cluster):
         options += ["--listen", f"127.0.0.1:{BASE + i}", "--peer-listen", f"127.0.0.1:{BASE + (10 + i if i else 20)}"]
         env = dict(os.environ)
         if i == LATE and "right" not in sys.argv:
-            env["LD_PRELOAD"] = f"{s.dir}/clock.so"
-            subprocess.run(["gcc", "-shared", "-fPIC", "-o", env["LD_PRELOAD"], "-xc", "-"], input=CLOCK.encode(), check=True)
+            env["LD_PRELOAD"] = built(CLOCK)
         s.p[i] = subprocess.Popen([s.bin, "node", *options], env=env, stderr=open(f"{s.dir}/n{i}.log", "ab"))
         pids[i] = s.p[i].pid
 

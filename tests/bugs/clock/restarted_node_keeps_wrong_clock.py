@@ -19,7 +19,7 @@ try:
         slow_down([(0, 1), (1, 0)], 0 if "prompt" in sys.argv else 0.2)
     client, refused, due = cl.conn(0), [], time.time() + 20
     assert client("SET", "lock", 1, "PXAT", int(due * 1000)) == "OK"
-    cl.kill(1), os.remove(f"{cl.dir}/shim1.so")
+    cl.kill(1)
     cl.late = {} if "right" in sys.argv else {1: -0.75 if "lopsided" in sys.argv else -0.8}
     cl.start(1)
     while time.time() < due - 3:

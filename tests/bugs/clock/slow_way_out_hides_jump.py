@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import slower_link_refuses_deadlines as link
 from monotonic_jump_ends_keys_early import SOURCE
 from rewind import *
+from shim import built
 
 BASE = 23960
 
@@ -38,9 +39,7 @@ class Proxied(Cluster):
         threading.Thread(target=proxy, args=[i], daemon=True).start()
         if i == 0:
             open(f"{s.dir}/jump", "wb").write(bytes(8))
-            flags = ["-shared", "-fPIC", f'-DFOLDER="{s.dir}"', "-o", f"{s.dir}/clock.so", "-xc", "-"]
-            subprocess.run(["gcc", *flags], input=SOURCE.encode(), check=True)
-        env = os.environ | ({"LD_PRELOAD": f"{s.dir}/clock.so"} if i == 0 else {})
+        env = os.environ | ({"LD_PRELOAD": built(SOURCE, FOLDER=f'"{s.dir}"')} if i == 0 else {})
         options = ["--name", f"n{i}", "--dir", f"{s.dir}/n{i}", "--coordinator", s.url, "--memory", s.memory, "--threads", "2"]
         options += ["--listen", f"127.0.0.1:{BASE + i}", "--peer-listen", f"127.0.0.1:{BASE + 20 + i}"]
         s.p[i] = subprocess.Popen([s.bin, "node", *options], stderr=open(f"{s.dir}/n{i}.log", "ab"), env=env)

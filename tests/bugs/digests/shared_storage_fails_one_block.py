@@ -7,6 +7,7 @@ usage: shared_storage_fails_one_block.py ABREAST   (exit 1: the bug shows)"""
 
 from cluster import *
 import traceback
+from shim import built
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -22,7 +23,7 @@ ssize_t pread64(int fd, void *to, size_t len, off64_t at) {
     if (!real) real = dlsym(RTLD_NEXT, "pread64");
     if (at < bad + 4096 && bad < at + (off64_t)len && !fstat(fd, &file) && file.st_ino == atoll(getenv("BAD_INODE"))
         && !access(getenv("BAD_WHILE"), F_OK))
-        return errno = EIO, -1;
+        return struck(), errno = EIO, -1;
     return real(fd, to, len, at);
 }
 """
@@ -37,7 +38,6 @@ def get(i, seconds):
 
 try:
     cl = Cluster(sys.argv[1], 24860, memory="1GiB")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-", "-ldl"], input=SHIM.encode(), check=True)
     p, marked, fault = cl.ready(), os.urandom(8000), f"{cl.dir}/fault"
     c, end = cl.conn(p), time.time() + 120
     assert c("SET", "marked", marked) == "OK"
@@ -52,7 +52,7 @@ try:
     for i in range(3):
         with open(f"{cl.dir}/n{i}/store/pool", "rb") as pool:
             bad, inode = pool.read().rindex(marked[:64]) // 4096 * 4096, os.fstat(pool.fileno()).st_ino
-        extra = {"LD_PRELOAD": f"{cl.dir}/shim.so", "BAD_OFFSET": str(bad), "BAD_INODE": str(inode), "BAD_WHILE": fault}
+        extra = {"LD_PRELOAD": built(SHIM), "BAD_OFFSET": str(bad), "BAD_INODE": str(inode), "BAD_WHILE": fault}
         os.environ.update(extra)
         cl.start(i)
         for name in extra:

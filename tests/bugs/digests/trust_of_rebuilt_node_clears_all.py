@@ -11,6 +11,7 @@ import contextlib
 
 from rewind import *
 from wrong_value import WRONG, ScrubbedLast, plant
+from shim import built
 
 BASE = 27360
 SLOW_READS = r"""
@@ -18,7 +19,7 @@ SLOW_READS = r"""
 #include <sys/syscall.h>
 #include <unistd.h>
 ssize_t pread64(int fd, void *to, size_t size, off_t at) {
-    if (access(getenv("SLOW"), F_OK) == 0) usleep(300000);
+    if (access(getenv("SLOW"), F_OK) == 0) struck(), usleep(300000);
     return syscall(SYS_pread64, fd, to, size, at);
 }
 """
@@ -43,8 +44,7 @@ def shows():
     plant(cl)
     assert cl.cli("rebuild", 0, "n2")[0] == 0
     until(lambda: cl.conn(2)("GET", "balance") == WRONG)
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=SLOW_READS.encode(), check=True)
-    os.environ.update(LD_PRELOAD=f"{cl.dir}/shim.so", SLOW=f"{cl.dir}/slow")
+    os.environ.update(LD_PRELOAD=built(SLOW_READS), SLOW=f"{cl.dir}/slow")
     cl.kill(2), cl.start(2)
     del os.environ["LD_PRELOAD"]
     cl.ready()

@@ -24,6 +24,7 @@ It needs root, for small disks.
 """
 
 import base64
+import contextlib
 import os
 import shutil
 import signal
@@ -42,7 +43,7 @@ ssize_t pwrite64(int fd, const void *bytes, size_t size, off64_t at) {
     char link[64], path[4096] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     if (!access(FLAG, F_OK) && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/store/pool"))
-        return errno = ENOSPC, -1;
+        return struck(), errno = ENOSPC, -1;
     return syscall(SYS_pwrite64, fd, bytes, size, at);
 }
 """
@@ -52,7 +53,7 @@ def main() -> None:
     own_mounts()
     rig, words = Rig(sys.argv[1], n=2, disk_mib=2000), sys.argv[2:]
     flag = Path(rig.dir, "full")
-    with Shim(FULL_STORE, FLAG=f'"{flag}"').preloaded():
+    with Shim(FULL_STORE, FLAG=f'"{flag}"').preloaded() if "backlog" in words else contextlib.nullcontext():
         client = rig.up().conn(0)
 
     def leave(mib: int) -> None:

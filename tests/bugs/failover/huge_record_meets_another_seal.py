@@ -10,6 +10,7 @@ Needs gcc, for a small LD_PRELOAD.
 usage: huge_record_meets_another_seal.py ABREAST verify|switchover   (exit 1: the bug shows)"""
 
 from cluster import *
+from shim import built
 
 SHIM = r"""
 #include <fcntl.h>
@@ -21,7 +22,7 @@ void *memcpy(void *to, const void *from, size_t size) {
     char name[16] = "";
     if (size > 32 << 20 && !prctl(PR_GET_NAME, name) && (strstr(name, "sealer") || strstr(name, "ticker"))
         && close(open(getenv("COPYING"), O_CREAT | O_EXCL, 0600)) == 0)
-        usleep(1500000);
+        struck(), usleep(1500000);
     return memmove(to, from, size);
 }
 """
@@ -29,10 +30,7 @@ void *memcpy(void *to, const void *from, size_t size) {
 
 class Starved(Cluster):
     def start(s, i):
-        if i == 0:
-            open(f"{s.dir}/shim.c", "w").write(SHIM)
-            subprocess.run(["gcc", "-shared", "-fPIC", "-fno-builtin", "-o", f"{s.dir}/shim.so", f"{s.dir}/shim.c"], check=True)
-        os.environ.update(LD_PRELOAD=f"{s.dir}/shim.so", COPYING=f"{s.dir}/copying")
+        os.environ.update(LD_PRELOAD=built(SHIM), COPYING=f"{s.dir}/copying")
         super().start(i)
         del os.environ["LD_PRELOAD"]
 

@@ -7,12 +7,13 @@ Should: a small read on another connection is answered throughout, and no write 
 usage: huge_record_stops_heartbeats.py ABREAST   (exit 1: the bug shows)"""
 
 from cluster import *
+from shim import built
 
 SHIM = r"""
 #include <string.h>
 #include <unistd.h>
 void *memcpy(void *to, const void *from, size_t size) {
-    if (size > 32 << 20) usleep(700000);
+    if (size > 32 << 20) struck(), usleep(700000);
     return memmove(to, from, size);
 }
 """
@@ -20,10 +21,7 @@ void *memcpy(void *to, const void *from, size_t size) {
 
 class Starved(Cluster):
     def start(s, i):
-        if i == 0:
-            open(f"{s.dir}/shim.c", "w").write(SHIM)
-            subprocess.run(["gcc", "-shared", "-fPIC", "-fno-builtin", "-o", f"{s.dir}/shim.so", f"{s.dir}/shim.c"], check=True)
-        os.environ["LD_PRELOAD"] = f"{s.dir}/shim.so"
+        os.environ["LD_PRELOAD"] = built(SHIM)
         super().start(i)
         del os.environ["LD_PRELOAD"]
 

@@ -8,6 +8,7 @@ usage: hung_backup_elected.py ABREAST [control]   (exit 1: the bug shows)
 With `control` the disk that hangs is that of the backup which stands last."""
 
 from cluster import *
+from shim import built
 
 HUNG, PATIENCE = 3 if sys.argv[2:] else 1, 20
 SOURCE = r"""
@@ -20,7 +21,7 @@ int fdatasync(int fd) {
     char link[40], path[400] = {0};
     sprintf(link, "/proc/self/fd/%d", fd);
     readlink(link, path, sizeof path - 1);
-    while (!strstr(path, "/coord/") && access(FOLDER "/hang", F_OK) == 0) usleep(10000);
+    while (!strstr(path, "/coord/") && access(FOLDER "/hang", F_OK) == 0) struck(), usleep(10000);
     return syscall(SYS_fdatasync, fd);
 }
 """
@@ -29,9 +30,7 @@ int fdatasync(int fd) {
 class Hanging(Cluster):
     def start(s, i):
         if i == HUNG:
-            flags = ["-w", "-shared", "-fPIC", f'-DFOLDER="{s.dir}"', "-xc", "-", "-o", f"{s.dir}/disk.so"]
-            subprocess.run(["gcc", *flags], input=SOURCE, text=True, check=True)
-            os.environ["LD_PRELOAD"] = f"{s.dir}/disk.so"
+            os.environ["LD_PRELOAD"] = built(SOURCE, FOLDER=f'"{s.dir}"')
         super().start(i)
         os.environ.pop("LD_PRELOAD", None)
 

@@ -15,6 +15,7 @@ Should: writes and reads resume within seconds, and nothing is lost. Needs gcc, 
 usage: only_copy_cannot_call.py ABREAST [backup|primary|restarts|all]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from cluster import *
+from shim import built
 
 MODE = sys.argv[2] if len(sys.argv) > 2 else "backup"
 SHIM = r"""
@@ -25,7 +26,7 @@ SHIM = r"""
 #include <unistd.h>
 int getaddrinfo(const char *host, const char *port, const struct addrinfo *hints, struct addrinfo **found) {
     int (*real)(const char *, const char *, const struct addrinfo *, struct addrinfo **) = dlsym(RTLD_NEXT, "getaddrinfo");
-    return access(getenv("NO_LOOKUPS"), F_OK) == 0 ? EAI_AGAIN : real("127.0.0.1", port, hints, found);
+    return access(getenv("NO_LOOKUPS"), F_OK) == 0 ? (struck(), EAI_AGAIN) : real("127.0.0.1", port, hints, found);
 }
 """
 
@@ -35,12 +36,10 @@ class Named(Cluster):
 
     def start(s, i):
         if i == 0:
-            open(f"{s.dir}/shim.c", "w").write(SHIM)
-            subprocess.run(["gcc", "-shared", "-fPIC", "-o", f"{s.dir}/shim.so", f"{s.dir}/shim.c", "-ldl"], check=True)
             s.url = f"file://{s.dir}/by-name"
             members = ",".join(f"n{k}=localhost:{s.base + 10 + k}" for k in range(s.n))
             subprocess.run([s.bin, "init", "--coordinator", s.url, "--members", members], check=True, capture_output=True)
-        os.environ.update(LD_PRELOAD=f"{s.dir}/shim.so", NO_LOOKUPS=f"{s.dir}/no-lookups-{i}")
+        os.environ.update(LD_PRELOAD=built(SHIM), NO_LOOKUPS=f"{s.dir}/no-lookups-{i}")
         super().start(i)
         del os.environ["LD_PRELOAD"]
 

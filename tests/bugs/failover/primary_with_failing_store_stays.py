@@ -12,6 +12,7 @@ Should: the primary gives way within seconds, or writes go on at a good part of 
 usage: primary_with_failing_store_stays.py ABREAST [reads|one|slow|all]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from cluster import *
+from shim import built
 
 MODE = sys.argv[2] if len(sys.argv) > 2 else "reads"
 KEYS = 3000
@@ -25,7 +26,7 @@ SOURCE = r"""
 static int is_sick(const char *flag, int fd) {
     char link[32], path[512] = "";
     sprintf(link, "/proc/self/fd/%d", fd);
-    return !access(flag, F_OK) && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/store/");
+    return !access(flag, F_OK) && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/store/") && struck();
 }
 ssize_t pread64(int fd, void *bytes, size_t size, off64_t at) {
     while (is_sick(FOLDER "/reads", fd)) usleep(10000);
@@ -41,12 +42,8 @@ ssize_t pwrite64(int fd, const void *bytes, size_t size, off64_t at) {
 
 class Sick(Cluster):
     def start(s, i):
-        if i == 0:
-            open(f"{s.dir}/disk.c", "w").write(SOURCE)
-            flags = ["-shared", "-fPIC", f'-DFOLDER="{s.dir}"']
-            subprocess.run(["gcc", *flags, "-o", f"{s.dir}/disk.so", f"{s.dir}/disk.c"], check=True)
         if i == 0 or MODE == "all":
-            os.environ["LD_PRELOAD"] = f"{s.dir}/disk.so"
+            os.environ["LD_PRELOAD"] = built(SOURCE, FOLDER=f'"{s.dir}"')
         super().start(i)
         os.environ.pop("LD_PRELOAD", None)
 

@@ -13,16 +13,16 @@ With `control`, a2 is in a zone of its own, with the same disk and load. It need
 """
 
 import os
-import subprocess
 import threading
 import time
 
+from shim import built
 from zones_rig import Cluster, Conn, NoScene, main
 
 SLOW_SYNC = """
 #include <sys/syscall.h>
 #include <unistd.h>
-int fdatasync(int fd) { usleep(30000); return syscall(SYS_fdatasync, fd); }
+int fdatasync(int fd) { struck(), usleep(30000); return syscall(SYS_fdatasync, fd); }
 """
 TRIES = 3
 
@@ -38,8 +38,7 @@ def keep_writing(client: Conn) -> None:
 def scene(binary: str, control: bool) -> tuple[object, str]:
     cluster = Cluster(binary, {"a1": "a", "a2": "c" if control else "a", "b1": "b"})
     cluster.settle()
-    shim = f"{cluster.dir}/slow_sync.so"
-    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=SLOW_SYNC, text=True, check=True)
+    shim = built(SLOW_SYNC)
     cluster.kill("a2")
     os.environ["LD_PRELOAD"] = shim
     cluster.start("a2")

@@ -5,20 +5,20 @@ Should: "the first member starts as primary", says the contract. With `control` 
 usage: second_member_starts_as_primary.py ABREAST [control]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from rewind import *
+from shim import built
 
 SLOW_SYNCS = r"""
 #include <sys/syscall.h>
 #include <unistd.h>
-int fsync(int file) { usleep(250000); return syscall(SYS_fsync, file); }
-int fdatasync(int file) { usleep(250000); return syscall(SYS_fdatasync, file); }
+int fsync(int file) { struck(), usleep(250000); return syscall(SYS_fsync, file); }
+int fdatasync(int file) { struck(), usleep(250000); return syscall(SYS_fdatasync, file); }
 """
 
 
 class SlowFirst(Cluster):
     def start(s, i):
         if i == 0 and "control" not in sys.argv:
-            subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{s.dir}/shim.so", "-xc", "-"], input=SLOW_SYNCS.encode(), check=True)
-            os.environ["LD_PRELOAD"] = f"{s.dir}/shim.so"
+            os.environ["LD_PRELOAD"] = built(SLOW_SYNCS)
         super().start(i)
         os.environ.pop("LD_PRELOAD", None)
 

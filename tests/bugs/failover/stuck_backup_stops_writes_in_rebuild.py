@@ -20,7 +20,7 @@ from zones_rig import Cluster, NoScene, main
 
 HANGING_DISK = r"""
 int fdatasync(int fd) {
-    while (!access(HANGS, F_OK)) usleep(50000);
+    while (!access(HANGS, F_OK)) struck(), usleep(50000);
     return syscall(SYS_fdatasync, fd);
 }
 """

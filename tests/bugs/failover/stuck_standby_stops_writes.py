@@ -25,7 +25,7 @@ static void hang(int fd) {
     char link[64], path[512] = "";
     sprintf(link, "/proc/self/fd/%d", fd);
     if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/b1/store"))
-        while (!access(HANGS, F_OK)) usleep(50000);
+        while (!access(HANGS, F_OK)) struck(), usleep(50000);
 }
 int fdatasync(int fd) { hang(fd); return syscall(SYS_fdatasync, fd); }
 int fsync(int fd) { hang(fd); return syscall(SYS_fsync, fd); }

@@ -9,13 +9,14 @@ usage: successor_refuses_new_readers.py ABREAST [MS A SYNC]   (exit 1: the bug s
 import traceback
 
 from cluster import *
+from shim import built
 
 SLOW = r"""
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 int fdatasync(int fd) {
-    if (access(getenv("SLOW_SYNCS"), F_OK) == 0) usleep(MS * 1000);
+    if (access(getenv("SLOW_SYNCS"), F_OK) == 0) struck(), usleep(MS * 1000);
     return syscall(SYS_fdatasync, fd);
 }
 """
@@ -23,8 +24,7 @@ int fdatasync(int fd) {
 
 def main(scratch):
     ms = sys.argv[2] if sys.argv[2:] else 600
-    subprocess.run(["cc", "-shared", "-fPIC", f"-DMS={ms}", "-o", f"{scratch}/shim.so", "-xc", "-"], input=SLOW.encode(), check=True)
-    os.environ.update(LD_PRELOAD=f"{scratch}/shim.so", SLOW_SYNCS=f"{scratch}/slow")
+    os.environ.update(LD_PRELOAD=built(SLOW, MS=ms), SLOW_SYNCS=f"{scratch}/slow")
     cl = Cluster(sys.argv[1], 23360)
     assert cl.ready() == 0
     time.sleep(1)

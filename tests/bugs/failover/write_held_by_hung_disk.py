@@ -6,13 +6,14 @@ Needs gcc, for a small LD_PRELOAD.
 usage: write_held_by_hung_disk.py ABREAST   (exit 1: the bug shows)"""
 
 from cluster import *
+from shim import built
 
 SHIM = r"""
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 static int flush(int call, int fd) {
-    while (access(getenv("HUNG"), F_OK) == 0) usleep(10000);
+    while (access(getenv("HUNG"), F_OK) == 0) struck(), usleep(10000);
     return syscall(call, fd);
 }
 int fsync(int fd) { return flush(SYS_fsync, fd); }
@@ -22,10 +23,7 @@ int fdatasync(int fd) { return flush(SYS_fdatasync, fd); }
 
 class Hanging(Cluster):
     def start(s, i):
-        if i == 0:
-            open(f"{s.dir}/shim.c", "w").write(SHIM)
-            subprocess.run(["gcc", "-shared", "-fPIC", "-o", f"{s.dir}/shim.so", f"{s.dir}/shim.c"], check=True)
-        os.environ.update(LD_PRELOAD=f"{s.dir}/shim.so", HUNG=f"{s.dir}/hung-{i}")
+        os.environ.update(LD_PRELOAD=built(SHIM), HUNG=f"{s.dir}/hung-{i}")
         super().start(i)
         del os.environ["LD_PRELOAD"]
 

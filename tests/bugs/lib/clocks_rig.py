@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from cluster import Cluster, Err
+from shim import built
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -30,6 +31,7 @@ static int read_clock(clockid_t clock, struct timespec *time) {
     long ms = clock == CLOCK_REALTIME ? error_ms[0] : clock == CLOCK_BOOTTIME ? error_ms[1] : 0;
     if (clock == CLOCK_REALTIME)
         ms += (time->tv_sec * 1000 + time->tv_nsec / 1000000 - error_ms[3]) * error_ms[2] / 100;
+    if (ms) struck();
     long nanos = time->tv_nsec + ms % 1000 * 1000000 + 1000000000;
     time->tv_sec += ms / 1000 + nanos / 1000000000 - 1;
     time->tv_nsec = nanos % 1000000000;
@@ -57,9 +59,7 @@ class Clocked(Cluster):
         super().__init__(binary, base, n=n, **options)
 
     def start(self, i: int) -> None:
-        library, errors = f"{self.dir}/clock.so", f"{self.dir}/clock{i}"
-        if not os.path.exists(library):
-            subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=SHIM, text=True, check=True)
+        library, errors = built(SHIM), f"{self.dir}/clock{i}"
         if i not in self.files:
             self.files[i] = os.open(errors, os.O_RDWR | os.O_CREAT)
             os.write(self.files[i], bytes(32))

@@ -2,6 +2,7 @@
 
 from cluster import *
 import queue
+from shim import built
 
 SHIM = r"""
 #include <netinet/in.h>
@@ -20,7 +21,7 @@ int connect(int fd, const struct sockaddr *to, socklen_t len) {
     if (to->sa_family != AF_INET) return syscall(SYS_connect, fd, to, len);
     struct sockaddr_in in = *(struct sockaddr_in *)to;
     int peer = ntohs(in.sin_port) - BASE - 10;
-    if (peer >= 0 && peer < 10) in.sin_port = htons(BASE + 100 + 10 * ME + peer);
+    if (peer >= 0 && peer < 10) struck(), in.sin_port = htons(BASE + 100 + 10 * ME + peer);
     return syscall(SYS_connect, fd, &in, len);
 }
 """
@@ -76,11 +77,7 @@ class Linked(Cluster):
         super().__init__(binary, BASE, n=n)
 
     def start(s, i):
-        shim = f"{s.dir}/shim{i}.so"
-        if not os.path.exists(shim):
-            flags = [f"-DLATE={int(s.late.get(i, 0) * 1e9)}L", f"-DBASE={BASE}", f"-DME={i}"]
-            subprocess.run(["gcc", "-shared", "-fPIC", *flags, "-o", shim, "-xc", "-"], input=SHIM.encode(), check=True)
-        os.environ["LD_PRELOAD"] = shim
+        os.environ["LD_PRELOAD"] = built(SHIM, LATE=f"{int(s.late.get(i, 0) * 1e9)}L", BASE=BASE, ME=i)
         super().start(i)
         del os.environ["LD_PRELOAD"]
 

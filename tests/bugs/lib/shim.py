@@ -2,9 +2,12 @@
 
 import atexit
 import contextlib
+import functools
+import hashlib
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -18,6 +21,16 @@ PRELUDE = r"""
 #include <sys/syscall.h>
 #include <unistd.h>
 
+/* Call this where the fault strikes. The runner passes no case until a node has. It is always true. */
+static inline int struck(void) {
+    static int is_noted;
+    if (is_noted) return 1;
+    int before = errno;
+    symlink(".", PROOF);
+    errno = before;
+    return is_noted = 1;
+}
+
 /* Whether the calling thread's name contains `name`. A match is noted for `Shim.assert_struck`. */
 static inline int on_thread(const char *name) {
     static int is_noted;
@@ -25,6 +38,14 @@ static inline int on_thread(const char *name) {
     if (prctl(PR_GET_NAME, thread) || !strstr(thread, name)) return 0;
     if (!is_noted++) symlink(".", STRUCK);
     return 1;
+}
+"""
+
+# While the file FLAG exists.
+STALLING_SYNC = """
+int fdatasync(int fd) {
+    while (!access(FLAG, F_OK)) struck(), usleep(9000);
+    return syscall(SYS_fdatasync, fd);
 }
 """
 
@@ -37,7 +58,12 @@ class Shim:
         atexit.register(shutil.rmtree, folder, ignore_errors=True)
         self.library, self.struck = folder / "shim.so", folder / "struck"
         self.needs_thread = "on_thread(" in source
-        defines = [f"-D{name}={value}" for name, value in {**macros, "STRUCK": f'"{self.struck}"'}.items()]
+        # All libraries from one source share a proof, since a script may build one for each node or start.
+        proof = Path(os.environ.get("ABREAST_SHIMS", folder), hashlib.sha256(source.encode()).hexdigest())
+        if "struck()" in source and "control" not in sys.argv:
+            proof.with_suffix(".awaited").write_text(source)
+        macros |= {"STRUCK": f'"{self.struck}"', "PROOF": f'"{proof}"'}
+        defines = [f"-D{name}={value}" for name, value in macros.items()]
         words = ["cc", "-shared", "-fPIC", "-fno-builtin", *defines, "-o", str(self.library), "-xc", "-"]
         subprocess.run(words, input=PRELUDE + source, text=True, check=True)
 
@@ -56,3 +82,9 @@ class Shim:
         while self.needs_thread and not self.struck.exists():
             assert time.monotonic() < deadline, "the shim never met the thread that it names"
             time.sleep(0.05)
+
+
+@functools.cache
+def built(source: str, **macros: object) -> str:
+    """The path of a `Shim`, for `LD_PRELOAD`."""
+    return str(Shim(source, **macros).library)

@@ -13,23 +13,22 @@ usage: large_torn_write_holds_up_restart.py ABREAST kill|cut|holes MIB [control]
 import glob, random
 
 from rewind import *
+from shim import built
 
 VALUE, is_control = os.urandom(int(sys.argv[3]) << 20), "control" in sys.argv
 SLOW = r"""
 #include <sys/syscall.h>
 #include <unistd.h>
 ssize_t pwrite64(int fd, const void *from, size_t size, off_t at) {
-    if (size > 1 << 20) size = 1 << 20, usleep(10000);
+    if (size > 1 << 20) size = 1 << 20, struck(), usleep(10000);
     return syscall(SYS_pwrite64, fd, from, size, at);
 }
 """
-with tempfile.NamedTemporaryFile(suffix=".so") as library:
-    if "kill" in sys.argv:
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", library.name, "-xc", "-"], input=SLOW.encode(), check=True)
-        os.environ["LD_PRELOAD"] = library.name
-    cl = Cluster(sys.argv[1], 27240, memory="1GiB", oom_mib=3000)
-    os.environ.pop("LD_PRELOAD", None)
-    cl.ready()
+if "kill" in sys.argv:
+    os.environ["LD_PRELOAD"] = built(SLOW)
+cl = Cluster(sys.argv[1], 27240, memory="1GiB", oom_mib=3000)
+os.environ.pop("LD_PRELOAD", None)
+cl.ready()
 
 
 def logs(i):

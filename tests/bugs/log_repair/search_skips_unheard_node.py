@@ -9,11 +9,12 @@ usage: search_skips_unheard_node.py ABREAST [control]   (exit 1: the bug shows; 
 import glob
 
 from rewind import *
+from shim import built
 
 CUT = "".join(f"#include <{name}.h>\n" for name in ("errno", "netinet/in", "sys/syscall", "time", "unistd")) + r"""
 int connect(int fd, const struct sockaddr *to, unsigned size) {
     static time_t first;
-    if (ntohs(((struct sockaddr_in *)to)->sin_port) == PORT && time(0) <= (first = first ?: time(0)) + 15) return errno = ENETUNREACH, -1;
+    if (ntohs(((struct sockaddr_in *)to)->sin_port) == PORT && time(0) <= (first = first ?: time(0)) + 15) return struck(), errno = ENETUNREACH, -1;
     return syscall(SYS_connect, fd, to, size);
 }
 """
@@ -21,9 +22,7 @@ cl, mark = Cluster(sys.argv[1], 27240), os.urandom(1000)
 
 
 def start_cut_off(i, other):
-    library = f"{cl.dir}/cut{i}.so"
-    source = CUT.replace("PORT", str(cl.base + 10 + other))
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=source.encode(), check=True)
+    library = built(CUT, PORT=cl.base + 10 + other)
     os.environ["LD_PRELOAD"] = "" if "control" in sys.argv else library
     cl.start(i)
     del os.environ["LD_PRELOAD"]

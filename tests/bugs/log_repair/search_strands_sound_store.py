@@ -10,6 +10,7 @@ usage: search_strands_sound_store.py ABREAST [late]   (exit 1: the bug shows; 2:
 import glob
 
 from rewind import *
+from shim import built
 
 HOLD = r"""
 #include <fcntl.h>
@@ -17,13 +18,13 @@ HOLD = r"""
 #include <sys/syscall.h>
 #include <unistd.h>
 int rename(const char *from, const char *to) {
-    while (strstr(to, "n0/store/manifest") && !access(SIGN, F_OK)) usleep(10000);
+    while (strstr(to, "n0/store/manifest") && !access(SIGN, F_OK)) struck(), usleep(10000);
     return syscall(SYS_renameat, AT_FDCWD, from, AT_FDCWD, to);
 }
 """
 HOLD_COPY = r"""
 int open64(const char *path, int flags, int mode) {
-    while (flags & O_CREAT && strstr(path, "n0/scratch/") && !access(SIGN ".copy", F_OK)) usleep(10000);
+    while (flags & O_CREAT && strstr(path, "n0/scratch/") && !access(SIGN ".copy", F_OK)) struck(), usleep(10000);
     return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }
 """
@@ -58,8 +59,7 @@ def stops_if_n1_is_late():
 def shows():
     cl.ready(), stop(cl, 0, 1)
     source = HOLD + HOLD_COPY if is_late else HOLD
-    subprocess.run(["cc", f'-DSIGN="{cl.dir}/hold"', "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=source.encode(), check=True)
-    os.environ["LD_PRELOAD"] = f"{cl.dir}/shim.so"
+    os.environ["LD_PRELOAD"] = built(source, SIGN=f'"{cl.dir}/hold"')
     start(cl, 0, 1), cl.ready(), cl.cli("switchover", 0, "--to", "n0")
     save(cl, "saved long ago")
     assert cl.cli("verify", 0)[0] == 0

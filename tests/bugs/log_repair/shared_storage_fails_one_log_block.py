@@ -10,6 +10,7 @@ usage: shared_storage_fails_one_log_block.py ABREAST record|last|header   (exit 
 import glob
 
 from rewind import *
+from shim import built
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -25,7 +26,7 @@ ssize_t pread64(int fd, void *to, size_t len, off64_t at) {
     if (!real) real = dlsym(RTLD_NEXT, "pread64");
     if (at < bad + 4096 && bad < at + (off64_t)len && !fstat(fd, &file) && file.st_ino == atoll(getenv("BAD_INODE"))
         && !access(getenv("BAD_WHILE"), F_OK))
-        return errno = EIO, -1;
+        return struck(), errno = EIO, -1;
     return real(fd, to, len, at);
 }
 """
@@ -33,7 +34,6 @@ ssize_t pread64(int fd, void *to, size_t len, off64_t at) {
 
 def shows():
     cl, place = Cluster(sys.argv[1], 27200, n=2), sys.argv[2]
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-", "-ldl"], input=SHIM.encode(), check=True)
     cl.ready()
     mark, fault = os.urandom(1000), f"{cl.dir}/fault"
     values = [b"old", mark] + ([] if place == "last" else [b"newer", b"new"])
@@ -44,7 +44,7 @@ def shows():
     for i in range(2):
         (path,) = [path for path in glob.glob(f"{cl.dir}/n{i}/log/*.log") if mark[:64] in open(path, "rb").read()]
         bad = 0 if place == "header" else open(path, "rb").read().index(mark[:64]) // 4096 * 4096
-        extra = {"LD_PRELOAD": f"{cl.dir}/shim.so", "BAD_OFFSET": str(bad), "BAD_INODE": str(os.stat(path).st_ino), "BAD_WHILE": fault}
+        extra = {"LD_PRELOAD": built(SHIM), "BAD_OFFSET": str(bad), "BAD_INODE": str(os.stat(path).st_ino), "BAD_WHILE": fault}
         os.environ.update(extra)
         cl.start(i)
         for name in extra:

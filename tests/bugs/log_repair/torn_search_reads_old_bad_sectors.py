@@ -8,6 +8,7 @@ usage: torn_search_reads_old_bad_sectors.py ABREAST [control]   (exit 1: the bug
 import glob
 
 from rewind import *
+from shim import built
 
 BAD = r"""
 #include <errno.h>
@@ -17,7 +18,7 @@ BAD = r"""
 #include <unistd.h>
 ssize_t pread64(int fd, void *to, size_t size, off_t at) {
     struct stat file;
-    if (at < LAST && FIRST < at + (off_t)size && !fstat(fd, &file) && file.st_ino == INODE) return close(creat(SIGN, 0600)), errno = EIO, -1;
+    if (at < LAST && FIRST < at + (off_t)size && !fstat(fd, &file) && file.st_ino == INODE) return struck(), close(creat(SIGN, 0600)), errno = EIO, -1;
     return syscall(SYS_pread64, fd, to, size, at);
 }
 """
@@ -44,9 +45,7 @@ def shows():
     time.sleep(0.3)
     stop(cl, 1)
     (path,) = glob.glob(f"{cl.dir}/n1/log/*.log")
-    where = [f"-DINODE={os.stat(path).st_ino}", "-DFIRST=16384", f"-DLAST={16384 + size}", f'-DSIGN="{cl.dir}/was-read"']
-    subprocess.run(["cc", *where, "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=BAD.encode(), check=True)
-    os.environ["LD_PRELOAD"] = f"{cl.dir}/shim.so"
+    os.environ["LD_PRELOAD"] = built(BAD, INODE=os.stat(path).st_ino, FIRST=16384, LAST=16384 + size, SIGN=f'"{cl.dir}/was-read"')
     wait_for_sync_set(cl, 0, 2)
     began = time.time()
     cl.start(1)

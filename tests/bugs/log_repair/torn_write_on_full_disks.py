@@ -10,6 +10,7 @@ import glob
 
 import segments
 from rewind import *
+from shim import built
 
 if not os.environ.get("INSIDE"):
     sys.exit(subprocess.call(["unshare", "-m", sys.executable, "-u", *sys.argv], env={**os.environ, "INSIDE": "1"}))
@@ -23,7 +24,7 @@ int fdatasync(int fd) {
     char link[64], path[512] = "";
     sprintf(link, "/proc/self/fd/%d", fd);
     readlink(link, path, 511);
-    if (strstr(path, "/log/") && access(getenv("POWER_FAILS"), F_OK) == 0) sleep(9999);
+    if (strstr(path, "/log/") && access(getenv("POWER_FAILS"), F_OK) == 0) struck(), sleep(9999);
     return syscall(SYS_fdatasync, fd);
 }
 """
@@ -62,8 +63,7 @@ def fill(cl):
 
 def shows():
     with tempfile.TemporaryDirectory() as scratch:
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{scratch}/shim.so", "-xc", "-"], input=SYNCS.encode(), check=True)
-        os.environ.update(LD_PRELOAD=f"{scratch}/shim.so", POWER_FAILS=f"{scratch}/fails")
+        os.environ.update(LD_PRELOAD=built(SYNCS), POWER_FAILS=f"{scratch}/fails")
         cl = Mounted(sys.argv[1], 27620, n=2)
         assert cl.ready() == 0
         keys = [os.urandom(40) for _ in range(500)]

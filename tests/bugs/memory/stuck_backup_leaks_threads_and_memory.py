@@ -21,7 +21,7 @@ from zones_rig import Cluster, NoScene, main
 BOUND_MIB = 1.1 * 64 + 200
 HANGING_DISK = r"""
 int fdatasync(int fd) {
-    while (!access(HANGS, F_OK)) usleep(50000);
+    while (!access(HANGS, F_OK)) struck(), usleep(50000);
     return syscall(SYS_fdatasync, fd);
 }
 """

@@ -19,9 +19,7 @@ from collections.abc import Iterator
 from clocks_rig import wait_until
 from cluster import Cluster, Conn, enc
 from scenes import NoScene, main
-from shim import Shim
-
-STALLING_SYNC = "int fdatasync(int fd) { while (!access(FLAG, F_OK)) usleep(9000); return syscall(SYS_fdatasync, fd); }"
+from shim import STALLING_SYNC, Shim
 
 
 @contextlib.contextmanager

@@ -88,9 +88,12 @@ class Attempt:
         descriptor, log_path = tempfile.mkstemp(prefix=f"{name}.", suffix=".log", dir=setup.logs)
         self.log, self.notes = Path(log_path), Path(log_path).with_suffix(".deaths")
         self.notes.touch()
+        self.shims = self.log.with_suffix(".shims")
+        self.shims.mkdir()
         environment = {
             **os.environ,
             "ABREAST_SCRATCH": self.scratch,
+            "ABREAST_SHIMS": str(self.shims),
             "ABREAST_WATCHED": str(setup.abreast),
             "ABREAST_WATCH_NOTES": str(self.notes),
             "PYTHONDONTWRITEBYTECODE": "1",
@@ -129,10 +132,16 @@ class Attempt:
             return self.explained(Outcome.DEATH, "".join(death.describe() for death in unexpected[:2]))
         if self.has_timed_out:
             return Outcome.TIMEOUT
+        if status == 0 and (idle := self.idle_shims()):
+            return self.explained(Outcome.NO_SCENE, f"{idle[0]}\nThis shim never struck, so the pass means nothing.\n")
         # Python exits with 1 on an exception too.
         if status == 1 and "Traceback" in self.output():
             return Outcome.CRASH
         return {0: Outcome.RIGHT, 1: Outcome.BUG, 2: Outcome.NO_SCENE}.get(status, Outcome.CRASH)
+
+    def idle_shims(self) -> list[str]:
+        """The source of each that lib/shim.py has built, and whose `struck()` no process has called."""
+        return [path.read_text() for path in self.shims.glob("*.awaited") if not path.with_suffix("").is_symlink()]
 
     def explained(self, outcome: Outcome, why: str) -> Outcome:
         with self.log.open("a") as log:

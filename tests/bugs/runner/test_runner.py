@@ -232,6 +232,20 @@ class Deaths(WithScript):
         self.assertIn("panicked", output)
 
 
+class Shims(WithScript):
+    BODY = """\
+from shim import Shim
+with Shim("int fsync(int fd) { return struck(), 0; }").preloaded():
+    subprocess.run([sys.executable, "-c", "import os; os.CALL(1)"])
+"""
+
+    def test_a_case_passes_if_its_shim_has_struck(self) -> None:
+        self.check("mended", self.BODY.replace("CALL", "fsync"), status=0, verdict="passed", runs=1)
+
+    def test_one_whose_shim_is_passed_by_has_no_scene(self) -> None:
+        self.check("mended", self.BODY.replace("CALL", "fdatasync"), status=1, verdict="NO SCENE", runs=2)
+
+
 class Order(unittest.TestCase):
     def next(self, waiting: str, running: str, jobs: int = 9, alone_jobs: int = 1) -> str | None:
         costs = {"long": Cost(99, 1, 1), "wide": Cost(50, 7, 1), "large": Cost(40, 1, 99), "short": Cost(1, 1, 1)}

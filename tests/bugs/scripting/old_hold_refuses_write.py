@@ -20,10 +20,9 @@ from contextlib import contextmanager
 
 from cluster import Cluster, enc
 from scenes import NoScene, main
-from shim import Shim
+from shim import STALLING_SYNC, Shim
 
 GET_OR_SET = ("EVAL", "return redis.call('GET', KEYS[1]) or redis.call('SET', KEYS[1], 'value')", 1, "key")
-STALLING_SYNC = "int fdatasync(int fd) { while (!access(FLAG, F_OK)) usleep(9000); return syscall(SYS_fdatasync, fd); }"
 LOAD = [("SET", f"other{i}", os.urandom(100_000)) for i in range(60)]
 
 

@@ -12,10 +12,9 @@ import time
 
 from cluster import Cluster
 from scenes import main
-from shim import Shim
+from shim import STALLING_SYNC, Shim
 
 GET_OR_SET = ("EVAL", "return redis.call('GET', KEYS[1]) or redis.call('SET', KEYS[1], 'value')", 1, "key")
-STALLING_SYNC = "int fdatasync(int fd) { while (!access(FLAG, F_OK)) usleep(9000); return syscall(SYS_fdatasync, fd); }"
 
 
 def scene(binary: str, is_control: bool) -> tuple[bool, str]:

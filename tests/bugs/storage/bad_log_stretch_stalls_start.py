@@ -9,9 +9,9 @@ cluster is killed and started it serves again; (guarantees.md) "Within 60 s afte
 serves". In the control the stretch is one block.
 """
 
-import subprocess
 import time
 
+from shim import built
 from storage_rig import Cluster, need, run, wait_for
 
 SHIM = r"""
@@ -26,6 +26,7 @@ ssize_t pread64(int fd, void *buffer, size_t size, off64_t offset) {
     sprintf(link, "/proc/self/fd/%d", fd);
     if (offset + size > START && offset < START + LENGTH && readlink(link, path, sizeof path - 1) > 0
         && strstr(path, "00000000000000000001.log")) {
+        struck();
         errno = EIO;
         return -1;
     }
@@ -44,13 +45,8 @@ def scene(binary: str, is_control: bool) -> tuple[object, str]:
         cluster.processes[i].kill()
     for i in range(3):
         cluster.processes[i].wait()
-    library, length = f"{cluster.root}/shim.so", 4096 if is_control else 1 << 20
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", f"-DSTART={4 << 20}", f"-DLENGTH={length}", "-o", library, "-xc", "-"],
-        input=SHIM,
-        text=True,
-        check=True,
-    )
+    length = 4096 if is_control else 1 << 20
+    library = built(SHIM, START=4 << 20, LENGTH=length)
     began = time.time()
     for i in range(3):
         cluster.start(i, **({"LD_PRELOAD": library} if i == damaged else {}))

@@ -11,9 +11,9 @@ In the control the file's first block can still be read.
 
 import glob
 import os
-import subprocess
 import time
 
+from shim import built
 from storage_rig import Cluster, need, run, wait_for
 
 SHIM = r"""
@@ -28,6 +28,7 @@ ssize_t pread64(int fd, void *buffer, size_t size, off64_t offset) {
     sprintf(link, "/proc/self/fd/%d", fd);
     if (offset + size > START && readlink(link, path, sizeof path - 1) > 0
         && strstr(path, NAME) && !access(BAD, F_OK)) {
+        struck();
         errno = EIO;
         return -1;
     }
@@ -58,13 +59,7 @@ def scene(binary: str, is_control: bool) -> tuple[object, str]:
         "NAME": f'"store/{os.path.basename(victim)}"',
         "BAD": f'"{store}/.bad"',
     }
-    library = f"{cluster.root}/shim.so"
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", *(f"-D{k}={v}" for k, v in macros.items()), "-o", library, "-xc", "-"],
-        input=SHIM,
-        text=True,
-        check=True,
-    )
+    library = built(SHIM, **macros)
     began = time.time()
     for _ in range(3):
         cluster.start(backup, LD_PRELOAD=library)
