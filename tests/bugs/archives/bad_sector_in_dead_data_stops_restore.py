@@ -14,6 +14,7 @@ import contextlib
 import os
 from pathlib import Path
 
+import layout
 from archives_rig import ROOT, Cluster, SceneFailed, main, run
 from shim import Shim
 
@@ -40,7 +41,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     run(program, "verify", cluster.address(0))  # It takes a checkpoint.
     connection("SET", "photo", "new")
     run(program, "backup", cluster.address(1), archive)
-    path = next(path for path in Path(archive).glob("*.run") if old[50_000:50_016] in path.read_bytes())
+    path = next(path for path in map(Path, layout.archived_runs(archive)) if old[50_000:50_016] in path.read_bytes())
     start = path.read_bytes().index(old[50_000:50_016]) // 4096 * 4096
     with open(path, "r+b") as file:
         os.pwrite(file.fileno(), bytes(4096), start)

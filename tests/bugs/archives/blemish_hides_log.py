@@ -16,6 +16,7 @@ import os
 import time
 from pathlib import Path
 
+import layout
 from archives_rig import ROOT, Cluster, Follower, SceneFailed, main, run
 
 
@@ -39,9 +40,9 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     if follower.stop():
         raise SceneFailed(follower.output())
 
-    segment = max(Path(archive).glob("log/*.log"))
+    segment = Path(layout.segments(archive)[-1])
     zero_sector(segment, segment.stat().st_size - 1)
-    path = next(path for path in Path(archive).glob("*.run") if old[50_000:50_016] in path.read_bytes())
+    path = next(path for path in map(Path, layout.archived_runs(archive)) if old[50_000:50_016] in path.read_bytes())
     if not is_control:
         zero_sector(path, path.read_bytes().index(old[50_000:50_016]))
     _, checked = run(program, "check-backup", archive)

@@ -11,11 +11,11 @@ A restore can still reach any point up to there."
 `control` leaves the log whole.
 """
 
-import glob
 import os
 import re
 import time
 
+import layout
 from archives_rig import ROOT, Cluster, Follower, main, run
 
 
@@ -28,7 +28,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
         time.sleep(1.5)
     follower.stop()
     if not is_control:
-        with open(max(glob.glob(f"{archive}/log/*.log")), "r+b") as segment:
+        with open(max(layout.segments(archive)), "r+b") as segment:
             segment.seek(-4096 + 20, os.SEEK_END)
             segment.write(b"rot!")
     _, checked = run(program, "check-backup", archive)

@@ -18,6 +18,7 @@ import ctypes
 import os
 import subprocess
 
+import layout
 from archives_rig import ROOT, Cluster, Follower, main, spawn, wait_for
 from cluster import Err
 
@@ -42,8 +43,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     wait_for("it to be stale", lambda: isinstance(cluster.connect(stale)("EXISTS", "key"), Err))
     # For its checkpoint.
     spawn([program, "verify", cluster.address(0)], f"{ROOT}/verify")
-    firsts = [f"{cluster.dir}/n{i}/log/{1:020}.log" for i in (0, 1)]
-    wait_for("the log to be trimmed", lambda: not any(map(os.path.exists, firsts)))
+    wait_for("the log to be trimmed", lambda: all(layout.is_trimmed(f"{cluster.dir}/n{i}") for i in (0, 1)))
 
     def follow(node: int) -> Follower:
         follower = Follower(program, cluster.address(node), f"{ROOT}/archive")

@@ -10,11 +10,11 @@ Promise (point-in-time.md): "It exits with 0 only if it has every write that was
 `truncated` empties the segment instead. `control` harms nothing.
 """
 
-import glob
 import os
 import sys
 from pathlib import Path
 
+import layout
 from archives_rig import ROOT, Cluster, Follower, main, wait_for
 
 
@@ -23,7 +23,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     connection = cluster.connect(cluster.primary())
 
     def segments() -> list[str]:
-        return sorted(glob.glob(f"{archive}/log/*.log"))
+        return layout.segments(archive)
 
     for turn in range(3):  # Each run begins a segment, as each 64 MiB does.
         follower = Follower(program, cluster.address(1), archive).wait_until_following()

@@ -16,6 +16,7 @@ import sys
 import time
 from pathlib import Path
 
+import layout
 from clocks_rig import Clocked, judge, wait_until
 
 DAY = 86_400
@@ -48,7 +49,7 @@ def record(cluster: Clocked) -> None:
     deliver(cluster, "jobs")
     for node in range(3):
         cluster.kill(node)
-    for segment in Path(cluster.dir).glob("n?/log/*.log"):
+    for segment in map(Path, layout.segments(f"{cluster.dir}/n?")):
         subprocess.run(["fallocate", "--dig-holes", segment], check=True)
     unwanted = [f"--exclude={name}" for name in ("reserve*", "*.spare", "scratch")]
     folders = ["coord", "n0", "n1", "n2"]
@@ -63,7 +64,7 @@ def shows(binary: str, _: bool) -> object:
         cluster.kill(node)
     subprocess.run(["rm", "-rf", "coord", "n0", "n1", "n2"], cwd=cluster.dir, check=True)
     subprocess.run(["tar", "-xf", RECORDING, "-C", cluster.dir], check=True)
-    error = max(path.stat().st_mtime for path in Path(cluster.dir).glob("n?/log/*.log")) + 600 - time.time()
+    error = max(path.stat().st_mtime for path in map(Path, layout.segments(f"{cluster.dir}/n?"))) + 600 - time.time()
     for node in range(3):
         cluster.set_wall(node, error)
         cluster.start(node)

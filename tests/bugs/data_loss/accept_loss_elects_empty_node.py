@@ -6,6 +6,7 @@ command fails every time. An operator who then stops n1, to get on, gives up the
 Should: n2 is elected, whichever node is asked, and takes the rest of n1's log.
 usage: accept_loss_elects_empty_node.py ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""
 
+import layout
 from rewind import *
 
 BASE, WRITES = 27740, 200
@@ -25,14 +26,14 @@ def shows():
         assert c("SET", f"picture:{n}", os.urandom(1 << 18)) == "OK"
     assert cl.cli("verify", 0)[0] == 0
     end = time.time() + 30
-    while os.path.exists(f"{cl.dir}/n1/log/{1:020}.log"):
+    while not layout.is_trimmed(f"{cl.dir}/n1"):
         assert time.time() < end
         time.sleep(0.1)
     stop(cl, 2, 3)
     wait_for_sync_set(cl, 0, 1)
     assert set(c.pipe([("SET", f"order:{n}", n) for n in range(WRITES)])) == {"OK"}
     stop(cl, 0, 1)
-    open(f"{cl.dir}/n1/store/health.json", "w").write('"suspect"')
+    layout.mark_store(f"{cl.dir}/n1", "suspect")
     shutil.rmtree(f"{cl.dir}/n3")
     start(cl, 1, 2, 3)
 

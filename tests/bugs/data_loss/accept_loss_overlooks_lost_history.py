@@ -10,8 +10,9 @@ names the end of the second history, though the first had acknowledged other wri
 Should: no acknowledged write through the printed position is lost.
 usage: accept_loss_overlooks_lost_history.py ABREAST empty|damaged|control   (exit 1: the bug shows)"""
 
-import glob, re
+import re
 
+import layout
 from rewind import *
 
 
@@ -21,7 +22,7 @@ def write(cl, tag, count):
 
 
 def spoil(folder, text):
-    for path in glob.glob(f"{folder}/log/*.log"):
+    for path in layout.segments(folder):
         with open(path, "r+b") as log:
             if (at := log.read().find(text)) >= 0:
                 os.pwrite(log.fileno(), b"X", at)

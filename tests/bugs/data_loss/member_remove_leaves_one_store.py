@@ -7,6 +7,7 @@ through. The primary's store is then the only sound one, and the logs are trimme
 Should: the removal is refused until n1 has been rebuilt. With `down`, n2 is stopped first, and has left the sync set.
 usage: member_remove_leaves_one_store.py ABREAST [down]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
+import layout
 from rewind import *
 
 BASE = 27700
@@ -26,7 +27,7 @@ def shows():
     wait_for_sync_set(cl, 0, 1, 2)
     cl.kill(1)
     wait_for_sync_set(cl, 0, 2)
-    open(f"{cl.dir}/n1/store/health.json", "w").write('"suspect"')
+    layout.mark_store(f"{cl.dir}/n1", "suspect")
     cl.start(1)
     wait_for_sync_set(cl, 0, 1, 2)
     if "down" in sys.argv[2:]:

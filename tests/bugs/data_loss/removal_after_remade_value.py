@@ -8,6 +8,7 @@ Should: it is refused "unless another backup is healthy and has a sound store, e
 With `recover` it is rebuilt by `abreast recover`, which has replaced the recipe.
 usage: removal_after_remade_value.py ABREAST [control|recover]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
+import layout
 from rewind import *
 
 BASE = 27700
@@ -21,7 +22,7 @@ def shows():
     cl.kill(2)
     wait_for_sync_set(cl, 0, 1)
     stop(cl, 0, 1)
-    open(f"{cl.dir}/n1/store/health.json", "w").write('"suspect"')
+    layout.mark_store(f"{cl.dir}/n1", "suspect")
     if "control" not in sys.argv:
         remake_value(cl)
     start(cl, 0, 1)

@@ -5,6 +5,7 @@ from a bad sector, so each sets its store aside, and the cluster stays down thou
 Should: the nodes take their stores back by themselves. Needs cc.
 usage: shared_storage_fails_one_block.py ABREAST   (exit 1: the bug shows)"""
 
+import layout
 from cluster import *
 import traceback
 from shim import built
@@ -41,7 +42,7 @@ try:
     p, marked, fault = cl.ready(), os.urandom(8000), f"{cl.dir}/fault"
     c, end = cl.conn(p), time.time() + 120
     assert c("SET", "marked", marked) == "OK"
-    while any(min(os.listdir(f"{cl.dir}/n{i}/log")).lstrip("0") == "1.log" for i in range(3)):  # no log may have it all
+    while not all(layout.is_trimmed(f"{cl.dir}/n{i}") for i in range(3)):  # no log may have it all
         assert time.time() < end, "the logs were never trimmed"
         for _ in range(80):
             c("SET", "filler", os.urandom(1 << 20))
@@ -50,7 +51,7 @@ try:
     for i in range(3):
         cl.kill(i)
     for i in range(3):
-        with open(f"{cl.dir}/n{i}/store/pool", "rb") as pool:
+        with open(layout.pool(f"{cl.dir}/n{i}"), "rb") as pool:
             bad, inode = pool.read().rindex(marked[:64]) // 4096 * 4096, os.fstat(pool.fileno()).st_ino
         extra = {"LD_PRELOAD": built(SHIM), "BAD_OFFSET": str(bad), "BAD_INODE": str(inode), "BAD_WHILE": fault}
         os.environ.update(extra)

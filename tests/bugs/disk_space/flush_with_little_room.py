@@ -33,6 +33,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+import layout
 from operator_rig import Rig, own_mounts, run, verdict, wait_for
 from shim import Shim
 
@@ -73,7 +74,7 @@ def main() -> None:
             rig.p[i].send_signal(signal.SIGCONT)
 
     def store_mib() -> int:
-        return max(os.stat(f"{rig.folder(i)}/store/pool").st_blocks >> 11 for i in rig.p)
+        return max(layout.pool_mib(rig.folder(i)) for i in rig.p)
 
     def ask(*request: Any) -> Any:
         return min((rig.conn(i)(*request) for i in rig.p), key=lambda reply: str(reply).startswith("READONLY"))

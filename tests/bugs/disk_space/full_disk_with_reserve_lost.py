@@ -19,6 +19,7 @@ That is a guard: it showed B588 once, by chance, and flush_with_little_room.py a
 Needs root, for unshare -m.
 usage: full_disk_with_reserve_lost.py ABREAST flush|checkpoint|large|written|stolen|merge [once [long]]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
+import layout
 from cluster import *
 
 MODE, FIELDS, SETS, MEMBER = sys.argv[2], 20_000, 20_000, os.urandom(4000)
@@ -44,7 +45,7 @@ class OwnDisks(Cluster):
             subprocess.run(["mount", "-o", f"remount,size={size}m", f"{s.dir}/n{i}"], check=check)
 
     def pool_mib(s):
-        return max(os.stat(f"{s.dir}/n{i}/store/pool").st_blocks >> 11 for i in s.p)
+        return max(layout.pool_mib(f"{s.dir}/n{i}") for i in s.p)
 
     def send(s, commands, seconds=15):
         """Tries them as one block on each node. Returns None, or the primary's last refusal."""

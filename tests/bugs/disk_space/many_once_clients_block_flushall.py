@@ -19,6 +19,7 @@ import sys
 import time
 from typing import Any
 
+import layout
 from operator_rig import Rig, own_mounts, run, verdict, wait_for
 
 
@@ -34,7 +35,7 @@ def main() -> None:
             rig.resize(i, (shutil.disk_usage(rig.disk(i)).used >> 20) + mib)
 
     def store_mib() -> Any:
-        return max(os.stat(f"{rig.folder(i)}/store/pool").st_blocks >> 11 for i in rig.p)
+        return max(layout.pool_mib(rig.folder(i)) for i in rig.p)
 
     def flush() -> Any:
         return min((rig.conn(i)("FLUSHALL") for i in rig.p), key=lambda reply: reply.startswith("READONLY"))

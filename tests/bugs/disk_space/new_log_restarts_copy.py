@@ -18,6 +18,7 @@ import time
 from contextlib import suppress
 from typing import Any
 
+import layout
 from proxy import hang_up, start_proxy
 from storage_rig import Cluster, need, run
 
@@ -59,7 +60,7 @@ def leave_n1_behind(program: str) -> SlowToN1:
     cluster.command("verify", 0)
     # A moment's shortage stands in for the 4 GiB after which the log is trimmed anyway.
     end = time.time() + 15
-    while os.path.exists(f"{disk}/log/{1:020}.log"):
+    while not layout.is_trimmed(disk):
         need(time.time() < end, "the log was not trimmed")
         size = (shutil.disk_usage(disk).used >> 20) + 4
         subprocess.run(["mount", "-o", f"remount,size={size}m", disk], check=False)

@@ -18,6 +18,7 @@ import time
 from contextlib import suppress
 from typing import Any
 
+import layout
 from proxy import hang_up, start_proxy
 from storage_rig import Cluster, need, run, wait_for
 
@@ -67,12 +68,12 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     cluster.command("verify", 0)
     # A moment's shortage stands in for the 4 GiB after which the log is trimmed anyway.
     end = time.time() + 15
-    while min(name for name in os.listdir(f"{n0}/log") if name.endswith(".log")) < f"{3100:020}":
+    while not layout.log_begins_after(n0, 3099):
         need(time.time() < end, "the log was not trimmed")
         resize(n0, (shutil.disk_usage(n0).used >> 20) + 4)
         time.sleep(0.2)
     resize(n0, 3000)
-    resize(n1, size_of(f"{n1}/store") + 400)
+    resize(n1, size_of(layout.store(n1)) + 400)
     time.sleep(1)
     need(cluster.primary() == 0, "n0 is not the primary")
     cluster.start(1)

@@ -7,6 +7,7 @@ So when the other backup fails, the two that run take no writes, though the disk
 Should: writes go on, as they do while a node whose store is wrong waits for its copy. Needs root, for unshare -m.
 usage: node_without_store_saves_no_writes.py ABREAST [emptied]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
+import layout
 from cluster import *
 
 DATA_MIB, WATCH = 400, 15
@@ -35,9 +36,9 @@ def main():
     assert cl.cli("verify", 0)[0] == 0
     time.sleep(3)
     cl.kill(1)
-    shutil.rmtree(f"{cl.dir}/n1/store")
+    shutil.rmtree(layout.store(f"{cl.dir}/n1"))
     if "emptied" in sys.argv:
-        shutil.rmtree(f"{cl.dir}/n1/log")
+        shutil.rmtree(layout.log(f"{cl.dir}/n1"))
     size = (shutil.disk_usage(f"{cl.dir}/n1").used >> 20) + 300
     subprocess.run(["mount", "-o", f"remount,size={size}m", f"{cl.dir}/n1"], check=True)
     cl.start(1)

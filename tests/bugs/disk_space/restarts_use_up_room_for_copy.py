@@ -5,6 +5,7 @@ restarted again and again under load. Some writes get through each time, until t
 Should: the copy still fits after 40 restarts, and writes do not keep getting through, as in `control`, which has none. Needs root, for unshare -m.
 usage: restarts_use_up_room_for_copy.py ABREAST [control]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
+import layout
 from rewind import *
 
 
@@ -46,7 +47,7 @@ def shows():
     assert cl.cli("verify", 0)[0] == 0
     time.sleep(3)
     stop(cl, 1)
-    shutil.rmtree(f"{cl.dir}/n1/store")
+    shutil.rmtree(layout.store(f"{cl.dir}/n1"))
     os.remove(f"{cl.dir}/n1/reserve")
     size = (shutil.disk_usage(f"{cl.dir}/n1").used >> 20) + 1150
     subprocess.run(["mount", "-o", f"remount,size={size}m", f"{cl.dir}/n1"], check=True)

@@ -13,6 +13,7 @@ import sys
 import time
 from collections.abc import Callable
 
+import layout
 from cluster import Cluster, Err
 
 # Of 1 MiB each.
@@ -38,7 +39,7 @@ def main() -> int:
         return 2
     if any(client("SET", f"photo:{n}", os.urandom(1 << 20)) != "OK" for n in range(PHOTOS)):
         return 2
-    if cluster.cli("verify", 0)[0] or cluster.du("n0/store") < PHOTOS:
+    if cluster.cli("verify", 0)[0] or cluster.du(layout.store("n0")) < PHOTOS:
         return 2
     size = (shutil.disk_usage("/dev/shm").used >> 20) + 200
     subprocess.run(["mount", "-o", f"remount,size={size}m", "/dev/shm"], check=True)
@@ -47,7 +48,7 @@ def main() -> int:
 
     block = client.pipe([("MULTI",), ("GET", "long"), ("DEL", "k"), ("ONCE", "reader", 2, "EXEC")])[-1]
     is_flushed = eventually(lambda: bool(client("FLUSHALL") == "OK"))
-    is_flushed = is_flushed and eventually(lambda: bool(cluster.du("n0/store") < PHOTOS / 2))
+    is_flushed = is_flushed and eventually(lambda: bool(cluster.du(layout.store("n0")) < PHOTOS / 2))
     old, latest = (client("ONCE", "c", number, "DEL", "n") for number in (1, 9))
     print(f"the block: {str(block)[:60]}; flushed: {is_flushed}; repeats: {old}, {latest}")
     return 0 if isinstance(block, Err) and is_flushed and old == 1 and latest == 9 else 1

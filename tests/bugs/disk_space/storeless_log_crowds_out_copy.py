@@ -6,6 +6,7 @@ cannot be trimmed. It never comes unless an operator steps in, and writes stop o
 Should: the copy arrives and writes go on, as they do in `control`, which has no restart. Needs root, for unshare -m.
 usage: storeless_log_crowds_out_copy.py ABREAST [control]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
+import layout
 from rewind import *
 
 
@@ -34,7 +35,7 @@ def shows():
     assert cl.cli("verify", 0)[0] == 0
     time.sleep(3)
     stop(cl, 1)
-    shutil.rmtree(f"{cl.dir}/n1/store")
+    shutil.rmtree(layout.store(f"{cl.dir}/n1"))
     os.remove(f"{cl.dir}/n1/reserve")
     size = (shutil.disk_usage(f"{cl.dir}/n1").used >> 20) + 1150
     subprocess.run(["mount", "-o", f"remount,size={size}m", f"{cl.dir}/n1"], check=True)
@@ -57,7 +58,7 @@ def shows():
         if "has no room" not in (status := cl.cli("status", 0)[1]):
             last_fit = time.time()
         time.sleep(0.5)
-    print(f"{status}\nn1's disk has {size} MiB, and its log takes {cl.du('n1/log')}")
+    print(f"{status}\nn1's disk has {size} MiB, and its log takes {cl.du(layout.log('n1'))}")
     return True
 
 

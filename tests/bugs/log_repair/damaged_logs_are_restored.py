@@ -6,8 +6,8 @@ The operator accepts a loss as soon as one is offered, and nodes are killed whil
 Should: every acknowledged write is there.
 usage: damaged_logs_are_restored.py ABREAST [FIRST_SEED [ROUNDS]]   (exit 1: the bug shows)"""
 
-import glob
 
+import layout
 import segments
 from rewind import *
 
@@ -16,7 +16,7 @@ BLOCK = 4096
 
 def groups(i):
     """Each group of the node's log: its file, its offset, and the offset, size and last position of each of its batches."""
-    for path in sorted(glob.glob(f"{cl.dir}/n{i}/log/*.log")):
+    for path in layout.segments(f"{cl.dir}/n{i}"):
         for at, _, batches in segments.groups(open(path, "rb").read()):
             yield path, at, batches
 

@@ -4,8 +4,8 @@
 Each log's outline ended before the new epoch, so no search wanted the write, and `accept-loss` gave it up. Should: it is kept.
 usage: headless_log_drops_new_epoch.py ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""
 
-import glob
 
+import layout
 from rewind import *
 
 cl, mark = Cluster(sys.argv[1], 27240, n=2), os.urandom(1000)
@@ -18,7 +18,7 @@ def shows():
     assert cl.conn(1)("MSET", "picture", mark, "balance", "new") == "OK"
     stop(cl, 0, 1)
     for i in 0, 1:
-        (path,) = [path for path in glob.glob(f"{cl.dir}/n{i}/log/*.log") if mark[:64] in open(path, "rb").read()]
+        (path,) = layout.segments_with(f"{cl.dir}/n{i}", mark[:64])
         with open(path, "r+b") as log:
             for at in 0, log.read().index(mark[:64]) // 4096 * 4096:
                 os.pwrite(log.fileno(), bytes(32), at)

@@ -10,8 +10,8 @@ header: n0's group has lost its first sector, and n1's its checksum. n1 took its
 record: the same, but n1's has a flipped bit. The election did not wait for n1's search.
 usage: hole_hides_last_group.py ABREAST kept|traceless|header|record   (exit 1: the bug shows; 2: the scene could not be set)"""
 
-import glob
 
+import layout
 from rewind import *
 
 # For n0 and n1: an offset in the group, and how many bytes there have a bit flipped. A whole sector becomes zeros.
@@ -21,7 +21,7 @@ cl, marks = Cluster(sys.argv[1], 27240, n=2 + has_third), [os.urandom(1000) for 
 
 
 def spoil(i, mark, offset, size):
-    (path,) = [path for path in glob.glob(f"{cl.dir}/n{i}/log/*.log") if mark[:64] in open(path, "rb").read()]
+    (path,) = layout.segments_with(f"{cl.dir}/n{i}", mark[:64])
     with open(path, "r+b") as log:
         at = log.read().index(mark[:64]) // 4096 * 4096 + offset
         os.pwrite(log.fileno(), bytes(0 if size == 512 else byte ^ 1 for byte in os.pread(log.fileno(), size, at)), at)

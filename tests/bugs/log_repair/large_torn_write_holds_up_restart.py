@@ -10,8 +10,9 @@ holes: as cut, and each log also lacks 300 blocks here and there, as after a pow
 Should: a primary within 10 s (P126). With `control` the nodes die just after the write.
 usage: large_torn_write_holds_up_restart.py ABREAST kill|cut|holes MIB [control] [patient]   (exit 1: the bug shows)"""
 
-import glob, random
+import random
 
+import layout
 from rewind import *
 from shim import built
 
@@ -32,7 +33,7 @@ cl.ready()
 
 
 def logs(i):
-    return glob.glob(f"{cl.dir}/n{i}/log/*.log")
+    return layout.segments(f"{cl.dir}/n{i}")
 
 
 def kill():

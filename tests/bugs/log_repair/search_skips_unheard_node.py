@@ -6,8 +6,8 @@ the whole sync set, and goes on from n1's shorter log, with no operator.
 Should: the cluster waits for the link, and the last write is there. With `control` the link is whole. Needs cc.
 usage: search_skips_unheard_node.py ABREAST [control]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
-import glob
 
+import layout
 from rewind import *
 from shim import built
 
@@ -39,7 +39,7 @@ def shows():
     save(cl, "newer"), save(cl, "new")
     stop(cl, 0, 1)
     copy(cl, "old-disk", "n1")
-    (path,) = [path for path in glob.glob(f"{cl.dir}/n0/log/*.log") if mark[:64] in open(path, "rb").read()]
+    (path,) = layout.segments_with(f"{cl.dir}/n0", mark[:64])
     with open(path, "r+b") as log:
         os.pwrite(log.fileno(), bytes([mark[0] ^ 1]), log.read().index(mark[:64]))
     start_cut_off(0, 1), start_cut_off(1, 0), cl.start(2)

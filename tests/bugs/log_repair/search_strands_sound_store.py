@@ -7,8 +7,8 @@ Should: `accept-loss` goes on from n0's store and its log up to the damage. Need
 With `late`, the copy is slow, the power fails again, and n1 starts once n0 has gone back to its store. Should: writes go on (B222).
 usage: search_strands_sound_store.py ABREAST [late]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
-import glob
 
+import layout
 from rewind import *
 from shim import built
 
@@ -33,7 +33,7 @@ is_late = sys.argv[2:] == ["late"]
 
 
 def logs_with(i, mark):
-    return [path for path in glob.glob(f"{cl.dir}/n{i}/log/*.log") if mark[:64] in open(path, "rb").read()]
+    return layout.segments_with(f"{cl.dir}/n{i}", mark[:64])
 
 
 def wait_until(is_so):

@@ -9,6 +9,7 @@ usage: shared_storage_fails_one_log_block.py ABREAST record|last|header   (exit 
 
 import glob
 
+import layout
 from rewind import *
 from shim import built
 
@@ -42,7 +43,7 @@ def shows():
     stop(cl, 0, 1)
     open(fault, "w").close()
     for i in range(2):
-        (path,) = [path for path in glob.glob(f"{cl.dir}/n{i}/log/*.log") if mark[:64] in open(path, "rb").read()]
+        (path,) = layout.segments_with(f"{cl.dir}/n{i}", mark[:64])
         bad = 0 if place == "header" else open(path, "rb").read().index(mark[:64]) // 4096 * 4096
         extra = {"LD_PRELOAD": built(SHIM), "BAD_OFFSET": str(bad), "BAD_INODE": str(os.stat(path).st_ino), "BAD_WHILE": fault}
         os.environ.update(extra)

@@ -5,8 +5,8 @@ After each batch n0 meets 3 s of silence, restores that one, and starts again. W
 Should: the log is restored with no operator, and without a start for each batch. With `control` n1's reads are quick. It needs cc.
 usage: slow_sender_uses_up_restorations.py ABREAST [control]   (exit 1: the bug shows)"""
 
-import glob
 
+import layout
 from rewind import *
 from shim import Shim
 
@@ -19,7 +19,7 @@ ssize_t pread64(int fd, void *to, size_t size, off_t at) {
 
 
 def flip(cl, i, mark):
-    (path,) = glob.glob(f"{cl.dir}/n{i}/log/*.log")
+    (path,) = layout.segments(f"{cl.dir}/n{i}")
     with open(path, "r+b") as log:
         os.pwrite(log.fileno(), bytes([mark[0] ^ 1]), log.read().index(mark[:64]))
 

@@ -37,8 +37,8 @@ slow: the logs have holes in turns, and each node takes over two minutes to read
 Should: the last write is there. With `control` n1's log is spared, or the fault is left out. The last eight need cc.
 usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|sudden|riddled|noise|neighbours|mute|late|reset|resets|endless|stuck|hung|slow [control]   (exit 1: the bug shows)"""
 
-import glob
 
+import layout
 from rewind import *
 from shim import Shim
 
@@ -76,7 +76,7 @@ shims = []
 
 
 def flip(i, mark, place=lambda at: at):
-    (path,) = [path for path in glob.glob(f"{cl.dir}/n{i}/log/*.log") if mark[:64] in open(path, "rb").read()]
+    (path,) = layout.segments_with(f"{cl.dir}/n{i}", mark[:64])
     with open(path, "r+b") as log:
         at = place(log.read().index(mark[:64]))
         os.pwrite(log.fileno(), bytes([os.pread(log.fileno(), 1, at)[0] ^ 1]), at)
@@ -145,7 +145,7 @@ def noise():
     save(cl, marks[0] + os.urandom(110_000)), save(cl, "newer"), save(cl, "new")
     stop(cl, 0, 1)
     for place, choice in enumerate(os.urandom(100)):
-        (path,) = [path for path in glob.glob(f"{cl.dir}/n{0 if is_control else choice % 2}/log/*.log") if marks[0] in open(path, "rb").read()]
+        (path,) = layout.segments_with(f"{cl.dir}/n{0 if is_control else choice % 2}", marks[0])
         with open(path, "r+b") as log:
             os.pwrite(log.fileno(), os.urandom(512), (log.read().index(marks[0]) // 512 + 4 + 2 * place) * 512)
     start(cl, 0, 1)

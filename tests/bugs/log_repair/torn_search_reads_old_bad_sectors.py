@@ -7,6 +7,7 @@ usage: torn_search_reads_old_bad_sectors.py ABREAST [control]   (exit 1: the bug
 
 import glob
 
+import layout
 from rewind import *
 from shim import built
 
@@ -29,7 +30,7 @@ def tear(cl, mark):
     freeze(cl, 1, 2)
     cl.conn(0).s.sendall(enc(("SET", "picture", mark)))
     end = time.time() + 5
-    while not (paths := [path for path in glob.glob(f"{cl.dir}/n0/log/*.log") if mark[-64:] in open(path, "rb").read()]):
+    while not (paths := layout.segments_with(f"{cl.dir}/n0", mark[-64:])):
         assert time.time() < end
     stop(cl, 0, 1, 2)
     if "control" not in sys.argv:
@@ -44,7 +45,7 @@ def shows():
     save(cl, os.urandom(size + 20000), "picture"), save(cl, "older"), save(cl, "old")
     time.sleep(0.3)
     stop(cl, 1)
-    (path,) = glob.glob(f"{cl.dir}/n1/log/*.log")
+    (path,) = layout.segments(f"{cl.dir}/n1")
     os.environ["LD_PRELOAD"] = built(BAD, INODE=os.stat(path).st_ino, FIRST=16384, LAST=16384 + size, SIGN=f'"{cl.dir}/was-read"')
     wait_for_sync_set(cl, 0, 2)
     began = time.time()

@@ -6,8 +6,8 @@ Should: there is a primary within seconds, with no operator (P43). With `control
 The other program takes what comes free five times a second, until 1.5 s after the start.
 usage: torn_write_on_full_disks.py ABREAST [control]   (exit 1: the bug shows)"""
 
-import glob
 
+import layout
 import segments
 from rewind import *
 from shim import built
@@ -78,7 +78,7 @@ def shows():
         stop(cl, 0, 1)
         del os.environ["LD_PRELOAD"]
     for i in range(2):
-        path = max(glob.glob(f"{cl.dir}/n{i}/log/*.log"))
+        path = max(layout.segments(f"{cl.dir}/n{i}"))
         with open(path, "r+b") as log:
             *_, (_, _, batches) = segments.groups(log.read())
             last = (batches[-1].offset + batches[-1].size) // 4096

@@ -6,8 +6,8 @@ writes after the later damage, though every record still has a sound copy.
 Should: the last write is there.
 usage: two_damaged_logs_lose_sound_records.py ABREAST   (exit 1: the bug shows)"""
 
-import glob
 
+import layout
 from rewind import *
 
 
@@ -19,7 +19,7 @@ def shows():
         save(cl, value)
     stop(cl, 0, 1)
     for i, mark in enumerate(marks):
-        (path,) = [path for path in glob.glob(f"{cl.dir}/n{i}/log/*.log") if mark[:64] in open(path, "rb").read()]
+        (path,) = layout.segments_with(f"{cl.dir}/n{i}", mark[:64])
         with open(path, "r+b") as log:
             os.pwrite(log.fileno(), bytes([mark[0] ^ 1]), log.read().index(mark[:64]))
     start(cl, 0, 1)

@@ -9,8 +9,8 @@ sound: 16 rows, none in both. Every byte has a sound copy, and a wrong choice pa
 Should: the value is the one that was written. In `hopeless` the cluster may stop and say so. With `control` the counters begin one later.
 usage: wrong_join_is_accepted.py ABREAST hopeless|sound [control]   (exit 1: the bug shows)"""
 
-import glob
 
+import layout
 from rewind import *
 
 FIRST = 317463 + ("control" in sys.argv)
@@ -19,7 +19,7 @@ cl = Cluster(sys.argv[1], 27240, n=2)
 
 
 def flip(i, rows):
-    (path,) = [path for path in glob.glob(f"{cl.dir}/n{i}/log/*.log") if VALUE in open(path, "rb").read()]
+    (path,) = layout.segments_with(f"{cl.dir}/n{i}", VALUE)
     with open(path, "r+b") as log:
         body = log.read().index(VALUE) - 12
         assert body % 4096 == 32 + 88, "the write has no batch to itself"

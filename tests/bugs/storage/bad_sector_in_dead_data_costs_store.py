@@ -16,6 +16,7 @@ import os
 import time
 from pathlib import Path
 
+import layout
 from archives_rig import Cluster, main, run
 from shim import Shim
 
@@ -43,7 +44,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     connection("SET", "photo", "new")
     run(program, "verify", cluster.address(0))
     cluster.kill(2)
-    path = Path(cluster.dir, "n2/store/pool")
+    path = Path(layout.pool(f"{cluster.dir}/n2"))
     start = path.read_bytes().index(old[10_000:10_016]) // 4096 * 4096
     with open(path, "r+b") as file:
         os.pwrite(file.fileno(), bytes(4096), start)

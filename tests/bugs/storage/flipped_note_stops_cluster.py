@@ -13,6 +13,7 @@ The control starts and kills the backup without the flip.
 import time
 from pathlib import Path
 
+import layout
 from storage_rig import Cluster, need, run, wait_for
 
 
@@ -23,7 +24,7 @@ def scene(binary: str, is_control: bool) -> tuple[object, str]:
     need(cluster.command("verify", 0)[0] == 0, "verify failed")
     primary = cluster.primary()
     damaged, sound = (primary + 1) % 3, (primary + 2) % 3
-    note = Path(cluster.folders[damaged], "store/digests.json")
+    note = Path(layout.digests(cluster.folders[damaged]))
     need(wait_for(note.exists, 10), "there is no digests.json")
     cluster.kill(damaged)
     contents = bytearray(note.read_bytes())

@@ -10,6 +10,7 @@ archive, the data changes and the backup is rebuilt again. The control allows 8,
 import glob
 import subprocess
 
+import layout
 from storage_rig import Cluster, need, run, wait_for
 
 
@@ -26,11 +27,11 @@ def scene(binary: str, is_control: bool) -> tuple[object, str]:
 
     cluster.fill(range(6000), size=10_000)
     rebuild(1)
-    runs = len(glob.glob(f"{cluster.folders[backup]}/store/*.run"))
+    runs = len(layout.runs(cluster.folders[backup]))
     need(runs > 56, f"there are only {runs} runs")
     words = [binary, "backup", f"127.0.0.1:{7000 + backup}", archive, "--rate", "2MiB"]
     with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as tool:
-        need(wait_for(lambda: glob.glob(f"{archive}/*.run"), 10), "the archive did not begin")
+        need(wait_for(lambda: layout.archived_runs(archive), 10), "the archive did not begin")
         cluster.fill(range(6000), size=10_001)
         rebuild(2)
         text = tool.communicate()[0].strip()

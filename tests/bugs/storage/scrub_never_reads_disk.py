@@ -12,7 +12,6 @@ In the control the kernel has dropped the store's pages before each `verify`.
 """
 
 import atexit
-import glob
 import mmap
 import os
 import shutil
@@ -22,6 +21,7 @@ import tempfile
 import time
 from typing import Any
 
+import layout
 from storage_rig import Cluster, need, run, value, wait_for
 
 KEYS = 5000
@@ -48,7 +48,7 @@ def flip_bit_on_disk(image: str, stored: Any) -> Any:
 
 
 def drop_pages(folder: str) -> None:
-    for path in glob.glob(f"{folder}/store/pool") + glob.glob(f"{folder}/store/*.run"):
+    for path in [layout.pool(folder), *layout.runs(folder)]:
         with open(path, "rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 

@@ -13,6 +13,7 @@ import glob
 import os
 import time
 
+import layout
 from shim import built
 from storage_rig import Cluster, need, run, wait_for
 
@@ -43,7 +44,7 @@ def scene(binary: str, is_control: bool) -> tuple[object, str]:
     cluster.fill(range(6000))
     need(cluster.command("verify", 0)[0] == 0, "verify failed")
     backup = (cluster.primary() + 1) % 3
-    store = f"{cluster.folders[backup]}/store"
+    store = layout.store(cluster.folders[backup])
     need(cluster.command("rebuild", 0, f"n{backup}")[0] == 0, "the rebuild was refused")
     need(
         wait_for(lambda: glob.glob(f"{store}/*.run"), 30) and cluster.wait_until_all_serve(30),
