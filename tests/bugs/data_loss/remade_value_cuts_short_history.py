@@ -16,9 +16,9 @@ With `files` the coordinator is put back from a file copy, which is noticed, and
 With `damaged` n2's log also has a flipped bit from before the histories part.
 With `control` the power cut comes 2 s later."""
 
-import glob
 import re
 
+import layout
 from rewind import *
 from waits import confirm_when_asked
 
@@ -43,7 +43,7 @@ def shows():
     time.sleep(2 if "control" in sys.argv else 0)
     stop(cl, 2, 0)
     print("saved at", position, "and n2 has noted", json.load(open(f"{cl.dir}/n2/seen.json"))["seen"]["committed"])
-    for path in glob.glob(f"{cl.dir}/n2/log/*.log") if "damaged" in sys.argv else []:
+    for path in layout.segments(f"{cl.dir}/n2") if "damaged" in sys.argv else []:
         with open(path, "r+b") as log:
             if (at := log.read().find(mark[:64])) >= 0:
                 os.pwrite(log.fileno(), bytes([mark[0] ^ 1]), at)

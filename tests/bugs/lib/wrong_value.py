@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import layout
 from cluster import Cluster
 from rewind import stop, wait_for_sync_set
 from waits import go_on_without_the_others
@@ -81,8 +82,8 @@ def plant_values(cl: Cluster, primary: int, wrong: dict[int, bytes]) -> None:
     stop(cl, *nodes)
     for i in nodes:
         shutil.rmtree(f"{cl.dir}/n{i}/kept", ignore_errors=True)
-        Path(f"{cl.dir}/n{i}/store/health.json").unlink(missing_ok=True)
-        Path(f"{cl.dir}/n{i}/store/digests.json").write_text(f'{{"overruled": {position}}}')
+        Path(layout.health(f"{cl.dir}/n{i}")).unlink(missing_ok=True)
+        Path(layout.digests(f"{cl.dir}/n{i}")).write_text(f'{{"overruled": {position}}}')
         cl.start(i)
     if len(nodes) < cl.n:
         go_on_without_the_others(cl, nodes[0])

@@ -13,7 +13,7 @@ from rewind import *
 from shim import built
 
 HOLD = r"""
-#include <fcntl.h>
+#include <linux/fcntl.h>
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>

@@ -9,10 +9,11 @@ Should: as after any restart, they ask about n2, and no more. There is a primary
 With `control` no write is torn.
 usage: torn_write_waits_for_outsider.py ABREAST full|hung|loop [control]   (exit 1: the bug shows)"""
 
-import glob
 
+import layout
 from rewind import *
 from waits import UNHEARD, resumes
+from shim import built
 
 if "full" in sys.argv and not os.environ.get("INSIDE"):
     sys.exit(subprocess.call(["unshare", "-m", sys.executable, "-u", *sys.argv], env={**os.environ, "INSIDE": "1"}))
@@ -25,7 +26,7 @@ ssize_t pread64(int fd, void *to, size_t size, off_t at) {
     char link[64], path[512] = "";
     sprintf(link, "/proc/self/fd/%d", fd);
     readlink(link, path, 511);
-    if (strstr(path, "/n2/log/")) sleep(9999);
+    if (strstr(path, "/n2/log/")) struck(), sleep(9999);
     return syscall(SYS_pread64, fd, to, size, at);
 }
 """
@@ -49,7 +50,7 @@ def tear(cl, mark):
     freeze(cl, 1)
     cl.conn(0).s.sendall(enc(("SET", "picture", mark)))
     end = time.time() + 5
-    while not (paths := [path for path in glob.glob(f"{cl.dir}/n0/log/*.log") if mark[-64:] in open(path, "rb").read()]):
+    while not (paths := layout.segments_with(f"{cl.dir}/n0", mark[-64:])):
         assert time.time() < end
     stop(cl, 0, 1)
     if "control" not in sys.argv:
@@ -69,8 +70,7 @@ def shows():
         os.remove(f"{cl.dir}/n2/reserve")
         subprocess.run(["dd", "if=/dev/zero", f"of={cl.dir}/n2/other", "bs=1M"], capture_output=True)
     if "full" not in sys.argv:
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=HUNG.encode(), check=True)
-        os.environ["LD_PRELOAD"] = f"{cl.dir}/shim.so"
+        os.environ["LD_PRELOAD"] = built(HUNG)
     start(cl, 0, 1, 2)
     began = time.time()
     if "full" not in sys.argv and not resumes(cl, 1, UNHEARD):
