@@ -77,3 +77,30 @@ On `a06b983`, from a fresh clone on 32 cores with the system's packages installe
 | 404 bug cases | 7:12 |
 
 One case, `etcd_is_restored.py serving`, could not set its scene at first: it asked for a switchover before any backup was ready. That happened in 5 runs of 24, and in none of 24 once it waited for the sync set.
+
+## From 25 minutes, with 908 cases
+
+The suite had doubled. The times of the scripts come from replaying `costs.txt` through the scheduler, scaled by 0.77, by which the same replay overshot the run above. They are estimates: no idle machine was at hand.
+
+| scheduler | the scripts take |
+| --- | --- |
+| as it was: peaks fill 40 of 32 cores, and the 25 cases marked `alone` run one by one | 15.3 min |
+| those run three at a time (`CORES_WHEN_ALONE`) | 12.0 |
+| and peaks fill 50 cores | 9.9 |
+| **and peaks fill 60 cores** (`OVERBOOKING`) | **8.5** |
+
+The evidence for that load is again a harsher run: 18 cases at a time on five cores, beside builds, and with no regard for `alone`. That is about twice the new load.
+Of 905 cases on 9608effa, five failed a timed verdict there, of which three are marked `alone`, and four found no scene.
+
+The checks of zones and of the feed now run beside each other and the checkers' own tests (`CHECKS_AT_ONCE` in the Makefile), which should save about a minute.
+
+| also considered | why not |
+| --- | --- |
+| Run the open cases, or the longest, only after a merge | Every case is to run before one. |
+| Make the checks of zones and of the feed cases of the runner | They exit with 2 if their judge is at fault, which the runner would try again. And they would meet the full load, for a few more seconds saved. |
+| Admit cases by their mean CPU | It needs new measurements on an idle machine. The mean is about a third of the peak, so a larger factor does much the same. |
+| Run small cases while the test programs link | About 1.6 minutes, but timed cases would share a machine that is fully busy. |
+| Link the Rust tests without link-time optimization | About 1.5 minutes. Those that start nodes would no longer run the shipped program, unless everything is compiled twice. |
+| Reserve fewer cores for the Rust tests of real clusters | Up to 2 minutes. They sync on one real disk and have no second try, and no run could show the rate of failures in time. |
+
+The list of cases went into the scripts, since it changed in 149 of 368 commits. Its first form put the arguments straight after the state, and three cases whose argument is the word `alone` changed their meaning. A comparison of the two lists showed that, and arguments now follow `--`.
