@@ -86,11 +86,12 @@ The suite had doubled. The times of the scripts come from replaying `costs.txt` 
 | --- | --- |
 | as it was: peaks fill 40 of 32 cores, and the 25 cases marked `alone` run one by one | 15.3 min |
 | those run three at a time (`CORES_WHEN_ALONE`) | 12.0 |
-| and peaks fill 50 cores | 9.9 |
-| **and peaks fill 60 cores** (`OVERBOOKING`) | **8.5** |
+| **and peaks fill 50 cores** (`OVERBOOKING`) | **9.9** |
+| and peaks fill 60 cores | 8.5 |
 
-The evidence for that load is again a harsher run: 18 cases at a time on five cores, beside builds, and with no regard for `alone`. That is about twice the new load.
+The evidence for that load is again a harsher run: 18 cases at a time on five cores, beside builds, and with no regard for `alone`. That is over twice the new load.
 Of 905 cases on 9608effa, five failed a timed verdict there, of which three are marked `alone`, and four found no scene.
+With about 25 at a time, four cases that are not marked `alone` gave a wrong answer or crashed (B129, B259, B383, B467), and each passed at three at a time. So 60 cores, the first choice, was taken back: it saves only 1.4 minutes.
 
 The checks of zones and of the feed now run beside each other and the checkers' own tests (`CHECKS_AT_ONCE` in the Makefile), which should save about a minute.
 

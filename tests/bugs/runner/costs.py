@@ -24,9 +24,9 @@ class Cost:
 DEFAULT = Cost(seconds=60, cores=4, gib=4)
 
 # How many times over the cases' peaks may fill the cores. A case uses on average a third of the cores of its busiest
-# second, and those seconds seldom coincide, so 2 keeps the machine about 60% busy, and 4 / 3 about 40%.
+# second, and those seconds seldom coincide, so 5 / 3 keeps the machine about half busy, and 4 / 3 about 40%.
 # If timed cases begin to fail, lower this first. See journal/decisions/quick-strict-ci.md.
-OVERBOOKING = 2
+OVERBOOKING = 5 / 3
 # The cores for each case that is marked `alone`. None of them uses more than four.
 CORES_WHEN_ALONE = 10
 
@@ -47,8 +47,8 @@ class Capacity:
         cores = len(os.sched_getaffinity(0))
         available_kib = int(Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0])
         return Capacity(
-            jobs=jobs or int(cores * OVERBOOKING * 9 / 16),
-            cores=int((cores - 2) * OVERBOOKING),
+            jobs=jobs or round(cores * OVERBOOKING * 9 / 16),
+            cores=round((cores - 2) * OVERBOOKING),
             gib=(available_kib >> 20) * 2 // 3,
             alone_jobs=cores // CORES_WHEN_ALONE,
         )
