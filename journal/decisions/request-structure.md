@@ -30,7 +30,20 @@ Such a scan now starts again once, which repeats keys and misses none. `has_seen
 
 ## The cost
 
-The figures are still to be added.
+The common path is no slower. These are the client threads' microseconds for a write with its reads, by `scripts/bench-cpu.py`, in `quick` builds.
+Each run had a primary and one backup with one client thread each, a fresh store, and 15,000 writes a second for 12 s. No answer was wrong.
+
+| run | primary: 9608effa | now | backup: 9608effa | now |
+| --- | --- | --- | --- | --- |
+| 1 | 26.2 | 25.7 | 17.1 | 16.6 |
+| 2 | 25.6 | 25.6 | 16.6 | 16.3 |
+| 3 | 25.7 | 24.6 | 16.4 | 15.9 |
+| 4 | 25.4 | 24.3 | 16.4 | 15.6 |
+
+That is 0 to 5% less, and too little to claim. The machine was very busy, so the two builds ran at the same time on the same four cores, to meet the same neighbours.
+At so low a rate the network's share is large, which dilutes any change. The newer build also had other changes to replication and the log. No release build or aged store was measured.
+
+Counting instructions failed. Under callgrind a node crashes as it starts, where `rustix` looks for the kernel's `clock_gettime`. So does 9608effa.
 
 ## Options that lost
 
