@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{Node, Tuning, Zone};
@@ -144,7 +145,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         logging::flush();
         return Ok(ExitCode::SUCCESS);
     };
-    let error = repair::restart_if_it_helps(error, started.elapsed());
+    HAS_FAILED.store(true, Ordering::SeqCst);
+    let error = match IS_STOP_ASKED.load(Ordering::SeqCst) {
+        true => error,
+        false => repair::restart_if_it_helps(error, started.elapsed()),
+    };
     if structured && tracing::enabled!(tracing::Level::ERROR) {
         tracing::error!("{error:#}");
     } else {
@@ -154,17 +159,26 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     machine::exit_at_once(libc::EXIT_FAILURE)
 }
 
+/// A signal and a failure each set their own flag and then read the other's, so no restart outlives a signal.
+static IS_STOP_ASKED: AtomicBool = AtomicBool::new(false);
+static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+
 /// Handles Ctrl-C and SIGTERM from now on, since process 1 of a container gets no signal that it does not handle.
-/// They end the process at once until the result is set, and from then on notify what it holds.
+/// They notify what the result holds. Until that is set, and once the node has failed, they end the process at once.
 fn handle_stop_signals() -> std::io::Result<&'static OnceLock<Notify>> {
     static STOP: OnceLock<Notify> = OnceLock::new();
-    machine::on_stop_signals(|| match STOP.get() {
-        Some(stop) => stop.notify_one(),
-        None => {
-            tracing::info!("stopping before the start has finished");
-            logging::flush();
-            machine::exit_at_once(libc::EXIT_SUCCESS)
+    machine::on_stop_signals(|| {
+        IS_STOP_ASKED.store(true, Ordering::SeqCst);
+        let has_failed = HAS_FAILED.load(Ordering::SeqCst);
+        if let Some(stop) = STOP.get().filter(|_| !has_failed) {
+            return stop.notify_one();
         }
+        if !has_failed {
+            tracing::info!("stopping before the start has finished");
+        }
+        logging::flush();
+        let has_lost_data = has_failed || repair::is_restart_for_damage();
+        machine::exit_at_once(if has_lost_data { libc::EXIT_FAILURE } else { libc::EXIT_SUCCESS })
     })?;
     Ok(&STOP)
 }

@@ -30,6 +30,11 @@ pub(crate) fn yield_to_restart() {
     drop(REPLACING.lock());
 }
 
+/// Whether this process has taken the place of one that met damage.
+pub(crate) fn is_restart_for_damage() -> bool {
+    env::var_os(RESTARTS).is_some()
+}
+
 /// Returns only if starting again is of no use against `error`.
 pub(crate) fn restart_if_it_helps(error: anyhow::Error, ran_for: Duration) -> anyhow::Error {
     if error.downcast_ref().is_some_and(abreast_cluster::Error::is_recovery) {
