@@ -19,7 +19,7 @@ It assumes that putting etcd back takes it out of service for over 5 s. What lie
 | | rule | closes | what it costs |
 | --- | --- | --- | --- |
 | 1 | Three records, or refuse. | B84 | No writes while only two nodes keep up and etcd is down. |
-| 2 | Only a running process vouches for etcd. Otherwise trusted nodes must cover all members but one domain, or every member must be there. | B460, B582, B710 | A cold start needs every member, or a confirmation. So does a failover with a second member down, after 5 s without etcd. |
+| 2 | Only a running process vouches for etcd. Otherwise trusted nodes must cover all members but one, or every member must be there. | B460, B582, B710 | A cold start needs every member, or a confirmation. So does a failover with a second member down, in any zone, after 5 s without etcd. |
 | 3 | A leader that has been out of touch passes the same test before it takes on a backup. | B711 | The same wait. |
 | 4 | A new member starts once two disks know of it, and `changed_at` keeps starts from hiding that. | B460 | A lone survivor must accept a loss before it adds a new name. |
 | 5 | A recovered value asks before it elects. | B86 | One confirmation. |
@@ -81,6 +81,11 @@ The model has no late messages and no recovery from a chosen folder. All of thes
 - **Recovery undid rule 4,** by ranking copies by their versions ([B731](../bugs/731-recovery-ranks-by-version.md)).
 - **Rule 1 let one node stop the cluster.** A primary that could reach neither etcd nor a second backup refused writes for ever, though another node would have had a witness (seed 1000000089). It now counts as lapsed, and is replaced. That is limited to a primary whose own reads of etcd fail: if etcd refused everybody's watermarks, the role would go round for nothing.
 - **Rule 4 took away the lone survivor's way out,** if the dead members' addresses were gone. A node on which a loss is pending may therefore add a member alone. Its operator has said that the others are gone for good, and only they could elect without the new one.
+
+A tester of real processes then found two more, each with only etcd put back.
+
+- **An answer that had lain unread kept a node in touch** ([B735](../bugs/735-late-answer-keeps-touch.md)).
+- **One zone can go on alone** ([B736](../bugs/736-one-zone-goes-on-alone.md)), so rule 2 counts nodes and not domains. The model missed it, since it has a new member noted only by a backup in another zone.
 
 ## The random runs
 

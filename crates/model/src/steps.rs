@@ -148,7 +148,7 @@ impl Model {
         let trusted = voices & state.trusted(is_recovered);
         let (away, empty) = (members & !voices, voices & state.all(|it| it.disk.log == 0));
         trusted & state.all(|it| it.in_touch) != 0
-            || self.domains(members & !trusted) <= 1
+            || (members & !trusted).count_ones() <= 1
             || self.domains(away | empty) <= 1 && (away == 0 || !self.keeps(Rule::RollCall))
             || !self.keeps(Rule::NoGuess) && self.domains(trusted) >= 2 && self.domains(empty) <= 1
     }

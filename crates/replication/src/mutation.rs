@@ -237,6 +237,10 @@ pub enum Mutation {
     RaiseWatermarkOnce,
     /// Hold an accepted loss to the numbers of the log that was shown, whatever its history.
     KeepByNumbers,
+    /// Count the time without the coordinator from when the last answer was read.
+    DateByReceipt,
+    /// Let trusted nodes that are out of touch go on without all the members of one zone.
+    MissWholeZone,
 }
 
 #[cfg(feature = "weakenings")]
@@ -356,5 +360,7 @@ impl Mutation {
         Self::BelieveOldReport,
         Self::RaiseWatermarkOnce,
         Self::KeepByNumbers,
+        Self::DateByReceipt,
+        Self::MissWholeZone,
     ];
 }

@@ -358,7 +358,7 @@ pub enum Trouble {
     )]
     SearchHeldUp(Name),
     /// A write needs two nodes.
-    #[error("no backup can save a write: start another member, or add one")]
+    #[error("no backup can save a write: start another member, if need be with an empty folder")]
     NoBackup,
     /// An election is due or under way.
     #[error("a primary is being elected")]
@@ -454,7 +454,8 @@ pub enum Trouble {
     /// See [`Report::unwitnessed`].
     #[error(
         "neither a second backup nor the coordinator keeps up with the primary, so writes are \
-         refused: bring either back"
+         refused: bring either back. A backup outside the sync set counts only once the coordinator \
+         has let it in"
     )]
     NoWitness,
     /// The value was made anew, a disk is lost, and no other log bears the best one out.

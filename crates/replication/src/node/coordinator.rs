@@ -22,6 +22,8 @@ use crate::{Config, Halt, Incarnation, LevelError, Name, Output, Time};
 #[derive(Debug, Default)]
 pub(super) struct Coordinator {
     request: Option<Request>,
+    /// When that was made.
+    asked_at: Time,
     /// The backups that are in doubt only because of that request.
     pub(super) doubts: BTreeSet<Name>,
     /// Since when every answer has been that the value was restored.
@@ -69,8 +71,7 @@ impl Node {
     /// Reads the coordinator, unless a request is under way.
     pub(super) fn read_config(&mut self) {
         if self.coordinator.request.is_none() {
-            self.coordinator.request = Some(Request::Read(self.config.version));
-            self.outbox.push_back(Output::ReadConfig);
+            self.ask_coordinator(Request::Read(self.config.version), Output::ReadConfig);
         }
     }
 
@@ -97,19 +98,26 @@ impl Node {
     fn request_swap(&mut self, mut config: Config) {
         config.version += 1;
         config.outdated_at.take_if(|_| config.outdated_by.is_empty());
-        self.coordinator.request = Some(Request::Swap(config.version - 1, config.clone().into()));
-        self.outbox.push_back(Output::SwapConfig(config));
+        self.ask_coordinator(
+            Request::Swap(config.version - 1, config.clone().into()),
+            Output::SwapConfig(config),
+        );
     }
 
     fn request_replacement(&mut self, expected: u64, config: Config) {
-        self.coordinator.request = Some(Request::Swap(expected, config.clone().into()));
-        self.outbox.push_back(Output::ReplaceConfig { expected, config });
+        let request = Request::Swap(expected, config.clone().into());
+        self.ask_coordinator(request, Output::ReplaceConfig { expected, config });
+    }
+
+    fn ask_coordinator(&mut self, request: Request, output: Output) {
+        (self.coordinator.request, self.coordinator.asked_at) = (Some(request), self.now);
+        self.outbox.push_back(output);
     }
 
     fn take_request(&mut self, failed: bool) -> Request {
         let pause = if failed { self.timing.heartbeat * 2 } else { self.timing.poll };
         if !failed {
-            self.keep_in_touch();
+            self.keep_in_touch(self.coordinator.asked_at);
         }
         self.coordinator.doubts.clear();
         self.coordinator.failing = failed;

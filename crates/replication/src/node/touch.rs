@@ -5,7 +5,8 @@
 //!
 //! - A trusted one has been *in touch*: since a primary last showed it a lease, it has heard the
 //!   coordinator without a break. It would have seen any later config.
-//! - Trusted nodes stand for all members but one failure domain. Any later history had two.
+//! - Trusted nodes stand for all members but one. Any later history had two. A whole zone is too
+//!   many, since two nodes there can add a member or change the zones, and go on by themselves.
 //! - Every member is there, so that whichever took part in a later history can
 //!   [object](super::evidence), and at most one domain is empty or has lost data. That is not enough
 //!   for a value that was recovered, which has lost the third records that the coordinator held.
@@ -22,7 +23,7 @@ use crate::{Contact, LogId, Name, Report, Time, Trouble};
 
 #[derive(Debug, Default)]
 pub(super) struct Touch {
-    /// When the node last heard the coordinator, or a primary with a lease.
+    /// When the node sent the last question that the coordinator, or a primary with a lease, has answered.
     heard: Time,
     /// The end of the last break in that.
     since: Time,
@@ -57,16 +58,18 @@ impl Node {
         self.touch.awake_since = self.now;
     }
 
-    pub(super) fn keep_in_touch(&mut self) {
+    /// The answer to a question that was `asked` then has come. It may have lain unread ever since.
+    pub(super) fn keep_in_touch(&mut self, asked: Time) {
         if !self.has_lately_heard() {
             self.lose_touch();
         }
-        self.touch.heard = self.now;
+        let answered = if self.is_weakened(Mutation::DateByReceipt) { self.now } else { asked };
+        self.touch.heard = self.touch.heard.max(answered);
     }
 
     /// At some time after `then`, a primary had a lease or a leader was elected.
     pub(super) fn note_config_was_latest(&mut self, then: Time) {
-        self.keep_in_touch();
+        self.keep_in_touch(then);
         self.touch.is_shown |= then > self.touch.since;
     }
 
@@ -165,7 +168,9 @@ impl Node {
             return if may_begin { Ok(()) } else { Err(Trouble::Founding { away }) };
         }
         let is_one_domain = |names: &[Name]| self.proven_placement().domains(names.to_vec()) <= 1;
-        if is_one_domain(&all_but(&|(_, report)| report.trusted))
+        let untrusted = all_but(&|(_, report)| report.trusted);
+        if (untrusted.len() <= 1
+            || self.is_weakened(Mutation::MissWholeZone) && is_one_domain(&untrusted))
             && !self.is_weakened(Mutation::IgnoreTrustedNodes)
             || self.guesses(voices)
         {

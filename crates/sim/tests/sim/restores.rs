@@ -1,11 +1,12 @@
 //! What is left over from before the coordinator went back must not speak for the cluster after it.
 
-use abreast_replication::{Command, Mutation};
+use abreast_replication::{Command, Mutation, Trouble};
 use abreast_sim::Fault::*;
 use abreast_sim::{Loss, Promise, name_of};
 
-use crate::defects::{expect, inject, ms, needs, story};
-use crate::zones::command;
+use crate::defects::{expect, inject, ms, needs, recovers_within, story};
+use crate::waits::stops_for;
+use crate::zones::{self, command};
 
 #[test]
 fn a_replaced_primary_does_not_take_a_process_for_the_one_whose_incarnation_it_was_given() {
@@ -45,6 +46,58 @@ fn a_node_that_reports_a_later_epoch_is_not_just_one_domain_that_is_away() {
         inject(world, [HideCoordinator(0b100), LoseDisk(0, Loss::Old), CoordinatorDown(true)]);
         world.run_for(ms(5500))?;
         inject(world, [RestoreValue, CoordinatorDown(false), Start(0), Start(1)]);
+        world.run_for(ms(8000))?;
+        expect(world.primary().is_none(), "somebody leads")
+    });
+}
+
+#[test]
+fn an_answer_that_has_lain_unread_does_not_bridge_a_rollback() {
+    needs((Mutation::DateByReceipt, Promise::Saved), 4, |world| {
+        inject(world, [Kill(2), Kill(3)]);
+        world.run_for(ms(2000))?;
+        // An answer of the primary is on its way when the backup is paused.
+        inject(world, [CopyValue, SlowLink(1, ms(100), ms(0))]);
+        world.run_for(ms(300))?;
+        world.inject(Pause(1));
+        world.run_for(ms(100))?;
+        inject(world, [Isolate(0b10), HideCoordinator(0b10), SlowLink(1, ms(0), ms(0)), Start(2)]);
+        world.run_for(ms(2500))?;
+        assert!(world.config().sync_set.contains(&name_of(2)));
+        inject(world, [PowerCut(0), PowerCut(2), CoordinatorDown(true)]);
+        world.run_for(ms(1900))?;
+        world.inject(Resume(1));
+        world.run_for(ms(3600))?;
+        inject(world, [RestoreValue, CoordinatorDown(false), Heal, Start(3)]);
+        world.run_for(ms(8000))?;
+        expect(world.primary().is_none(), "somebody leads")
+    });
+}
+
+#[test]
+fn the_loss_of_two_nodes_in_a_long_outage_takes_a_confirmation_and_no_write() {
+    zones::story("1123", |world| {
+        inject(world, [Kill(0), Kill(1), CoordinatorDown(true)]);
+        world.run_for(ms(8000))?;
+        world.inject(CoordinatorDown(false));
+        let unheard = vec![name_of(0), name_of(1)];
+        stops_for(world, 2, &Trouble::CoordinatorUnproven { unheard })?;
+        world.confirm()?;
+        recovers_within(world, 4000)
+    });
+}
+
+#[test]
+fn two_zones_do_not_go_on_without_one_that_may_have_gone_on_alone() {
+    zones::needs(Mutation::MissWholeZone, Promise::Saved, "1123", |world| {
+        inject(world, [CopyValue, Isolate(0b1100), HideCoordinator(0b1100)]);
+        world.run_for(ms(2000))?;
+        zones::add_member(world, 0, 4, 4);
+        let writes = world.counts.writes;
+        world.run_until(|world| world.counts.writes > writes + 100)?;
+        inject(world, [PowerCut(0), PowerCut(1), PowerCut(4), CoordinatorDown(true)]);
+        world.run_for(ms(5500))?;
+        inject(world, [RestoreValue, CoordinatorDown(false), Heal]);
         world.run_for(ms(8000))?;
         expect(world.primary().is_none(), "somebody leads")
     });

@@ -15,7 +15,8 @@ fn domain(world: &World, zones: &str, machine: usize) -> Vec<usize> {
     if zones.starts_with('-') { vec![machine] } else { world.zone_around(machine) }
 }
 
-/// The coordinator goes with it for longer than any node vouches for its value.
+/// The coordinator goes with it. For a single node, that lasts longer than any node vouches for its
+/// value. For a zone of several it lasts as long as a slow election in etcd.
 #[test]
 fn any_node_or_zone_is_lost_though_the_coordinator_is_long_in_coming_back() {
     let faults: [fn(usize) -> Fault; 3] = [Kill, Pause, |it| LoseDisk(it, Loss::Empty)];
@@ -23,14 +24,19 @@ fn any_node_or_zone_is_lost_though_the_coordinator_is_long_in_coming_back() {
         for lost in 0..zones.len() {
             let tell = |world: &mut World| -> Outcome {
                 let fault = faults[world.config().cluster as usize % faults.len()];
-                inject(world, domain(world, zones, lost).into_iter().map(fault));
+                let machines = domain(world, zones, lost);
+                let outage = ms(if machines.len() == 1 { 8000 } else { 3000 });
+                inject(world, machines.into_iter().map(fault));
                 world.inject(CoordinatorDown(true));
-                world.run_for(ms(8000))?;
+                world.run_for(outage)?;
                 world.inject(CoordinatorDown(false));
                 recovers_within(world, 4000)
             };
             match lost {
-                0 => needs(Mutation::IgnoreTrustedNodes, Promise::Recovers, zones, tell),
+                0 if zones.starts_with('-') => {
+                    needs(Mutation::IgnoreTrustedNodes, Promise::Recovers, zones, tell)
+                }
+                0 => needs(Mutation::IgnoreTouch, Promise::Recovers, zones, tell),
                 _ => story(zones, tell),
             }
         }
