@@ -182,6 +182,11 @@ impl Driver {
             }
             Output::StopLeading => self.stop_leading(shared),
             Output::Commit(position) => {
+                // A client that hears of its write may send the next before the lease is renewed.
+                let service = self.leadership.as_ref().and_then(|it| it.service.as_ref());
+                if let Some(service) = service.filter(|it| it.lacks_witness()) {
+                    service.set_lacks_witness(self.machine.refuses_writes());
+                }
                 if !self.leadership.as_mut().is_some_and(|l| l.publish(position)) {
                     shared.replayer.allow(position);
                 }
