@@ -22,3 +22,4 @@ Trusted nodes that are out of touch may miss one member, not one domain.
 ## Test
 
 The story that `MissWholeZone` breaks, in `sim/tests/sim/restores.rs`. A story in `unattended.rs` demanded the old rule, with 8 s without etcd. It keeps that for a single node, and has 3 s for a zone of several. Another asserts the wait after 8 s, and that a confirmation loses nothing.
+One in `zones.rs` cut the other zones off for 5 s before the loss, which to them is this very scene. It now asserts the wait, and a failover with no operator after 3.5 s.

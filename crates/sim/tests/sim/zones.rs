@@ -135,13 +135,21 @@ fn a_witness_does_not_stand_in_for_a_backup_in_another_zone() {
 
 #[test]
 fn a_zone_that_is_cut_off_but_reaches_the_coordinator_does_not_drop_the_others() {
-    needs(Mutation::ShrinkToOwnZone, Promise::Recovers, "1123", |world| {
-        inject(world, [Isolate(0b11), HideCoordinator(0b1100)]);
-        world.run_for(ms(5000))?;
-        each(world, &[0, 1], burn);
-        world.inject(Heal);
-        recovers_within(world, 2500)
-    });
+    // After the longer cut, the others cannot tell whether that zone has gone on alone.
+    for (cut_ms, asks) in [(3500, false), (5000, true)] {
+        needs(Mutation::ShrinkToOwnZone, Promise::Recovers, "1123", |world| {
+            inject(world, [Isolate(0b11), HideCoordinator(0b1100)]);
+            world.run_for(ms(cut_ms))?;
+            each(world, &[0, 1], burn);
+            world.inject(Heal);
+            if asks {
+                let unheard = vec![name_of(0), name_of(1)];
+                crate::waits::stops_for(world, 2, &Trouble::CoordinatorUnproven { unheard })?;
+                world.confirm()?;
+            }
+            recovers_within(world, 2500)
+        });
+    }
 }
 
 #[test]
