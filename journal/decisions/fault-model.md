@@ -101,6 +101,17 @@ That was too weak for a test: with single rules left out, six of eight weakening
 | `SkipRollCall` | 1,197 |
 | `OutwaitWitness`, `FoundWithoutAll`, `CompareOnlyVersions` | none; only [their stories](../measurements/stories-under-the-fault-model.md) do |
 
+## The time of a failover
+
+From a kill of the primary to the next acknowledged write, with four idle nodes and etcd, on a machine that was overloaded by other work. The builds took turns, or ran side by side.
+
+| build | medians of three runs of 5 kills | of three runs of 15 |
+| --- | --- | --- |
+| before | 586, 607, 604 ms | 612, 610, 615 ms |
+| with the rules, and the other changes of that day | 616, 611, 613 ms | 632, 619, 618 ms |
+
+That is about 10 ms more in the mean. The rules add no wait to this path, since the survivors are in touch. The cause was not found, and it has not been measured on a quiet machine.
+
 ## What stays
 
 - With etcd down, a backup that a swap in doubt may have dropped is no witness. Three running nodes can then refuse writes until etcd is back.
