@@ -19,7 +19,8 @@ use crate::{DigestCheck, Failover, ScrubProgress, clock};
 /// What one node knows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// Tells this cluster from every other, in hexadecimal.
+    /// Tells this cluster from every other, in hexadecimal. It is empty from an earlier release.
+    #[serde(default)]
     pub cluster_id: String,
     /// The node that was asked.
     pub name: String,
