@@ -1,6 +1,6 @@
 # The journal
 
-Why things are as they are. The README and docs/ say what holds now. An entry here is of its time.
+Why things are as they are. The README and docs/ say what holds now. An entry here is of its time. Its authors, testers and reviewers were all models.
 
 | folder | what it holds |
 | --- | --- |
@@ -17,7 +17,7 @@ Why things are as they are. The README and docs/ say what holds now. An entry he
 | What can the hardware do? | the rooflines of [requests](measurements/request-path-roofline.md) and of [storage](measurements/storage-path-roofline.md) |
 | Why this request path? | [plan, then run](decisions/plan-then-run.md), [rounds](decisions/rounds.md), [sealing](decisions/sealing.md), [grouped lookups](decisions/group-lookups.md) |
 | Why an engine of our own? | [the bake-off](decisions/engine-bake-off.md), [against RocksDB](decisions/lsm-engine.md), [the extent pool](decisions/extent-pool.md) |
-| Why is a failover safe? | [who is primary](decisions/failover.md), [zones](decisions/zones.md), [clocks](decisions/steady-clocks.md) |
+| Why is a failover safe? | [who is primary](decisions/failover.md), [the fault model](decisions/fault-model.md), [zones](decisions/zones.md), [clocks](decisions/steady-clocks.md) |
 | What was built and thrown away? | [append buffers](decisions/append-buffers.md), [a block cache](decisions/block-cache.md), [RocksDB](decisions/engine.md) |
 
 ## Upkeep

@@ -39,14 +39,17 @@
 - [Testing the engine](engine-tests.md)
 - [RocksDB, once the data outgrows memory](engine.md)
 - [Telling this cluster's history from any other](epoch-ids.md)
+- [What a node assumes of its etcd](etcd-defaults.md)
 - [Timing every family of commands beside Redis](every-family.md)
 - [Finding expired keys, and listing keys after deletions](expiry.md)
 - [One pool of extents, and no deleted files](extent-pool.md)
 - [What a failover costs under load](failover-under-load.md)
 - [Who is primary](failover.md)
 - [One rule for clients' memory](fair-shares.md)
+- [One fault model, and five rules that meet it](fault-model.md)
 - [Fewer bytes on disk](fewer-bytes.md)
 - [A follower knows how far behind it is](follower-knows-how-far-it-is.md)
+- [The format level travels in the log's marks](format-level-in-the-log.md)
 - [The fuzzer, and a limit on a request's CPU time](fuzzer.md)
 - [How compaction knows where the garbage is](garbage-estimate.md)
 - [Geo searches use their own cover, and LCS keeps one bit for each cell](geo-and-lcs.md)
@@ -80,15 +83,19 @@
 - [Host names must not stop a failover](name-lookups.md)
 - [A workload with an old store](old-store-workload.md)
 - [ONCE: writes that are safe to send again](once.md)
+- [One guard of files](one-guard-of-files.md)
 - [One handover, decided by the state machine](one-handover.md)
 - [One miss path](one-miss-path.md)
 - [The field in January 2027, and where Abreast should go next](one-primary-or-shards.md)
 - [One rule for whatever stores or compares a time](one-rule-for-time.md)
+- [One snapshot of the store's state, and one verdict](one-verdict.md)
 - [Designing out the open bugs](open-bugs-by-design.md)
 - [Checking histories from outside](outside-check.md)
 - [Packaging](packaging.md)
 - [Profile-guided optimization](pgo.md)
 - [Plan, then run: the path from the input to the sequencer](plan-then-run.md)
+- [Positions jump ahead after a restore or an accepted loss](positions-never-repeat.md)
+- [An import exits with 0 only on proof that it has the last write](proof-of-the-last-write.md)
 - [Messages through the log, a cursor and a mailbox](pubsub.md)
 - [A CI that is strict, and runs many tests at once](quick-strict-ci.md)
 - [The rate of a rebuild](rebuild-rate.md)
@@ -101,6 +108,7 @@
 - [A viral album makes one chain](replay-viral.md)
 - [The shape of the replication protocol](replication.md)
 - [The path of a request](request-path.md)
+- [The structure of a request, before the work on its speed](request-structure.md)
 - [Resident memory](resident-memory.md)
 - [Parsing requests](resp-parser.md)
 - [One format level, raised by the operator](rolling-upgrades.md)
@@ -127,6 +135,7 @@
 - [Which switches are off by default](switches.md)
 - [Templates for keys, ids and counters](templates.md)
 - [Tests that failed now and then](tests-that-raced.md)
+- [Bug scripts that see a crash, and cannot miss their fault](tests-that-see-crashes.md)
 - [Three workers at one claim](three-workers-at-one-claim.md)
 - [The receiver of a copy checks it against the operator's verdict](verdicts.md)
 - [A request is judged by what it does](what-a-request-does.md)

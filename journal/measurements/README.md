@@ -41,11 +41,13 @@
 - [The request path against its roofline](request-path-roofline.md)
 - [RocksDB at its best](rocksdb-tuned.md)
 - [Saturated disks](saturated-disks.md)
+- [The tests of real nodes under the fault model](scripts-under-the-fault-model.md)
 - [What the simulator found](simulator.md)
 - [What makes acknowledgements slow](slow-acks.md)
 - [What holds up the slowest 1% of writes](slowest-requests.md)
 - [The storage path against its roofline](storage-path-roofline.md)
 - [What is left in the storage path](storage-path-what-is-left.md)
+- [The simulator's stories under the fault model](stories-under-the-fault-model.md)
 - [Leads that the testers of `2db40dcb` and its fixes had no time for](testers-later-leads.md)
 - [Leads that the testers of 0.3.0 and its fixes had no time for](testers-leads.md)
 - [Two billion objects on the LSM engine](two-billion-objects.md)
