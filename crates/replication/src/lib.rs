@@ -38,6 +38,7 @@
 
 mod command;
 mod config;
+mod fitness;
 mod history;
 mod io;
 mod level;

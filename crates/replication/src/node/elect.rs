@@ -37,9 +37,6 @@ pub(super) struct Watch {
     agreed: Option<Time>,
     /// When the epoch was adopted.
     pub(super) entered: Time,
-    /// The most that a fit node had replayed by then. Once the leader has got that far: the record
-    /// that it must replay before it serves, and when another node had.
-    pub(super) ahead: (Position, Time),
     /// The epochs in a row that have ended without a primary, since a member last started.
     pub(super) failures: u32,
 }
@@ -52,18 +49,18 @@ pub(super) struct Candidate {
 }
 
 /// A node and what it reported.
-pub(super) type Voice = (Name, Report);
+pub(crate) type Voice = (Name, Report);
 
-pub(super) fn is_fit(report: &Report) -> bool {
+pub(crate) fn is_fit(report: &Report) -> bool {
     (report.store, report.footing) == (StoreHealth::Sound, Footing::Whole) && takes_log(report)
 }
 
-pub(super) fn takes_log(report: &Report) -> bool {
+pub(crate) fn takes_log(report: &Report) -> bool {
     !report.stalled && !report.rebuilding
 }
 
 /// What speaks against a node as a leader, the gravest first.
-pub(super) fn faults(report: &Report) -> [bool; 3] {
+pub(crate) fn faults(report: &Report) -> [bool; 3] {
     [report.reach == Reach::Far, report.ailment.is_some(), report.shaky]
 }
 
@@ -94,7 +91,7 @@ impl Node {
     }
 
     pub(super) fn is_leaderless(&self) -> bool {
-        let is_leaving = self.progress.retracting.is_some();
+        let is_leaving = self.retracting.is_some();
         if !matches!(self.state, State::Backup) || self.is_bound() || is_leaving {
             return false;
         }
@@ -112,7 +109,7 @@ impl Node {
         self.watch.heard = self.now;
         self.watch.agreed = None;
         self.watch.entered = self.now;
-        self.watch.ahead = (self.most_replayed(), self.now);
+        self.consult(|fitness, view| fitness.enter_epoch(view));
         self.acceptance = None;
         if self.config.leader == Some(self.name) && self.store == StoreHealth::Sound {
             self.state = State::Candidate(Candidate { best: None });

@@ -132,7 +132,7 @@ impl Node {
     pub(super) fn on_progress(&mut self, stream: StreamId) {
         if let Some(follow) = self.follow.as_mut().filter(|follow| follow.stream == stream) {
             follow.progressed = self.now;
-            self.progress.starved = Time::ZERO;
+            self.fitness.note_arrival();
         } else if let Some(copy) = self.copy.as_mut().filter(|copy| copy.stream == stream) {
             copy.progressed = self.now;
         }

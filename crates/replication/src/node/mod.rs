@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | `coordinator` | announcing a start; reading, swapping and adopting the config |
 //! | `peers` | reports, and which messages count |
-//! | `links` | round trips, and which are too slow for a lease |
+//! | `round_trips` | what slow links add to timeouts |
 //! | `log` | this node's own log and positions |
 //! | `elect` | when to raise the epoch, the quorum, the campaign |
 //! | `evidence` | what shows that disks or the coordinator have gone back |
@@ -17,8 +17,7 @@
 //! | `search` | when to look for what damage has cost the log |
 //! | `lead` | taking office, commit, the lease, stepping down |
 //! | `witness` | the third record that a commit waits for |
-//! | `progress`, `reception` | what keeps this node from making progress |
-//! | `lapse` | replacing a leader that does not serve, whatever the cause |
+//! | `view`, `advice` | what [`fitness`](crate::fitness) is shown, and what is done on its advice |
 //! | `handover` | giving the role to a node that would do better |
 //! | `sync_set` | which backups count, and changing the sync set and the zones |
 //! | `trail` | which logs are close behind what is committed |
@@ -31,6 +30,7 @@
 //! | `invariants` | what the simulator asserts after each input |
 
 mod admission;
+mod advice;
 mod anew;
 mod coordinator;
 mod copy;
@@ -42,19 +42,17 @@ mod fresh;
 mod handover;
 #[cfg(feature = "weakenings")]
 mod invariants;
-mod lapse;
 mod lead;
-mod links;
 mod log;
 mod loss;
 mod operate;
 mod peers;
-mod progress;
-mod reception;
+mod round_trips;
 mod search;
 mod sync_set;
 mod touch;
 mod trail;
+mod view;
 mod witness;
 
 use std::collections::VecDeque;
@@ -64,24 +62,24 @@ use abreast_log::{Epoch, EpochId, Position};
 use self::coordinator::Coordinator;
 use self::copy::Copying;
 use self::elect::{Candidate, Watch};
+pub(crate) use self::elect::{Voice, faults, is_fit, takes_log};
 use self::evidence::Evidence;
 use self::follow::Follow;
 use self::fresh::Freshness;
-use self::handover::Grounds;
-use self::lapse::Lapse;
+use self::handover::Succession;
 use self::lead::Leader;
 use self::log::Log;
 use self::loss::Acceptance;
 use self::operate::Operation;
 use self::peers::Peer;
-use self::progress::Progress;
 use self::search::Searched;
 use self::touch::Touch;
 use self::trail::Trail;
+use crate::fitness::Fitness;
 use crate::message::{Holdings, Message};
 use crate::mutation::Mutation;
 use crate::{
-    Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Report, Stamp, Start,
+    Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Readings, Report, Stamp, Start,
     StoreHealth, SupportedLevels, Time, Timing, Zone,
 };
 
@@ -119,9 +117,12 @@ pub struct Node {
     /// See [`Report::last_primary`].
     last_primary: Option<(Epoch, Name)>,
     watch: Watch,
-    progress: Progress,
-    lapse: Lapse,
-    grounds: Grounds,
+    fitness: Fitness,
+    /// What the driver has last measured in this epoch.
+    readings: Readings,
+    succession: Succession,
+    /// The first record of an epoch that it has given up, which it is about to cut.
+    retracting: Option<LogId>,
     /// Where records come from. None on a leader.
     follow: Option<Follow>,
     /// No new stream is asked for before this, so that one that keeps failing does not spin.
@@ -224,9 +225,10 @@ impl Node {
             resigned: Epoch::default(),
             last_primary: None,
             watch: Watch::default(),
-            progress: Progress::default(),
-            lapse: Lapse::default(),
-            grounds: Grounds::default(),
+            fitness: Fitness::default(),
+            readings: Readings::default(),
+            succession: Succession::default(),
+            retracting: None,
             follow: None,
             follow_at: now,
             rebuild_at: now,
@@ -303,8 +305,8 @@ impl Node {
             Input::Installed => self.on_installed(),
             Input::Readable(position) => self.log.readable = position,
             Input::Store(health) => self.on_store_judged(health),
-            Input::StorePace(pace) => self.progress.store = pace,
-            Input::Readings(readings) => self.grounds.readings = readings,
+            Input::StorePace(pace) => self.fitness.note_store_pace(pace),
+            Input::Readings(readings) => self.readings = readings,
             Input::Probed(probe, has_passed) => self.on_probed(probe, has_passed),
             Input::CopyWouldFit => self.begin_copy(),
             Input::Searched(process) => self.on_searched(process, Searched::Yes),
@@ -335,7 +337,9 @@ impl Node {
             self.advance_acceptance();
             self.advance_touch();
             self.advance_leader();
-            self.advance_progress();
+            self.heed_advice();
+            self.judge_own_trail();
+            self.retract();
             self.advance_handover();
             self.advance_follow();
             self.advance_copies();
@@ -369,9 +373,7 @@ impl Node {
     /// Bonds are left alone: a pause only makes them last longer.
     fn on_paused(&mut self) {
         if !self.is_weakened(Mutation::IgnorePause) {
-            if !self.has_just_woken() {
-                self.lapse.first_jump = self.now;
-            }
+            self.consult(|fitness, view| fitness.note_pause(view));
             self.woke = self.now;
             self.note_waking();
             self.lose_touch();

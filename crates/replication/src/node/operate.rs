@@ -110,7 +110,7 @@ impl Node {
             placement.are_apart(self.name, peer.name)
                 && self.could_take_over(peer)
                 && self.is_close(peer)
-                && !self.grounds.readings.backups.get(&peer.name).is_some_and(|it| it.leaves_log)
+                && !self.readings.backups.get(&peer.name).is_some_and(|it| it.leaves_log)
         }) || self.peer(name).is_some_and(|peer| peer.incarnation.is_none())
     }
 

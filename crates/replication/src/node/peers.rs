@@ -4,13 +4,14 @@ use abreast_log::Position;
 
 use super::copy::CopyFeed;
 use super::feed::Feed;
-use super::links::Link;
 use super::log::Work;
 use super::search::Searched;
 use super::sync_set::Pace;
 use super::trail::Trail;
+use super::view::NodeView;
 use super::{Node, Phase, State};
-use crate::message::{Descent, Message};
+use crate::fitness::{Link, Opinion};
+use crate::message::{Descent, Echo, Message};
 use crate::mutation::Mutation;
 use crate::{Envelope, Footing, Incarnation, LogId, Name, Output, Report, Role, StreamId, Time};
 
@@ -28,6 +29,8 @@ pub(super) struct Peer {
     pub(super) descent: Option<Box<Descent>>,
     /// A reading of this node's clock, after which that report was made.
     pub(super) reported_after: Option<Time>,
+    /// Its own clock in that report, and when that came. The echo of it is its `reported_after`.
+    clock: Option<(Time, Time)>,
     report_number: u64,
     pub(super) link: Link,
     /// The latest stream that it has asked for. No earlier one is fed again.
@@ -60,6 +63,7 @@ impl Peer {
             report: None,
             descent: None,
             reported_after: None,
+            clock: None,
             report_number: 0,
             link: Link::new(now),
             asked_for: None,
@@ -189,6 +193,7 @@ impl Node {
                 // It may still be echoing the clock of an earlier process.
                 echo.yours.take_if(|_| report.version < self.incarnation.0);
                 peer.reported_after = echo.yours.map(|(clock, _)| clock);
+                peer.clock = Some((echo.clock, self.now));
                 peer.link.hear(self.now, echo, &self.timing);
                 self.watch_report(from, &report);
                 let heard_of = report.last_primary.filter(|(epoch, _)| *epoch <= self.config.epoch);
@@ -228,16 +233,22 @@ impl Node {
         self.log.stuck_for(self.now) > self.timing.disk
     }
 
+    pub(super) fn role(&self) -> Role {
+        match self.state {
+            State::Backup => Role::Backup,
+            State::Candidate(_) => Role::Candidate,
+            State::Leader(_) if self.is_in_office() => Role::Primary,
+            State::Leader(_) => Role::Elect,
+        }
+    }
+
     pub(super) fn report(&self) -> Report {
+        let Opinion { ailment, steady, reach, reception, starved, lapsed, shaky } =
+            self.fitness.opinion(&NodeView(self));
         Report {
             version: self.config.version,
             epoch: self.config.epoch,
-            role: match self.state {
-                State::Backup => Role::Backup,
-                State::Candidate(_) => Role::Candidate,
-                State::Leader(_) if self.is_in_office() => Role::Primary,
-                State::Leader(_) => Role::Elect,
-            },
+            role: self.role(),
             last_primary: self.last_primary,
             resigned: self.resigned,
             trusted: self.trusted,
@@ -248,24 +259,24 @@ impl Node {
             goes_back_to: self.goes_back_to,
             accepts_loss: self.acceptance.is_some(),
             stalled: self.is_stalled(),
-            ailment: self.ailment(),
-            steady: self.is_steady(),
-            reach: self.reach(),
-            reception: self.reception(),
-            starved: self.is_starved(),
+            ailment,
+            steady,
+            reach,
+            reception,
+            starved,
             coordinated: !self.coordinator.failing && !self.are_swaps_refused(),
             swaps_refused: self.are_swaps_refused(),
             nomination: self.nomination(),
-            ready_for: self.grounds.ready_for,
-            successor: self.grounds.successor.and_then(|(to, _)| self.peer(to)?.incarnation),
+            ready_for: self.succession.ready_for,
+            successor: self.succession.successor.and_then(|(to, _)| self.peer(to)?.incarnation),
             store: self.store,
             footing: self.footing,
             rebuilding: matches!(self.log.work, Work::Installing(..)) || self.awaits_checkpoint(),
             copying: self.copy.is_some(),
             bound: self.is_bound(),
             leaderless: self.is_leaderless(),
-            lapsed: self.has_leader_lapsed(),
-            shaky: self.is_shaky(),
+            lapsed,
+            shaky,
             trails: !self.trail.is_close(self.now),
             contact: self.contact(),
             confirmed: self.is_confirmed(),
@@ -327,7 +338,8 @@ impl Node {
                 self.send(name, Message::Config(Box::new(self.config.clone())));
             }
             let (holdings, descent) = (self.holdings.clone(), self.descent().map(Box::new));
-            let echo = self.peers[index].link.echo(self.now);
+            let yours = self.peers[index].clock.map(|(clock, at)| (clock, self.now - at));
+            let echo = Echo { clock: self.now, yours };
             self.send(name, Message::Report(self.numbered, report.into(), holdings, descent, echo));
         }
     }

@@ -1,4 +1,4 @@
-//! Handing the leader's role to another node. [`reasons`] says when, and who would do better.
+//! Handing the leader's role to another node. [`Fitness`](crate::fitness) says when, and who would do better.
 //!
 //! A primary that works must not stop for a successor that cannot take over. So its handover has
 //! three steps, and writes go on during the first:
@@ -15,22 +15,26 @@
 //!
 //! All of this only decides when there is an election, and for whom. A wrong guess loses no write.
 
-mod reasons;
-
 use std::collections::BTreeMap;
 
 use abreast_log::Position;
 
-pub(super) use self::reasons::Grounds;
 use super::Node;
 use super::elect::is_fit;
 use super::log::Work;
 use super::peers::Peer;
+use super::view::NodeView;
 use crate::mutation::Mutation;
 use crate::{CommandError, Name, Nomination, Output, Probe, Reason, Report, Time};
 
-/// The pause after a handover that has failed.
-const REST: Time = Time::from_secs(5);
+/// What a node reports of a handover in this epoch, its own or its leader's.
+#[derive(Debug, Default)]
+pub(super) struct Succession {
+    /// See [`Report::successor`].
+    pub(super) successor: Option<(Name, Reason)>,
+    /// See [`Report::ready_for`].
+    pub(super) ready_for: Option<u64>,
+}
 
 /// A handover by a primary that works.
 #[derive(Debug)]
@@ -88,9 +92,9 @@ impl Node {
 
     pub(super) fn advance_handover(&mut self) {
         let mut urgent = None;
-        match self.reason_to_hand_over() {
+        match self.consult(|fitness, view| fitness.reason_to_hand_over(view)) {
             Some((reason, better)) if reason.is_urgent() => urgent = Some((better[0], reason)),
-            Some((reason, better)) if self.handover().is_none() => {
+            Some((reason, better)) if self.is_in_office() && self.handover().is_none() => {
                 self.begin_handover(reason, better);
             }
             _ => {}
@@ -103,7 +107,7 @@ impl Node {
         }
         let yielding = self.handover().filter(|it| matches!(it.step, Step::Yield(_)));
         let successor = yielding.and_then(|it| Some((it.nominee?, it.reason))).or(urgent);
-        let before = std::mem::replace(&mut self.grounds.successor, successor);
+        let before = std::mem::replace(&mut self.succession.successor, successor);
         if let Some((to, reason)) = successor {
             if before.is_none() {
                 self.outbox.push_back(Output::HandingOver { to, reason });
@@ -186,7 +190,7 @@ impl Node {
                 able.iter().min_by_key(|(name, report)| (asked_at(name), !report.coordinated))
         {
             let now = self.now;
-            match self.grounds.readings.probe(handover.reason, next) {
+            match self.readings.probe(handover.reason, next) {
                 None => self.handover_mut().nominate(next, now),
                 Some(probe) => {
                     self.handover_mut().step = Step::Probe(next, probe);
@@ -244,7 +248,7 @@ impl Node {
 
     fn give_up_handover(&mut self) {
         self.leader_mut().handover = None;
-        self.grounds.rests_until = self.now + REST;
+        self.fitness.note_failed_handover(self.now);
     }
 
     fn nominees_report(&self) -> Option<(Name, &Report)> {
@@ -267,6 +271,12 @@ impl Node {
     pub(super) fn nomination(&self) -> Option<Nomination> {
         let Handover { nominee, version, .. } = *self.handover()?;
         Some(Nomination { process: self.config.member(nominee?)?.incarnation?, version })
+    }
+
+    /// The report of the leader of this epoch, if that is another node and is heard.
+    pub(super) fn leaders_report(&self) -> Option<&Report> {
+        let report = self.live_report(self.peer(self.config.leader?)?)?;
+        (report.epoch == self.config.epoch).then_some(report)
     }
 
     /// A backup's part: the trial swap if it is nominated, and the election if it is named.
@@ -295,11 +305,11 @@ impl Node {
             self.has_swapped_for(*nomination)
                 && (is_named || !self.coordinator.failing)
                 && !self.are_swaps_refused()
-                && !self.is_clock_jumping()
+                && !self.fitness.is_clock_jumping(&NodeView(self))
                 && self.can_save_writes(&voices)
                 && (self.quorum(&voices).is_ok() || self.is_weakened(Mutation::SkipQuorumCheck))
         };
         let nomination = self.leaders_report().and_then(|report| report.nomination);
-        self.grounds.ready_for = nomination.filter(is_ready).map(|it| it.version);
+        self.succession.ready_for = nomination.filter(is_ready).map(|it| it.version);
     }
 }

@@ -8,14 +8,12 @@
 //! - It is *neglected* if it has been going stale with nothing to do, while another backup was fresh.
 //!   That clears the leader's process, whose stalls would hold up all backups alike.
 //!
-//! If most are patchy and one of them is neglected, the leader has an [`Degradation`], unless its own pauses
+//! If most are patchy and one of them is neglected, the leader has a [`Degradation`], unless its own pauses
 //! explain the former. None of this bears on which writes are safe.
 
 use std::time::Duration;
 
-use super::Node;
-use super::log::Work;
-use super::peers::Peer;
+use super::{Fitness, Peer, View};
 use crate::{Degradation, Reception, Time};
 
 /// Stalls are summed over about this long.
@@ -27,7 +25,7 @@ const MEMORY: Duration = Duration::from_secs(60);
 /// If the next leader loses packets within this long, it may be the role's traffic that does it.
 const PAUSE: Duration = Duration::from_secs(600);
 
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Losses {
     /// For how long of late this node has been neglected in this epoch.
     pub(super) neglect: Duration,
@@ -44,71 +42,71 @@ pub(super) fn faded(sum: Duration, elapsed: Duration) -> Duration {
     sum.mul_f64(1.0 - elapsed.min(WINDOW).div_duration_f64(WINDOW))
 }
 
-impl Node {
-    /// The peers other than the leader that may still be running.
-    fn fellows(&self) -> impl Iterator<Item = &Peer> {
-        self.peers.iter().filter(|peer| {
-            Some(peer.name) != self.config.leader
-                && peer.report.is_some()
-                && self.is_within(self.timing.patience, peer.heard)
-        })
-    }
+/// The peers other than the leader that may still be running.
+fn fellows(view: &impl View) -> impl Iterator<Item = Peer<'_>> {
+    view.peers().filter(|peer| {
+        Some(peer.name) != view.config().leader
+            && peer.report.is_some()
+            && view.is_within(view.timing().patience, peer.heard)
+    })
+}
 
-    pub(super) fn reception(&self) -> Reception {
-        let stalls = |peer: &Peer| peer.link.stalls(self.now, &self.timing);
-        let leader = self.config.leader.and_then(|name| self.peer(name));
+impl Fitness {
+    pub(super) fn reception(&self, view: &impl View) -> Reception {
+        let stalls = |peer: Peer| peer.link.stalls(view.now(), view.timing());
+        let leader = view.config().leader.and_then(|name| view.peer(name));
         let is_patchy = leader.map(stalls).is_some_and(|leader| {
-            leader >= self.timing.lease * 2
-                && self.fellows().map(stalls).max().is_some_and(|worst| leader >= worst * CONTRAST)
+            leader >= view.timing().lease * 2
+                && fellows(view).map(stalls).max().is_some_and(|worst| leader >= worst * CONTRAST)
         });
-        match (is_patchy, self.progress.losses.neglect >= self.timing.lease / 2) {
+        match (is_patchy, self.losses.neglect >= view.timing().lease / 2) {
             (false, _) => Reception::Even,
             (true, false) => Reception::Patchy,
             (true, true) => Reception::Neglected,
         }
     }
 
-    fn is_neglected(&self) -> bool {
-        let is_fresh = |peer: &Peer| {
-            peer.link.is_in_time(self.now, &self.timing)
-                && peer.report.and_then(|it| it.lag).is_some_and(|lag| lag < self.timing.lease)
-        };
-        self.leader().is_none()
-            && self.lag().is_some_and(|lag| lag > self.timing.lease * 2)
-            && self.log.work == Work::Idle
-            && self.log.durable == self.log.end().position
-            && self.log.readable >= self.log.committed
-            && self.fellows().any(is_fresh)
-    }
-
     /// `gap` has passed since the last call, and the process has run for `step` of it.
-    pub(super) fn judge_losses(&mut self, gap: Duration, step: Duration) {
-        let pause = gap.saturating_sub(self.timing.heartbeat * 2).min(self.timing.lease);
-        self.progress.losses.pauses = faded(self.progress.losses.pauses, gap) + pause;
-        let added = if self.is_neglected() { step } else { Duration::ZERO };
-        let reports = || self.fellows().filter_map(|peer| peer.report);
+    pub(super) fn judge_losses(&mut self, view: &impl View, gap: Duration, step: Duration) {
+        let pause = gap.saturating_sub(view.timing().heartbeat * 2).min(view.timing().lease);
+        self.losses.pauses = faded(self.losses.pauses, gap) + pause;
+        let added = if is_neglected(view) { step } else { Duration::ZERO };
+        let reports = || fellows(view).filter_map(|peer| peer.report);
         let count = |least| {
-            reports().filter(|it| it.epoch == self.config.epoch && it.reception >= least).count()
+            reports().filter(|it| it.epoch == view.config().epoch && it.reception >= least).count()
         };
-        let is_leader = self.leader().is_some();
+        let is_leader = view.leads();
         let is_lossy = is_leader
-            && self.progress.losses.pauses < self.timing.lease
+            && self.losses.pauses < view.timing().lease
             && count(Reception::Neglected) > 0
             && count(Reception::Patchy) > (reports().count() / 2).max(1);
         let has_moved = reports().any(|it| it.ailment == Some(Degradation::Packets));
-        let (now, limit) = (self.now, if is_leader { self.timing.disk } else { MEMORY });
-        let losses = &mut self.progress.losses;
+        let (now, limit) = (view.now(), if is_leader { view.timing().disk } else { MEMORY });
+        let losses = &mut self.losses;
         losses.neglect = faded(losses.neglect, step) + added;
         losses.own = is_lossy.then_some(now).or(losses.own).filter(|at| now < *at + limit);
         losses.others = has_moved.then_some(now).or(losses.others).filter(|at| now < *at + PAUSE);
     }
 
     pub(super) fn loses_packets(&self) -> bool {
-        self.progress.losses.own.is_some()
+        self.losses.own.is_some()
     }
 
     /// Whether the role has lately left another node for its lost packets.
     pub(super) fn has_moved_for_losses(&self) -> bool {
-        self.progress.losses.others.is_some()
+        self.losses.others.is_some()
     }
+}
+
+fn is_neglected(view: &impl View) -> bool {
+    let is_fresh = |peer: Peer| {
+        peer.link.is_in_time(view.now(), view.timing())
+            && peer.report.and_then(|it| it.lag).is_some_and(|lag| lag < view.timing().lease)
+    };
+    !view.leads()
+        && view.lag().is_some_and(|lag| lag > view.timing().lease * 2)
+        && view.log().is_idle
+        && view.log().durable == view.log().end
+        && view.log().readable >= view.log().committed
+        && fellows(view).any(is_fresh)
 }
