@@ -24,6 +24,22 @@ A plain import with no proof copies what there is, names the rest, and exits wit
 
 A follower says at its start that it will need a marker, so that nobody learns it only once the writes have stopped. I added that after a refused cut-over cost a test its whole copy: the replica's backlog, of Redis's default 1 MB, ran out before the second run began.
 
+## A replica that leaves its master
+
+At first any source that was a master at the cut-over counted as proven, even against a marker ([B738](../bugs/738-promoted-replica-proves-nothing.md)). A marker that is given is now always required. Without one:
+
+| option | verdict |
+| --- | --- |
+| Trust the new master | An operator who detaches a stalled replica loses writes that the old master still has. |
+| Always ask for a marker | Every Sentinel failover during a follow would spoil its cut-over. |
+| Only ask the old master | After a failover it is usually dead. |
+| **Ask it, and if it does not tell, require a write on the new master** | Chosen. An application that writes to the new master has already lost what that lacks, so the move loses nothing more. |
+
+The mark keeps the first master's address and history, so a second run judges as the first did. A mark has at most 512 bytes, so an address of over 64 is not kept, and that master is not asked.
+
+**Limits.** An old master that has sent more than one ping since, to other replicas, looks as if it had more writes, and a marker is needed. One stray write on a detached replica whose old master cannot be asked passes for a failover.
+Only the first master is asked, however many follow. A source that was a master when each run began is not judged so, nor is a plain import, which cannot know that its source was a replica.
+
 ## A replica's own writes
 
 The master's offset says nothing of what clients wrote to a replica while it had `replica-read-only no` ([B717](../bugs/717-briefly-writable-replica.md)).

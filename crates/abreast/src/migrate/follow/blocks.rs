@@ -10,6 +10,7 @@ use crate::migrate::cluster::lane::Destination;
 use crate::migrate::report::command_in;
 use crate::migrate::source::Offset;
 use crate::migrate::source::own_writes::Tally;
+use crate::migrate::source::upstream::Origin;
 use crate::migrate::survey::NO_SUCH_DATABASE;
 
 const MAY_HAVE_EXPIRED: &str =
@@ -65,6 +66,10 @@ impl<'a> Blocks<'a> {
     /// Whether the last write is the marker's, and is in a block that has been closed.
     pub(super) fn ends_with_marker(&self) -> bool {
         self.marker_offset.is_some_and(|it| it < self.closed_offset)
+    }
+
+    pub(super) fn origin(&self) -> Option<&Origin> {
+        self.state.origin.as_ref()
     }
 
     /// Why the source may have taken writes of its own, once its commands have come up to `last_tally`.
@@ -156,10 +161,13 @@ impl<'a> Blocks<'a> {
             step,
             Step::Ignore | Step::Select(_) | Step::BeginTransaction | Step::EndTransaction
         );
-        if let Some(marker) = self.marker
-            && !is_framing
-            && !is_any(words[0], MAY_FOLLOW_MARKER)
-        {
+        if is_framing || is_any(words[0], MAY_FOLLOW_MARKER) {
+            return;
+        }
+        if let Some(origin) = &mut self.state.origin {
+            origin.last_write = offset;
+        }
+        if let Some(marker) = self.marker {
             self.marker_offset = (words.get(1) == Some(&marker.as_bytes())).then_some(offset);
         }
     }

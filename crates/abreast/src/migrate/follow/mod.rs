@@ -23,7 +23,7 @@ use super::cluster::lane::{Destination, Lane, PARCEL_BYTES};
 use super::report::{self, quoted};
 use super::source::backlog::{Backlog, Progress};
 use super::source::own_writes::{OWN_WRITES, Tally};
-use super::source::upstream::{End, HIDDEN_MASTER};
+use super::source::upstream::{End, HIDDEN_MASTER, Origin};
 use super::source::{Offset, Server};
 
 const IDLE_WAIT: Duration = Duration::from_millis(50);
@@ -61,6 +61,9 @@ pub(super) struct Following {
     /// What shows whether a source that is a replica has taken writes of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) tally: Option<Tally>,
+    /// What shows whether such a source has left its master.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) origin: Option<Origin>,
 }
 
 pub(super) fn all_databases() -> u16 {
@@ -167,25 +170,29 @@ impl Follower<'_, '_> {
     fn reach(
         &mut self,
         server: &Server,
-        End { offset, is_proven }: End,
+        end: End,
         has_tally: bool,
     ) -> anyhow::Result<anyhow::Result<()>> {
-        let mut outcome = self.catch_up(&offset)?;
-        if outcome.is_ok() && !is_proven {
-            outcome = self.wait_for_marker(server.marker.as_deref())?;
+        let mut outcome = self.catch_up(&end.offset)?;
+        if outcome.is_ok() {
+            outcome = match (&server.marker, self.blocks.origin()) {
+                (Some(marker), _) => self.wait_for_marker(marker)?,
+                _ if !end.is_proven => Err(anyhow!(HIDDEN_MASTER)),
+                (None, Some(origin)) => server.ensure_none_left_at(origin, &end),
+                (None, None) => Ok(()),
+            };
         }
         if outcome.is_ok() && has_tally {
             let Some(tally) = server.last_tally().ok().flatten() else {
                 return Ok(Err(anyhow!("the source no longer tells its statistics")));
             };
             self.blocks.last_tally = Some(tally);
-            outcome = self.catch_up(&Offset { bytes: tally.from, ..offset })?;
+            outcome = self.catch_up(&Offset { bytes: tally.from, ..end.offset })?;
         }
         Ok(outcome)
     }
 
-    fn wait_for_marker(&mut self, marker: Option<&str>) -> anyhow::Result<anyhow::Result<()>> {
-        let Some(marker) = marker else { return Ok(Err(anyhow!(HIDDEN_MASTER))) };
+    fn wait_for_marker(&mut self, marker: &str) -> anyhow::Result<anyhow::Result<()>> {
         let (marker, began) = (quoted(marker.as_bytes()), Instant::now());
         while !self.blocks.ends_with_marker() {
             if began.elapsed() > MARKER_WAIT {
@@ -250,6 +257,38 @@ fn show_lag(
         last = line;
         if ended.recv_timeout(STATUS_INTERVAL) != Err(RecvTimeoutError::Timeout) {
             return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The cluster refuses a longer one.
+    #[test]
+    fn the_longest_mark_has_at_most_512_bytes() {
+        let (petabytes, calls, history) = (10_u64.pow(16) - 1, 10_u64.pow(14) - 1, "f".repeat(40));
+        let tally = serde_json::json!({
+            "process": u64::MAX, "reconfigured": u32::MAX, "from": petabytes, "writes": calls
+        });
+        for address_len in 1..300 {
+            let mut origin = Origin::new("a".repeat(address_len), &history);
+            origin.last_write = petabytes;
+            let state = Following {
+                run: u32::MAX,
+                offset: Offset { history: history.clone(), bytes: petabytes },
+                database: 9999,
+                is_whole: false,
+                databases: u16::MAX,
+                keys_at_stop: Some(99_999_999_999),
+                epoch: u64::MAX.to_string(),
+                doubtful_until: Following::END_OF_DOUBT_UNKNOWN,
+                is_redis_6: false,
+                tally: serde_json::from_value(tally.clone()).unwrap(),
+                origin: Some(origin),
+            };
+            assert!(state.encode().len() <= 512, "{}", state.encode());
         }
     }
 }

@@ -259,6 +259,9 @@ impl<'a> Import<'a> {
         if state.tally.is_none() {
             state.tally = server.first_tally()?;
         }
+        if state.origin.is_none() {
+            state.origin = server.origin(&history);
+        }
         if state.doubtful_until == Following::END_OF_DOUBT_UNKNOWN {
             match server.end_of_writes().and_then(End::proven) {
                 Ok(end) => {
@@ -295,6 +298,7 @@ impl<'a> Import<'a> {
         let (file, offset) =
             (server.receive_snapshot(&mut replication.link)?, replication.offset.clone());
         let backlog = Backlog::start(Arc::clone(server), replication)?;
+        let origin = server.origin(&offset.history);
         let mut snapshot = Snapshot::check(file, self.args, self.to.cluster, self.to.omissions)
             .context(UNREADABLE)?;
         let lanes = self.begin(&mut snapshot)?;
@@ -314,6 +318,7 @@ impl<'a> Import<'a> {
             doubtful_until: 0,
             is_redis_6: snapshot.survey.is_redis_6,
             tally,
+            origin,
         };
         let lane = self.end_load(&lanes, Block { mark: state.encode(), ..Block::default() })?;
         Ok((backlog, Start { lane, state }))

@@ -240,12 +240,11 @@ impl Server {
         Ok(file)
     }
 
-    /// Waits until the source has its master's writes. If nothing shows that, it returns the marker that
-    /// has to, or else names those writes as not copied.
+    /// Waits until the source has its master's writes. If nothing shows that, and there is no marker to
+    /// return, it names those writes as not copied.
     fn marker_to_find(&self, omissions: &Omissions) -> Option<&str> {
         let _waiting = report::progress("waiting for the source to catch up, {elapsed}", 0);
-        let why = self.wait_for_masters_writes().err()?;
-        if self.marker.is_none() {
+        if let (Err(why), None) = (self.wait_for_masters_writes(), &self.marker) {
             omissions.add("any writes that have yet to reach the source", format!("{why:#}"));
         }
         self.marker.as_deref()
