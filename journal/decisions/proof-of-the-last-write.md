@@ -51,6 +51,8 @@ The master's offset says nothing of what clients wrote to a replica while it had
 | Refuse if the replica's count of `CONFIG SET` has moved | It was my first plan. But the manual itself tells people to set the backlog's size, and Redis 6 counts a monitor's `CONFIG GET` in the same figure. |
 | **That count, and if it has moved, the count of writes** | Chosen. One `INFO` gives the calls of each command together with the offset. The import counts the writes in the stream between two such offsets, and keeps the sum in its mark. The two agree unless the replica ran other writes. |
 
+A command that Abreast lacks counts as a write unless the replica's own `COMMAND INFO` shows that it is none ([B739](../bugs/739-foreign-read-spoils-cut-over.md)).
+
 It costs a lookup for each followed command, and about 100 bytes in each mark, only if the source is a replica.
 
 **Limits.** It exits with 1, perhaps needlessly, if the replica has restarted or been replaced, or if it was reconfigured and then promoted or had its statistics reset.

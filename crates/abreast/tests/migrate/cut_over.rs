@@ -126,6 +126,22 @@ fn a_replica_that_was_reconfigured_or_promoted_but_took_no_writes_allows_the_cut
 }
 
 #[test]
+fn a_command_that_only_redis_has_spoils_a_cut_over_only_if_it_is_a_write() {
+    let cluster = Cluster::start(2);
+    let master = source(&cluster, &[]);
+    write(&mut master.connect(), ["PFADD seen a"]);
+    let replica = replica_of(&master, &cluster);
+    let (mut import, mut client) = (follow(&replica, &cluster, &[]), replica.connect());
+    write(&mut client, ["CONFIG SET repl-backlog-size 100mb", "LOLWUT"]);
+    import.signal(Signal::TERM).wait().success();
+
+    let mut import = follow(&replica, &cluster, &[]);
+    write(&mut client, ["CONFIG SET replica-read-only no", "PFDEBUG TODENSE seen"]);
+    write(&mut client, ["CONFIG SET replica-read-only yes"]);
+    assert_has(&import.signal(Signal::TERM).wait().failure(), &["has run other writes"]);
+}
+
+#[test]
 fn another_cluster_that_gets_a_nodes_address_is_left_alone() {
     let (cluster, other) = (Cluster::start(2), Cluster::start(2));
     let (redis, mut primary) = (source(&cluster, &[]), cluster.connect_primary());

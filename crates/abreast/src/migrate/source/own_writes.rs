@@ -4,8 +4,10 @@
 //! But it counts the calls of each command. It took no write of its own if its settings were never changed,
 //! or if it ran just as many writes as it passed on.
 
+use std::collections::HashSet;
+
 use abreast_commands::{Access, Command};
-use redis::{InfoDict, cmd};
+use redis::{Connection, InfoDict, Value, cmd};
 use serde::{Deserialize, Serialize};
 
 use super::upstream::is_replica;
@@ -16,7 +18,8 @@ const TOOK_WRITES: &str = "it is a replica whose settings were changed during th
     and it has run other writes than it passed on, or has reset its statistics";
 const OTHER_PROCESS: &str = "it was a replica, and has restarted or been replaced, \
     so nothing shows that it stayed read-only";
-/// Commands that change no key, though Abreast lacks them or takes them for writes.
+/// Commands that change no key, though Abreast lacks them or takes them for writes. The source's own flags
+/// add to these, if its user may see them.
 const HARMLESS: &str = "bgrewriteaof bgsave debug failover lastsave latency memory module monitor psync \
     publish replconf replicaof save slaveof slowlog spublish sync";
 
@@ -33,7 +36,8 @@ pub(in crate::migrate) struct Tally {
 }
 
 impl Tally {
-    fn of(info: &InfoDict) -> Option<Self> {
+    /// `reads` are further commands that change no key.
+    fn of(info: &InfoDict, reads: &HashSet<String>) -> Option<Self> {
         // Some hosts hide these.
         info.keys().find(|field| field.starts_with("cmdstat_"))?;
         let process = xxhash_rust::xxh3::xxh3_64(info.get::<String>("run_id")?.as_bytes());
@@ -44,7 +48,9 @@ impl Tally {
             let calls: u64 = figures.strip_prefix("calls=")?.split(',').next()?.parse().ok()?;
             if let "config" | "config|set" | "config|resetstat" = name {
                 reconfigured += calls;
-            } else if may_write(&Vec::from_iter(name.split('|').map(str::as_bytes))) {
+            } else if !reads.contains(name)
+                && may_write(&Vec::from_iter(name.split('|').map(str::as_bytes)))
+            {
                 writes += calls;
             }
         }
@@ -95,15 +101,40 @@ impl Server {
 
     /// Its counters, if it is a replica that tells them.
     pub(in crate::migrate) fn first_tally(&self) -> anyhow::Result<Option<Tally>> {
-        Ok(self.statistics()?.filter(is_replica).as_ref().and_then(Tally::of))
+        self.tally_if(is_replica)
     }
 
     /// Its counters, if it tells them. It may have become a master.
     pub(in crate::migrate) fn last_tally(&self) -> anyhow::Result<Option<Tally>> {
-        Ok(self.statistics()?.as_ref().and_then(Tally::of))
+        self.tally_if(|_| true)
     }
 
-    fn statistics(&self) -> anyhow::Result<Option<InfoDict>> {
-        ask_if_allowed(&mut self.connect()?, cmd("INFO").arg("all"))
+    fn tally_if(&self, is_wanted: fn(&InfoDict) -> bool) -> anyhow::Result<Option<Tally>> {
+        let source = &mut self.connect()?;
+        let Some(info) = ask_if_allowed(source, cmd("INFO").arg("all"))?.filter(is_wanted) else {
+            return Ok(None);
+        };
+        Ok(Tally::of(&info, &foreign_reads(source, &info)?))
     }
+}
+
+/// The commands in these statistics that Abreast lacks, and that the source would neither take for writes nor
+/// pass on.
+fn foreign_reads(source: &mut Connection, info: &InfoDict) -> anyhow::Result<HashSet<String>> {
+    let mut reads = HashSet::new();
+    for name in info.keys().filter_map(|field| field.strip_prefix("cmdstat_")) {
+        let words = Vec::from_iter(name.split('|').map(str::as_bytes));
+        if Command::find(words[0]).is_some() || !may_write(&words) {
+            continue;
+        }
+        let rows: Option<Vec<Option<Vec<Value>>>> =
+            ask_if_allowed(source, cmd("COMMAND").arg("INFO").arg(name))?;
+        let flags = rows.iter().flatten().flatten().find_map(|row| row.get(2));
+        let flags = flags.and_then(|it| redis::from_redis_value::<Vec<String>>(it).ok());
+        if flags.is_some_and(|it| !it.iter().any(|flag| flag == "write" || flag == "may_replicate"))
+        {
+            reads.insert(name.to_owned());
+        }
+    }
+    Ok(reads)
 }
