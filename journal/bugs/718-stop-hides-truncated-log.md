@@ -5,7 +5,7 @@ Found by a tester of the fix of [B709](709-stop-hides-hung-copy.md).
 ## How it showed
 
 A backup logged the truncation of its log, and its disk then hung. It gave up its stop after 20 s, and exited with 0.
-A node whose whole folder had been deleted just before SIGTERM exited with 0 too. That had been a lead from reading, and showed at the first try.
+By the old code, a node whose whole folder had been deleted just before SIGTERM would have exited with 0 too. That was only read there, and never seen in a run.
 
 ## Cause
 
@@ -27,3 +27,8 @@ Any failure of the node during the stop could have counted too. But a stop ends 
 ## Cost
 
 A stop on a hung disk exits with 1 even if nothing was lost, since nobody can tell. So does a stop just after the folder was renamed, as the running node would have.
+
+## Left open
+
+A node that has set its store aside or lost data, and has not caught up, still exits with 0. All that it holds is on its disk, but that disk is no good copy, as [the manual](../../docs/operations.md) warns. A tester saw it once.
+It should exit with 1, unless it is a new member that never had a copy. The place is `Rescue::run`. Dozens of scripts and the promise checker stop nodes and may check the exit code, and they must be run with that change.
