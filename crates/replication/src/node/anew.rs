@@ -20,8 +20,8 @@ impl Node {
         matches!(self.state, State::Backup)
             && self.awaits_checkpoint()
             && (self.log.work, self.log.durable) == (Work::Idle, self.log.end().position)
-            && self.footing != Footing::Unproven
-            && (self.footing != Footing::Whole || self.log.readable >= self.log.committed)
+            && self.footing() != Footing::Unproven
+            && (self.footing() != Footing::Whole || self.log.readable >= self.log.committed)
             && !self.is_leaderless()
             && self.has_source_lacked_lease_for(self.timing.disk)
             && self.config.floor != LogId::default()
@@ -37,15 +37,12 @@ impl Node {
         if !self.should_log_anew() || start.id <= end || start.id.position <= end.position {
             return false;
         }
-        if self.log.readable > LogId::default().position {
-            let is_whole = self.footing == Footing::Whole;
-            self.way_back = Some(if is_whole { end } else { self.way_back.unwrap_or_default() });
+        self.custody.begin_anew(start.id, end, self.log.readable > LogId::default().position);
+        if self.is_weakened(Mutation::TrustLogBegunAnew) {
+            self.custody.assume_trust();
         }
-        self.keeps_new_log = true;
         self.log.begin_anew(self.now, start);
-        (self.footing, self.store) = (Footing::LogOnly(start.id), StoreHealth::Wrong);
-        (self.trusted, self.is_only_doubted) =
-            (self.is_weakened(Mutation::TrustLogBegunAnew), false);
+        (self.store, self.is_only_doubted) = (StoreHealth::Wrong, false);
         self.stop_serving();
         let follow = self.follow.take().expect("it awaits a checkpoint");
         self.take_as_copy(follow.source, follow.stream);

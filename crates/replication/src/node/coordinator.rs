@@ -304,7 +304,7 @@ impl Node {
         if member.is_pending {
             return self.halt(Halt::Pending);
         }
-        if !self.judged {
+        if !self.custody.is_judged() {
             // The value was replaced while the data was being opened.
             return self.halt(Halt::Recovered);
         }
@@ -344,7 +344,9 @@ impl Node {
         self.incarnation = self.process_in(&config).expect("the start has been announced");
         self.phase = Phase::Running;
         (self.config, self.config_copy) = (config, None);
-        self.lost |= self.config.sync_set.contains(&self.name) && self.log.end() < self.floor();
+        if self.config.sync_set.contains(&self.name) && self.log.end() < self.floor() {
+            self.custody.note_loss();
+        }
         self.recall_holdings();
         self.watch.heard = self.now;
         // An earlier process may have confirmed a heartbeat a moment ago.

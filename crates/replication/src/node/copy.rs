@@ -49,7 +49,7 @@ impl Node {
     /// Whether the log goes on while the store is rebuilt. It does with no store to replay it into,
     /// too. The driver then has to keep the log from taking the copy's room.
     pub(super) fn copies_beside_log(&self) -> bool {
-        self.footing != Footing::Unproven && !self.is_weakened(Mutation::LeaveLogForCopy)
+        self.footing() != Footing::Unproven && !self.is_weakened(Mutation::LeaveLogForCopy)
     }
 
     fn may_copy(&self) -> bool {

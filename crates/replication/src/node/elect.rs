@@ -213,7 +213,7 @@ impl Node {
         let best = best.or_else(|| self.count_promises());
         self.state = State::Candidate(Candidate { best });
         let Some((holder, end)) = best.filter(|_| self.log.work == Work::Idle) else { return };
-        let holds_best = match self.footing {
+        let holds_best = match self.footing() {
             Footing::Unproven => (holder, end) == (self.name, self.log.end()),
             _ => self.merit(self.log.end()) >= self.merit(end),
         };

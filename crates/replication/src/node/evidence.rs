@@ -73,7 +73,7 @@ impl Node {
         let leads = self.config.leader == Some(self.name);
         let led = leads.then_some(self.config.epoch).or(self.evidence.seen.led);
         let (committed, stopped) = (self.held(), false);
-        let may_be_old = self.evidence.seen.may_be_old && self.lost;
+        let may_be_old = self.evidence.seen.may_be_old && self.custody.is_lost();
         Some(Seen {
             edition,
             epoch_id,
@@ -177,7 +177,9 @@ impl Node {
     pub(super) fn descent(&self) -> Option<Descent> {
         let mut history = self.proven_history().filter(|_| self.config.is_blank())?.clone();
         // What damage has cost the log may be all that shows another history.
-        for &end in self.had.iter().filter(|_| !self.is_weakened(Mutation::ForgetDamagedEnd)) {
+        for &end in
+            self.custody.had().iter().filter(|_| !self.is_weakened(Mutation::ForgetDamagedEnd))
+        {
             if history.may_go_on_to(end) {
                 history.push(end);
             }

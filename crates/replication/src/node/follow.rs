@@ -105,7 +105,7 @@ impl Node {
             self.follow = None;
         }
         self.log.work = Work::Installing(mark, install);
-        self.trusted = false;
+        self.custody.suspend_trust();
         self.stop_serving();
         Some(install)
     }
@@ -140,7 +140,8 @@ impl Node {
 
     pub(super) fn on_installed(&mut self) {
         self.log.installed();
-        (self.store, self.footing) = (StoreHealth::Sound, Footing::Whole);
+        self.store = StoreHealth::Sound;
+        self.custody.become_whole();
         // A late answer on the old stream might let reads go back.
         self.follow = None;
         self.stop_serving();
@@ -148,22 +149,17 @@ impl Node {
 
     /// What this node's log stands on.
     pub fn footing(&self) -> Footing {
-        self.footing
+        self.custody.footing()
     }
 
     /// The log, if it may be compared with another by its epochs and positions.
     pub(super) fn proven_history(&self) -> Option<&History> {
-        (self.footing != Footing::Unproven).then_some(&self.log.history)
+        (self.footing() != Footing::Unproven).then_some(&self.log.history)
     }
 
     pub(super) fn on_cut_done(&mut self) {
         self.log.cut_done();
         self.acknowledge();
-    }
-
-    pub(super) fn become_trusted(&mut self) {
-        (self.trusted, self.lost, self.sought) = (true, false, None);
-        self.had.clear();
     }
 
     /// The stream, if this log is a prefix of its source's.
@@ -230,7 +226,7 @@ impl Node {
         let has_reached =
             |follow: &Follow| follow.want == Want::Log && self.log.durable >= follow.end;
         if self.matched().is_some_and(has_reached) {
-            self.become_trusted();
+            self.custody.earn_trust();
         }
         if self.follow.as_ref().is_some_and(|follow| self.now >= follow.due) {
             self.heartbeat();

@@ -69,7 +69,7 @@ impl Node {
             self.freshness.expect(self.now, self.log.committed);
         }
         let is_installing = matches!(self.log.work, Work::Installing(..));
-        if !self.trusted || self.store != StoreHealth::Sound || is_installing {
+        if !self.custody.is_trusted() || self.store != StoreHealth::Sound || is_installing {
             return;
         }
         let Freshness { as_of, expected, .. } = &mut self.freshness;

@@ -24,9 +24,7 @@ impl Node {
         assert!(log.committed <= log.durable, "a node commits only what it holds");
         assert!(log.durable <= log.end().position, "only what was appended is durable");
 
-        assert!(!(self.trusted && self.lost), "a node that has lost data is not trusted");
-        assert!(!self.trusted || self.sought.is_none(), "a trusted node looks for nothing");
-        let lacks_store = matches!(self.footing, Footing::LogOnly(_));
+        let lacks_store = matches!(self.footing(), Footing::LogOnly(_));
         assert!(!lacks_store || self.store == StoreHealth::Wrong, "a missing store is a wrong one");
 
         if !matches!(self.state, State::Backup) {

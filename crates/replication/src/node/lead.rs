@@ -79,7 +79,7 @@ impl Node {
         assert!(after.epoch < epoch, "nobody else writes in this epoch");
         self.follow = None;
         // If its data was unproven, an operator has made it the cluster's.
-        self.footing = Footing::Whole;
+        self.custody.become_whole();
         self.state = State::Leader(Box::new(Leader {
             first: LogId { epoch, position: after.position.next() },
             lease: Time::ZERO,
@@ -126,7 +126,7 @@ impl Node {
         let (first, opened) = (leader.first, leader.opened);
         let is_leaving = leader.handover.as_ref().is_some_and(Handover::has_stopped_writes);
         if self.log.durable >= first.position {
-            self.become_trusted();
+            self.custody.earn_trust();
         }
         if !self.is_in_office() {
             return self.take_office(first);
@@ -201,7 +201,7 @@ impl Node {
             return;
         }
         self.log.committed = through;
-        if self.footing == Footing::Whole {
+        if self.footing() == Footing::Whole {
             self.outbox.push_back(Output::Commit(through));
         }
         for index in 0..self.peers.len() {

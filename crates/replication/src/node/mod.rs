@@ -10,6 +10,7 @@
 //! | `peers` | reports, and which messages count |
 //! | `round_trips` | what slow links add to timeouts |
 //! | `log` | this node's own log and positions |
+//! | `custody` | whether it has lost data, and whether it is trusted |
 //! | `elect` | when to raise the epoch, the quorum, the campaign |
 //! | `evidence` | what shows that disks or the coordinator have gone back |
 //! | `touch` | what shows that the coordinator has not |
@@ -34,6 +35,7 @@ mod advice;
 mod anew;
 mod coordinator;
 mod copy;
+mod custody;
 mod elect;
 mod evidence;
 mod feed;
@@ -61,6 +63,7 @@ use abreast_log::{Epoch, EpochId, Position};
 
 use self::coordinator::Coordinator;
 use self::copy::Copying;
+use self::custody::Custody;
 use self::elect::{Candidate, Watch};
 pub(crate) use self::elect::{Voice, faults, is_fit, takes_log};
 use self::evidence::Evidence;
@@ -79,7 +82,7 @@ use crate::fitness::Fitness;
 use crate::message::{Holdings, Message};
 use crate::mutation::Mutation;
 use crate::{
-    Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Readings, Report, Stamp, Start,
+    Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Readings, Report, Start,
     StoreHealth, SupportedLevels, Time, Timing, Zone,
 };
 
@@ -140,29 +143,7 @@ pub struct Node {
     store: StoreHealth,
     /// The store was sound until a [doubt](crate::Member::doubt) made it suspect.
     is_only_doubted: bool,
-    footing: Footing,
-    /// See [`Start::judged`].
-    judged: bool,
-    /// The durable log holds every committed record that any process of this name has confirmed.
-    trusted: bool,
-    /// It is known not to. Never with `trusted`.
-    lost: bool,
-    /// See [`Start::had`].
-    had: Vec<Stamp>,
-    /// How far a search may take the log. None once it is trusted.
-    sought: Option<LogId>,
-    /// See [`Start::way_back`].
-    way_back: Option<LogId>,
-    /// See [`Start::keeps_new_log`].
-    keeps_new_log: bool,
-    /// See [`Report::goes_back_to`].
-    goes_back_to: Option<LogId>,
-    /// See [`Report::searching`].
-    searching: Option<LogId>,
-    /// See [`Report::search_failed`].
-    search_failed: bool,
-    /// See [`Report::search_held_up_by`].
-    search_held_up_by: Option<Incarnation>,
+    custody: Custody,
     freshness: Freshness,
 
     /// The last number given to a report or a stream.
@@ -194,15 +175,9 @@ enum State {
 impl Node {
     /// A node that has just started. Its first output is to read the coordinator.
     pub fn new(now: Time, start: Start) -> Self {
-        let (footing, store) = match start.history.start() {
-            _ if !start.proven => (Footing::Unproven, start.store),
-            first if first.position <= start.checkpoint => (Footing::Whole, start.store),
-            first => (Footing::LogOnly(first), StoreHealth::Wrong),
-        };
-        let had = start.had.last().map(|end| end.id);
-        let open = LogId { position: Position::MAX, ..had.unwrap_or(start.history.end()) };
-        let sought = if start.torn { Some(open) } else { had };
-        let lost = start.damaged || start.seen.may_be_old;
+        let custody = Custody::new(&start);
+        let lacks_store = matches!(custody.footing(), Footing::LogOnly(_));
+        let store = if lacks_store { StoreHealth::Wrong } else { start.store };
         let mut node = Self {
             name: start.name,
             zone: start.zone,
@@ -239,18 +214,7 @@ impl Node {
             log: Log::new(now, start.history, start.checkpoint),
             trail: Trail::default(),
             store,
-            footing,
-            judged: start.judged,
-            trusted: false,
-            lost,
-            had: start.had,
-            sought,
-            way_back: start.way_back,
-            keeps_new_log: start.keeps_new_log,
-            goes_back_to: None,
-            searching: sought,
-            search_failed: false,
-            search_held_up_by: None,
+            custody,
             freshness: Freshness::default(),
             numbered: 0,
             is_only_doubted: false,
@@ -312,7 +276,7 @@ impl Node {
             Input::Searched(process) => self.on_searched(process, Searched::Yes),
             Input::SearchFailed(process) => self.on_searched(process, Searched::Failed),
             Input::SearchHeldUp(name) => {
-                self.search_held_up_by = name.and_then(|name| self.peer(name)?.incarnation);
+                self.custody.note_hold_up(name.and_then(|name| self.peer(name)?.incarnation));
             }
             Input::DiskFailed => self.halt(Halt::DiskFailed),
         }
@@ -404,7 +368,7 @@ impl Node {
     }
 
     fn on_store_judged(&mut self, health: StoreHealth) {
-        if matches!(self.footing, Footing::LogOnly(_)) {
+        if matches!(self.footing(), Footing::LogOnly(_)) {
             return;
         }
         (self.store, self.is_only_doubted) = (health, false);
@@ -440,8 +404,8 @@ impl Node {
     /// Makes a new node break a rule. `on_disk` is the config that an earlier process left there.
     pub fn weaken(&mut self, weakening: Mutation, on_disk: Option<Config>) {
         self.weakenings.push(weakening);
-        if (weakening, self.footing) == (Mutation::BelieveUnproven, Footing::Unproven) {
-            self.footing = Footing::Whole;
+        if (weakening, self.footing()) == (Mutation::BelieveUnproven, Footing::Unproven) {
+            self.custody.become_whole();
         }
         if let (Mutation::PromiseFromDisk, Some(mut config)) = (weakening, on_disk) {
             self.outbox.clear();

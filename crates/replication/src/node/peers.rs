@@ -3,6 +3,7 @@
 use abreast_log::Position;
 
 use super::copy::CopyFeed;
+use super::custody::Prospects;
 use super::feed::Feed;
 use super::log::Work;
 use super::search::Searched;
@@ -245,18 +246,20 @@ impl Node {
     pub(super) fn report(&self) -> Report {
         let Opinion { ailment, steady, reach, reception, starved, lapsed, shaky } =
             self.fitness.opinion(&NodeView(self));
+        let Prospects { searching, search_failed, search_held_up_by, goes_back_to } =
+            self.custody.prospects();
         Report {
             version: self.config.version,
             epoch: self.config.epoch,
             role: self.role(),
             last_primary: self.last_primary,
             resigned: self.resigned,
-            trusted: self.trusted,
-            lost: self.lost,
-            searching: self.searching,
-            search_failed: self.search_failed,
-            search_held_up_by: self.search_held_up_by,
-            goes_back_to: self.goes_back_to,
+            trusted: self.custody.is_trusted(),
+            lost: self.custody.is_lost(),
+            searching,
+            search_failed,
+            search_held_up_by,
+            goes_back_to,
             accepts_loss: self.acceptance.is_some(),
             stalled: self.is_stalled(),
             ailment,
@@ -270,7 +273,7 @@ impl Node {
             ready_for: self.succession.ready_for,
             successor: self.succession.successor.and_then(|(to, _)| self.peer(to)?.incarnation),
             store: self.store,
-            footing: self.footing,
+            footing: self.footing(),
             rebuilding: matches!(self.log.work, Work::Installing(..)) || self.awaits_checkpoint(),
             copying: self.copy.is_some(),
             bound: self.is_bound(),

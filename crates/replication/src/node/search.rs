@@ -15,6 +15,7 @@
 //! data, though the others may only be slow to start. It is given up only when an operator accepts a loss.
 
 use super::Node;
+use super::custody::Prospects;
 use super::elect::Voice;
 use super::peers::Peer;
 use crate::mutation::Mutation;
@@ -43,7 +44,7 @@ impl Node {
     /// Where to look for the records that damage has cost the log, if no election can do without.
     pub fn search(&self) -> Option<Search> {
         let is_stuck = || self.is_leaderless() && self.quorum(&self.live_reports()).is_err();
-        (self.sought.is_some() && is_stuck()).then(|| {
+        (self.custody.seeks() && is_stuck()).then(|| {
             let live = || self.sources().filter(|peer| self.live_report(peer).is_some());
             Search {
                 peers: live().filter_map(|peer| Some((peer.name, peer.incarnation?))).collect(),
@@ -61,17 +62,17 @@ impl Node {
     }
 
     fn may_have_confirmed(&self) -> bool {
-        (self.keeps_new_log || self.trusted) && !self.is_weakened(Mutation::GoBackUnasked)
+        self.custody.may_have_confirmed() && !self.is_weakened(Mutation::GoBackUnasked)
     }
 
     fn is_stranded_in_vain(&self) -> bool {
-        let Footing::LogOnly(start) = self.footing else { return false };
-        if !(self.way_back.is_some() && self.is_leaderless()) {
+        let Footing::LogOnly(start) = self.footing() else { return false };
+        if !(self.custody.way_back().is_some() && self.is_leaderless()) {
             return false;
         }
         let voices = self.live_reports();
         let mut others = voices.iter().filter(|(name, _)| *name != self.name);
-        if self.trusted && others.any(|(_, it)| it.durable >= start) {
+        if self.custody.is_trusted() && others.any(|(_, it)| it.durable >= start) {
             return false;
         }
         voices.iter().any(|(name, it)| *name == self.name && it.durable == LogId::default())
@@ -80,7 +81,7 @@ impl Node {
 
     /// The peers to search. If a write that looks torn was confirmed, the whole sync set has had it.
     fn sources(&self) -> impl Iterator<Item = &Peer> {
-        let is_damaged = !self.had.is_empty();
+        let is_damaged = !self.custody.had().is_empty();
         self.peers.iter().filter(move |it| is_damaged || self.config.sync_set.contains(&it.name))
     }
 
@@ -104,27 +105,24 @@ impl Node {
         let unheard = self
             .sources()
             .find(|peer| {
-                self.sought.is_some() && self.is_gone(peer) && state(peer) == Searched::Failed
+                self.custody.seeks() && self.is_gone(peer) && state(peer) == Searched::Failed
             })
             .and_then(|peer| self.config.member(peer.name)?.incarnation);
-        self.search_failed = least == Searched::Failed;
-        let has_given_up = self.search_failed && self.is_weakened(Mutation::ElectAfterFailedSearch);
-        let may_find = least != Searched::Yes && !has_given_up;
-        self.searching = self.sought.filter(|_| may_find);
-        self.search_held_up_by = self.search_held_up_by.or(unheard);
-        if self.search_held_up_by.is_some() && self.search().is_none() {
-            self.search_held_up_by = None;
+        let has_failed = least == Searched::Failed;
+        let has_given_up = has_failed && self.is_weakened(Mutation::ElectAfterFailedSearch);
+        self.custody.note_search(least != Searched::Yes && !has_given_up, has_failed);
+        let Prospects { searching, search_held_up_by, .. } = self.custody.prospects();
+        self.custody.note_hold_up(search_held_up_by.or(unheard));
+        if search_held_up_by.or(unheard).is_some() && self.search().is_none() {
+            self.custody.note_hold_up(None);
         }
         // A node that sees a quorum all the same will not look, and so must not be waited for.
-        if self.searching.is_some() && self.is_leaderless() && self.search().is_none() {
-            self.searching = None;
+        if searching.is_some() && self.is_leaderless() && self.search().is_none() {
+            self.custody.call_off_search();
         }
-        self.goes_back_to = None;
+        self.custody.stay();
         if self.is_stranded_in_vain() && !self.is_weakened(Mutation::ForceBeforeGoingBack) {
-            // It will have no better log than now, so only a forced election waits.
-            self.searching.get_or_insert_default();
-            self.search_failed = false;
-            self.goes_back_to = self.way_back.filter(|_| self.may_have_confirmed());
+            self.custody.note_stranded(self.may_have_confirmed());
         }
     }
 
