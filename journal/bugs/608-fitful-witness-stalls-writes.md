@@ -29,3 +29,6 @@ For 5 s after the second of two close outages, a write may be acknowledged a mom
 
 By [the fault model](../decisions/fault-model.md), writes no longer go on without a witness, so the probation is gone, and writes go at the pace of a fitful witness.
 The script now asserts that each acknowledged write is under a watermark, that the others are refused, that `status` says why, and that writes resume.
+
+The first form of the fault model deleted the probation altogether, and the restaged script took one warning for enough. A reviewer saw the warning in only 153 of 382 samples, so the alert would not have fired.
+The probation is back for `status` alone, and the script demands every sample again. To keep every warning for 2 s was tried first, and failed the story in which one lapse ends.

@@ -200,7 +200,7 @@ pub struct Report {
     /// Its log may lack records that were committed over a second ago.
     #[serde(default)]
     pub trails: bool,
-    /// It is the primary, and has no place for the third record of a write.
+    /// It is the primary, and has lately had no place for the third record of a write.
     #[serde(default)]
     pub unwitnessed: bool,
     /// Whether the coordinator can have had later values, and have gone back, behind its back.

@@ -74,7 +74,7 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
     has_resumed = wait_for(cluster.primary, 10)
     seen = f"{saved} writes were saved, {unwitnessed} with no witness, and {refused} refused. "
     seen += f"`status` warned {sum(warnings)} times of {len(warnings)}"
-    is_explained = any(warnings) and (all(warnings) or not control)
+    is_explained = bool(warnings) and all(warnings)
     return unwitnessed or not (is_explained and has_resumed and (saved or control)), seen
 
 

@@ -284,7 +284,7 @@ impl Node {
             contact: self.contact(),
             confirmed: self.is_confirmed(),
             noted: Some(self.evidence.noted),
-            unwitnessed: self.lacks_witness() && self.has_lease(),
+            unwitnessed: self.has_lately_lacked_witness() && self.has_lease(),
             durable: self.log.durable_id(),
             committed: self.log.committed,
             watermark: self.evidence.watermark,

@@ -18,6 +18,8 @@ use crate::{LogId, Output, Time};
 
 /// A second backup whose trail is longer than this holds writes up, so the coordinator is asked too.
 const SLOW: Time = Time::from_millis(15);
+/// Witnesses that fall behind again this soon after catching up are reported until they keep up for as long.
+const PROBATION: Time = Time::from_secs(5);
 
 /// How long a witness has lately taken over a paired record.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,6 +67,10 @@ pub(super) struct Witnesses {
     looked: Time,
     /// They were a lease behind then.
     are_behind: bool,
+    /// When one last caught up after that.
+    caught_up: Option<Time>,
+    /// They last fell behind within the [`PROBATION`].
+    are_fitful: bool,
 }
 
 impl Witnesses {
@@ -75,7 +81,16 @@ impl Witnesses {
             self.any = Trail::default();
         }
         self.any.note(now, witnessed, self.paired);
-        self.are_behind = self.any.is_longer_than(lease, now);
+        let are_behind = self.any.is_longer_than(lease, now);
+        match (std::mem::replace(&mut self.are_behind, are_behind), are_behind) {
+            (false, true) => self.are_fitful = self.are_on_probation(now),
+            (true, false) => self.caught_up = Some(now),
+            _ => {}
+        }
+    }
+
+    fn are_on_probation(&self, now: Time) -> bool {
+        self.caught_up.is_some_and(|then| now < then + PROBATION)
     }
 }
 
@@ -101,6 +116,12 @@ impl Node {
     /// Whether this node leads, and has had no witness for the length of a lease.
     pub(super) fn lacks_witness(&self) -> bool {
         self.leader().is_some_and(|it| it.witnesses.are_behind)
+    }
+
+    /// Whether it has none, or one that answers in fits. A warning that came and went would set off no alert.
+    pub(super) fn has_lately_lacked_witness(&self) -> bool {
+        let is_fitful = |it: &Witnesses| it.are_fitful && it.are_on_probation(self.now);
+        self.lacks_witness() || self.leader().is_some_and(|it| is_fitful(&it.witnesses))
     }
 
     /// Whether the driver should refuse new writes in spite of a lease, since none could commit. Ask
