@@ -14,7 +14,7 @@ The time without the coordinator was counted from when the last answer was read.
 
 It is counted from when the question was sent, for the primary and for etcd alike.
 
-What remains: a peer's report may itself be up to 5 s old, if the network has held it back and this node has not paused. An election needs newer ones, but a leader that is out of touch could take such a report's word. That was not staged.
+A peer's report may itself be up to 5 s old, which was [B740](740-late-report-vouches.md).
 
 ## Test
 

@@ -87,6 +87,8 @@ A tester of real processes then found two more, each with only etcd put back.
 - **An answer that had lain unread kept a node in touch** ([B735](../bugs/735-late-answer-keeps-touch.md)).
 - **One zone can go on alone** ([B736](../bugs/736-one-zone-goes-on-alone.md)), so rule 2 counts nodes and not domains. The model missed it, since it has a new member noted only by a backup in another zone.
 
+A last reading of the rules found two more that lose writes: [a report that was held up on its way](../bugs/740-late-report-vouches.md), and [a leader that had yet to take office](../bugs/741-office-out-of-touch.md). No random run had met either.
+
 ## The random runs
 
 Seeds from 2,000,000,000 put back up to two memories. The first draft chose who was away at random, and 18 of 12,000 runs broke a promise under the old rules.
@@ -115,6 +117,7 @@ That is about 10 ms more in the mean. The rules add no wait to this path, since 
 ## What stays
 
 - With etcd down, a backup that a swap in doubt may have dropped is no witness. Three running nodes can then refuse writes until etcd is back.
+  Among four nodes, a stall of one backup as the outage began and a later death of another did so in 5 of 10 seeds; a stall 2.5 s into the outage did in none. Counting that backup was rejected as not plainly safe: if the swap has landed, an election that a running node vouches for ignores logs outside the sync set.
 - A member that was added and never started holds up a cold start like any other.
 - The rules hold only once every member runs them.
 - Snapshots of two whole machines that also hold etcd's majority are three memories.

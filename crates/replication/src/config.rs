@@ -226,14 +226,14 @@ impl Config {
         }
     }
 
-    /// Whether this value lacks a change of the sync set or the members that `other` has.
+    /// Whether this value lacks a change of the sync set, the members or the level that `other` has.
     pub fn lacks_change_of(&self, other: &Self) -> bool {
         let office = |it: &Self| (it.cluster, it.floor, it.epoch_ids.get(&it.floor.epoch).copied());
         office(self) == office(other)
             && (!self.is_blank() || self.is_new() && other.is_new())
             && self.loss_since(other.epoch).is_none()
-            && self.changed_at.is_some()
-            && self.changed_at < other.changed_at
+            && (self.level < other.level
+                || self.changed_at.is_some() && self.changed_at < other.changed_at)
     }
 
     /// The loss that an operator has accepted since `epoch`, if any.

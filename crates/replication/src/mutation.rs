@@ -241,6 +241,12 @@ pub enum Mutation {
     DateByReceipt,
     /// Let trusted nodes that are out of touch go on without all the members of one zone.
     MissWholeZone,
+    /// Let a peer vouch by a report from before this node last regained touch.
+    BelieveLateReport,
+    /// Take office with any trusted node, however long ago the election was.
+    OfficeOutOfTouch,
+    /// Take it that the coordinator still has its watermark after an absence.
+    BelieveWatermarkKept,
 }
 
 #[cfg(feature = "weakenings")]
@@ -362,5 +368,8 @@ impl Mutation {
         Self::KeepByNumbers,
         Self::DateByReceipt,
         Self::MissWholeZone,
+        Self::BelieveLateReport,
+        Self::OfficeOutOfTouch,
+        Self::BelieveWatermarkKept,
     ];
 }

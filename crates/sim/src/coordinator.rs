@@ -92,7 +92,8 @@ impl Coordinator {
     pub(crate) fn strip(&mut self) {
         let Config { cluster, version, epoch, epoch_ids, leader, floor, sync_set, members, .. } =
             self.config.clone();
-        let blank = Config { changed_at: None, ..Config::new(cluster, members) };
+        let level = self.config.level;
+        let blank = Config { changed_at: None, level, ..Config::new(cluster, members) };
         self.config = Config { version, epoch, epoch_ids, leader, floor, sync_set, ..blank };
     }
 

@@ -24,6 +24,8 @@ pub(super) struct Coordinator {
     request: Option<Request>,
     /// When that was made.
     asked_at: Time,
+    /// When the last one that has been answered was made.
+    heard_at: Time,
     /// The backups that are in doubt only because of that request.
     pub(super) doubts: BTreeSet<Name>,
     /// Since when every answer has been that the value was restored.
@@ -117,7 +119,7 @@ impl Node {
     fn take_request(&mut self, failed: bool) -> Request {
         let pause = if failed { self.timing.heartbeat * 2 } else { self.timing.poll };
         if !failed {
-            self.keep_in_touch(self.coordinator.asked_at);
+            self.hear_coordinator();
         }
         self.coordinator.doubts.clear();
         self.coordinator.failing = failed;
@@ -126,6 +128,17 @@ impl Node {
             failed.then(|| self.coordinator.failing_since.unwrap_or(self.now));
         self.coordinator.read_at = self.now + pause;
         self.coordinator.request.take().expect("each request gets one answer")
+    }
+
+    /// After an absence it may be back with the same value and an older watermark, which no read shows.
+    fn hear_coordinator(&mut self) {
+        let asked = self.coordinator.asked_at;
+        let last = std::mem::replace(&mut self.coordinator.heard_at, asked);
+        let was_absent = !self.is_within(self.timing.absence(), last) || self.woke > last;
+        if was_absent && self.is_in_office() && !self.is_weakened(Mutation::BelieveWatermarkKept) {
+            self.raise_watermark_anew();
+        }
+        self.keep_in_touch(asked);
     }
 
     pub(super) fn on_coordinator_failed(&mut self) {

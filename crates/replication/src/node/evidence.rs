@@ -29,7 +29,7 @@ const REMEMBERED_STARTS: usize = 64;
 pub(super) struct Evidence {
     /// The highest that the coordinator is known to have.
     pub(super) watermark: LogId,
-    /// The coordinator was restored, and has yet to be given that again.
+    /// The coordinator may have gone back, and has yet to be given that again.
     is_watermark_gone: bool,
     /// Since when that has stood still while more was committed.
     behind_since: Option<Time>,
@@ -112,7 +112,7 @@ impl Node {
         }
     }
 
-    /// The watermark has gone back with the value, and may have been the only witness of a write.
+    /// The watermark may have gone back, and may have been the only witness of a write.
     pub(super) fn raise_watermark_anew(&mut self) {
         self.evidence.is_watermark_gone = !self.is_weakened(Mutation::RaiseWatermarkOnce);
         self.outbox.push_back(Output::RaiseWatermark(self.evidence.watermark));

@@ -148,7 +148,10 @@ impl Node {
         let is_apart = |name: &Name| {
             placement.are_apart(self.name, *name) || self.is_weakened(Mutation::OfficeInOwnZone)
         };
-        if sync_set.iter().any(is_apart) && self.log.durable >= first.position {
+        if sync_set.iter().any(is_apart)
+            && self.log.durable >= first.position
+            && (self.may_take_on_backups() || self.is_weakened(Mutation::OfficeOutOfTouch))
+        {
             sync_set.insert(self.name);
             let log = self.proven_history().cloned().unwrap_or_default();
             let whole_log = self.untrimmed(&log);

@@ -109,7 +109,7 @@ impl Node {
             || self.may_take_on_backups()
     }
 
-    /// Whether this leader may trust a restarted node, or change its sync set. One that was replaced
+    /// Whether this leader may trust a restarted node, or choose a sync set. One that was replaced
     /// while it was cut off would otherwise go on with nodes that know no better.
     pub(super) fn may_take_on_backups(&self) -> bool {
         self.contact() == Contact::Kept
@@ -135,8 +135,19 @@ impl Node {
         !self.is_ahead(report) && self.peer(*name).is_none_or(|peer| self.is_recent(peer))
     }
 
+    /// Whether what the voice says of its own touch still holds. That may have been about to end, so
+    /// this node must have been without a break since the report was made.
+    fn may_vouch(&self, voice: &Voice) -> bool {
+        let is_bridged = |peer: &Peer| {
+            self.has_lately_heard() && peer.reported_after >= Some(self.touch.since)
+                || self.is_weakened(Mutation::BelieveLateReport)
+                || self.is_weakened(Mutation::BelieveOldReport)
+        };
+        self.agrees(voice) && self.peer(voice.0).is_none_or(is_bridged)
+    }
+
     fn is_vouched_for_by(&self, voices: &[Voice]) -> bool {
-        voices.iter().any(|it| it.1.trusted && it.1.contact == Contact::Kept && self.agrees(it))
+        voices.iter().any(|it| it.1.trusted && it.1.contact == Contact::Kept && self.may_vouch(it))
             && !self.is_weakened(Mutation::IgnoreTouch)
     }
 
@@ -144,7 +155,7 @@ impl Node {
     fn is_confirmed_to(&self, voices: &[Voice]) -> bool {
         let mut reports = self.peers.iter().filter_map(|peer| self.live_report(peer));
         (self.config.recovery.is_some_and(|it| it.is_confirmed)
-            || voices.iter().any(|it| it.1.confirmed && self.agrees(it)))
+            || voices.iter().any(|it| it.1.confirmed && self.may_vouch(it)))
             && !reports.any(|report| self.is_ahead(report))
     }
 

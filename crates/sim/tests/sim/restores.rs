@@ -1,6 +1,6 @@
 //! What is left over from before the coordinator went back must not speak for the cluster after it.
 
-use abreast_replication::{Command, Mutation, Trouble};
+use abreast_replication::{Command, Mutation, Role, Trouble};
 use abreast_sim::Fault::*;
 use abreast_sim::{Loss, Promise, name_of};
 
@@ -69,6 +69,48 @@ fn an_answer_that_has_lain_unread_does_not_bridge_a_rollback() {
         world.inject(Resume(1));
         world.run_for(ms(3600))?;
         inject(world, [RestoreValue, CoordinatorDown(false), Heal, Start(3)]);
+        world.run_for(ms(8000))?;
+        expect(world.primary().is_none(), "somebody leads")
+    });
+}
+
+#[test]
+fn nor_does_a_report_that_was_held_up_on_its_way() {
+    needs((Mutation::BelieveLateReport, Promise::Saved), 4, |world| {
+        world.inject(Isolate(0b1000));
+        world.run_for(ms(2000))?;
+        // Machine 3 is outside the sync set, and says for five more seconds that it is in touch.
+        inject(world, [CopyValue, CopyDisk(1), SlowLink(3, ms(0), ms(4000))]);
+        inject(world, [Heal, Isolate(0b1001), HideCoordinator(0b1001)]);
+        world.run_for(ms(1800))?;
+        assert!(matches!(world.primary(), Some(1 | 2)));
+        inject(world, [LoseDisk(1, Loss::Old), PowerCut(2), CoordinatorDown(true)]);
+        world.run_for(ms(5500))?;
+        inject(world, [RestoreValue, CoordinatorDown(false), Heal, Start(1)]);
+        world.run_for(ms(8000))?;
+        expect(world.primary().is_none(), "somebody leads")
+    });
+}
+
+#[test]
+fn a_leader_that_was_cut_off_before_it_took_office_does_not_take_it_after_a_rollback() {
+    needs((Mutation::OfficeOutOfTouch, Promise::Saved), 4, |world| {
+        // Machine 3 leaves the sync set, and will need no checkpoint to catch up.
+        world.idle = true;
+        world.run_for(ms(200))?;
+        world.inject(Isolate(0b1000));
+        world.run_for(ms(2000))?;
+        inject(world, [HoldStreams(2, ms(2000)), Isolate(0b1), HideCoordinator(0b101)]);
+        world.run_until(|world| {
+            world.status(1).unwrap().members[1].report.is_some_and(|it| it.role == Role::Elect)
+        })?;
+        inject(world, [CopyValue, Heal, Isolate(0b10), Isolate(0b1000), HideCoordinator(0b1010)]);
+        world.idle = false;
+        world.run_for(ms(6000))?;
+        assert!(matches!(world.primary(), Some(0 | 2)));
+        inject(world, [PowerCut(0), PowerCut(2), CoordinatorDown(true)]);
+        world.run_for(ms(5500))?;
+        inject(world, [RestoreValue, CoordinatorDown(false), Heal]);
         world.run_for(ms(8000))?;
         expect(world.primary().is_none(), "somebody leads")
     });

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use abreast_replication::{Command, CommandError, FormatLevel, Mutation, SupportedLevels};
 use abreast_sim::Fault::*;
-use abreast_sim::{Settings, World, name_of};
+use abreast_sim::{Loss, Settings, World, name_of};
 
-use crate::waits::confirm_recovery;
+use crate::defects::inject;
+use crate::rollbacks::restart_often;
+use crate::waits::{confirm_recovery, recover_from};
 
 const OLD: SupportedLevels = SupportedLevels { oldest: FormatLevel(8), newest: FormatLevel(8) };
 const NEW: SupportedLevels = SupportedLevels { newest: FormatLevel(9), ..OLD };
@@ -116,6 +118,27 @@ fn the_old_build_stops_when_a_recovery_raises_the_level_under_it() {
         world.run_for(ms(10_000)).unwrap();
         assert_eq!(world.config().level, NEW.newest);
         assert!(!is_member_running(&world, 3));
+        restart_as(&mut world, 3, NEW);
+        confirm_recovery(&mut world).unwrap();
+        world.run_until_whole().unwrap();
+    }
+}
+
+#[test]
+fn a_rollback_does_not_undo_the_upgrade_unnoticed_however_often_the_old_build_has_started() {
+    for seed in 0..10 {
+        let mut world = cluster(seed, MEMBERS, None);
+        world.inject(CopyValue);
+        assert_eq!(finish_upgrade(&mut world, 0), Ok(()));
+        world.run_for(ms(2000)).unwrap();
+        inject(&mut world, (0..MEMBERS).map(PowerCut));
+        inject(&mut world, [RestoreValue, LoseDisk(3, Loss::Empty), InstallBuild(3, OLD)]);
+        restart_often(&mut world, 3).unwrap();
+        // The old build keeps no record of when the value last changed.
+        world.inject(StripValue);
+        recover_from(&mut world, 0).unwrap();
+        world.run_for(ms(3000)).unwrap();
+        assert!(world.config().level == NEW.newest && !is_member_running(&world, 3));
         restart_as(&mut world, 3, NEW);
         confirm_recovery(&mut world).unwrap();
         world.run_until_whole().unwrap();

@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::defects::{expect, inject, needs, says};
+use crate::defects::{expect, inject, needs, recovers_within, says};
 use crate::handovers::longest_gap;
 
 /// The power fails, and both machines come back as they were at their last [`CopyDisk`].
@@ -277,6 +277,45 @@ fn it_sends_that_again_until_it_has_landed() {
         assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
         Ok(())
     });
+}
+
+#[test]
+fn it_does_so_after_any_absence_since_a_rollback_may_leave_the_value_as_it_was() {
+    needs((Mutation::BelieveWatermarkKept, Promise::Saved), 2, |world| {
+        inject(world, [CopyValue, CopyDisk(0), CopyDisk(1)]);
+        world.run_for(ms(500))?;
+        world.idle = true;
+        world.run_for(ms(2000))?;
+        world.inject(CoordinatorDown(true));
+        world.run_for(ms(5500))?;
+        inject(world, [RestoreValue, CoordinatorDown(false)]);
+        world.run_for(ms(3000))?;
+        world.idle = false;
+        roll_back(world, [0, 1])?;
+        expect(matches!(trouble(world, 0), Trouble::DisksOld { .. }), "it does not say why")
+    });
+}
+
+/// Only a backup that is away as the outage begins is in doubt, since no swap is tried after that.
+#[test]
+fn a_backup_that_has_blinked_in_an_outage_is_a_witness_unless_it_is_in_doubt() {
+    let mut doubts = 0;
+    for (seed, head_start) in (0..10).flat_map(|seed| [(seed, 0), (seed, 2500)]) {
+        let world = &mut crate::defects::cluster(seed, 4, None);
+        let outage = (CoordinatorDown(true), head_start);
+        for (fault, span) in [outage, (Pause(2), 1500), (Resume(2), 1000), (Kill(3), 3000)] {
+            world.inject(fault);
+            world.run_for(ms(span)).unwrap();
+        }
+        let is_in_doubt = says(world, 0, &Trouble::Uncounted(name_of(2)));
+        assert!(!is_in_doubt || head_start == 0);
+        assert_eq!(says(world, 0, &Trouble::NoWitness), is_in_doubt);
+        assert_eq!(longest_gap(world, ms(500)).unwrap() < ms(100), !is_in_doubt);
+        doubts += u32::from(is_in_doubt);
+        world.inject(CoordinatorDown(false));
+        recovers_within(world, 1000).unwrap();
+    }
+    assert!(doubts > 0);
 }
 
 #[test]
