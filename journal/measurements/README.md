@@ -40,6 +40,7 @@
 - [Replay stops for a merge](replay-stall.md)
 - [The request path against its roofline](request-path-roofline.md)
 - [Review of the Rust tests that changed with the fault model](review-of-the-changed-rust-tests.md)
+- [Review of the scripts and promises that changed with the fault model](review-of-the-changed-scripts.md)
 - [RocksDB at its best](rocksdb-tuned.md)
 - [Saturated disks](saturated-disks.md)
 - [The tests of real nodes under the fault model](scripts-under-the-fault-model.md)
