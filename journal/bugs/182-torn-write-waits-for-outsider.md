@@ -9,7 +9,7 @@ There was no primary until it was stopped, and `status` gave no hint. A member t
 
 **Fix.** Unless the log is known to be damaged, only the sync set is searched and waited for (`sources` in `replication/src/node/search.rs`). If the write was confirmed, all of those have had it.
 
-**Test.** `torn_write_waits_for_outsider.py hung`, and `a_torn_write_waits_for_no_member_outside_the_sync_set` in `sim/tests/sim/last_copies.rs`. All three modes of the script have a primary after 1.2 s.
+**Test.** `torn_write_waits_for_outsider.py hung`, and `a_torn_write_waits_for_no_member_outside_the_sync_set` in `sim/tests/sim/last_copies.rs`. All three modes of the script had a primary after 1.2 s. `loop` was later deleted: the operator's word came before its restarts, which then never ran.
 
 **Cost.** None. A log that is known to be damaged still waits for such a member, which may have the only copy.
 

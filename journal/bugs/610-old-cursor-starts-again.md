@@ -28,4 +28,5 @@ One page of such a scan waits for a heartbeat, on a backup.
 ## Later
 
 The fix was withdrawn once 0.3 was two releases old, since every read paid for it: see [the request's structure](../decisions/request-structure.md).
-Any cursor of 0.3 may now start its scan again once, as in [B661](661-old-cursor-in-moved-database.md). The test checks that no key is missed, and that none is listed more than twice.
+Any cursor of 0.3 may now start its scan again once, as in [B661](661-old-cursor-in-moved-database.md). So **B610 is not mended**: it is part of that limit, on purpose, and no case bears its number.
+Its case is now B661's, since B661's own has a swapped database and this one does not. It checks that no key is missed, and that none is listed more than twice.

@@ -18,3 +18,8 @@ While that key is there, a look reads only it, and so costs a large etcd nothing
 ## Test
 
 `tests/bugs/failover/deleted_key_ends_compaction.py`, which fails without the fix.
+
+## Later
+
+A node now compacts etcd only with `--etcd-dedicated`, which the script gives. That is [intended](../decisions/etcd-defaults.md), and the manual asks any other etcd for 150 MB of free quota for each node.
+**An etcd that is smaller than that fills by default, and writes on two nodes then stop**: see [B558](558-watermarks-fill-etcd.md).

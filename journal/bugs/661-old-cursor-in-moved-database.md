@@ -26,3 +26,4 @@ Starting again repeats keys, which `SCAN` may do in Redis too, and going on miss
 ## Test
 
 `tests/bugs/transactions/old_cursor_starts_again.py swapped` checks that no key is missed, and that none is listed more than twice. It makes the old cursor from a new one, and does not run 0.3.
+Without `swapped` it does so for a database that has never moved, which was B610's scene. `control` demands each key once from a cursor of this release.

@@ -78,3 +78,25 @@ Each was a copy of the script, run once on a busy machine, unless it says otherw
 | B182 `loop`; B357; B3 | | pass |
 
 The edits to B241 and B653 were not run.
+
+## What was tightened afterwards
+
+This part is by a model that did not write the review. Each case named here passed five runs of five on the day's build, on a busy machine.
+None was run against a build with a fix taken out. Four edits differ from the review's, so that they do not fail by timing. Nobody else has checked those.
+
+| test | now | how it differs from the review's edit, and why |
+| --- | --- | --- |
+| B239, B241 | The cluster must ask within 20 s, take the word, and then elect. | It has 20 s to elect, and not 5 s. That is B241's first limit, and its switchovers', for a log of 330,000 epochs. |
+| B584 `restarted`, B653 | They must ask about n2 within 15 s, and `resume` must succeed. | |
+| B583 `control` | etcd is away for 2 s, for 1 s. | Not 3 s. etcd's start and the nodes' poll of 1 s count towards the 5 s too. 3 s passed five runs and 4 s three, but neither leaves 2 s for a stall. |
+| B607 | The old disks must wait for c, and say so. | The `accept-loss` step stays. By the code, c recalls what the other disks held as of its last `seen.json`, so the moment of its death decides whether the step is needed. Five runs passed without it. The write must come back either way. |
+| B182 | `loop` is deleted, and `hung` keeps its 40 s. | |
+| B357 | A refusal by `init` is the bug. Every other run goes on to the failover. | The look for `Trouble:` is deleted, and not made a failure: a busy machine can cause a passing warning. |
+| B405, B579, B687, B701 | Each has a case `new`, at level 9. | |
+| B610 | Its case is B661's, and `control` is a case too, which demands each key once. | The withdrawal stands. [Its entry](../bugs/610-old-cursor-starts-again.md) says that it is not mended. |
+
+Not tightened here:
+
+- **B558 and B619** have no case of the default. Compacting only with `--etcd-dedicated` is intended, and their quota is far below the manual's 150 MB. Their entries now say that such an etcd fills, and that writes on two nodes then stop.
+- **B608** needs a change to `status`, and not only to its script.
+- **Q119's limit**, the rows of the promises, and the cases of B3 and B85 were outside this change, and are as they were.

@@ -1,9 +1,11 @@
 # case: B701 mended
 # case: B701 mended -- same
 # case: B687 mended -- long
+# case: B701 mended -- new
+# case: B687 mended -- long new
 """After `accept-loss`, a follower whose copy is of the lost history exits with 0 while the new log is shorter than it.
 
-usage: follower_under_longer_copy.py ABREAST [control|long|same]
+usage: follower_under_longer_copy.py ABREAST [control|long|same] [new]
 
 The follower's link for the log stalls while its copy is made, and it is killed with its log behind its copy. The two
 nodes that had the copy's last writes are lost. `accept-loss` goes on from the third. The follower is run again, a
@@ -57,7 +59,9 @@ class Hidden(Cluster):
 
 def scene(program: str, is_control: bool) -> tuple[bool, str]:
     # Positions repeat after a loss only while an upgrade is unfinished, so the last release creates the cluster.
-    cluster, archive = Hidden(program, 7000).create(released()), f"{ROOT}/archive"
+    # With `new` this build does, at its own level.
+    creator = None if "new" in sys.argv[2:] else released()
+    cluster, archive = Hidden(program, 7000).create(creator), f"{ROOT}/archive"
     first = cluster.primary()
     second, third = (first + 1) % 3, (first + 2) % 3
     client = cluster.connect(first)

@@ -50,7 +50,8 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
     for name in "ab":
         cluster.start(name)
     if not wait_for(cluster.primary, 5):
-        wait_for(lambda: "there is no primary" in cluster.status("a"), 20, "reason")
+        if not says(cluster, "a", "may be only on [c]", 20):
+            return True, "the old disks do not wait for c"
         cluster.start("c")
         # c may remember that the other two disks had more.
         if not wait_for(cluster.primary, 10) and says(cluster, "c", LOST_DATA):

@@ -52,7 +52,8 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     def writer() -> list[int]:
         return [i for i in range(cluster.count) if cluster.ask(i, "SET", "x", 2) == "OK"]
 
-    earlier.go_on_without_n2(cluster)
+    if not earlier.go_on_without_n2(cluster):
+        return True, f"they did not ask about n2, or did not take the word:\n{cluster.command('status', 1)[1]}"
     seen = "writes went on"
     if is_stuck := not wait_for(writer, 15):
         seen = f"no primary after 15 s:\n{cluster.command('status', 1)[1]}\n"

@@ -81,9 +81,10 @@ def leave_n1_behind(program: str) -> SlowToN1:
     return cluster
 
 
-def go_on_without_n2(cluster: SlowToN1) -> None:
-    if wait_for(lambda: UNHEARD in cluster.command("status", 1)[1], 15):
-        cluster.command("resume", 1, NOTHING_WAS_PUT_BACK)
+def go_on_without_n2(cluster: SlowToN1) -> bool:
+    """Whether they ask about it, and take the operator's word."""
+    asks = wait_for(lambda: UNHEARD in cluster.command("status", 1)[1], 15)
+    return bool(asks) and cluster.command("resume", 1, NOTHING_WAS_PUT_BACK)[0] == 0
 
 
 def scene(program: str, is_control: bool) -> tuple[bool, str]:
@@ -105,8 +106,8 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     def writer() -> list[int]:
         return [i for i in (back, 1) if cluster.ask(i, "SET", "x", 2) == "OK"]
 
-    if "restarted" in sys.argv[2:]:
-        go_on_without_n2(cluster)
+    if "restarted" in sys.argv[2:] and not go_on_without_n2(cluster):
+        return True, f"they did not ask about n2, or did not take the word:\n{cluster.command('status', 1)[1]}"
     seen = "writes went on"
     if is_stuck := not wait_for(writer, 25):
         status = cluster.command("status", back)[1]

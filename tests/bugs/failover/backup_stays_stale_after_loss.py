@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # case: B579 mended
+# case: B579 mended -- new
 """After `accept-loss`, a backup that was behind refuses reads until the log is as long again as the lost one.
 
 c and d are behind, on slow links, when a and b are lost for good. The operator accepts the loss, and c and d go on. The
@@ -10,6 +11,7 @@ With `control`, the links are not slow, so nothing is lost.
 """
 
 import os
+import sys
 import time
 
 from released import released
@@ -18,7 +20,9 @@ from zones_rig import Cluster, Err, NoScene, main, sh, wait_for
 
 def scene(binary: str, control: bool) -> tuple[object, str]:
     # Positions repeat after a loss only while an upgrade is unfinished, so the last release creates the cluster.
-    cluster = Cluster(binary, dict.fromkeys("abcd"), etcd=True, creator=released())
+    # With `new` this build does, at its own level.
+    creator = None if "new" in sys.argv[2:] else released()
+    cluster = Cluster(binary, dict.fromkeys("abcd"), etcd=True, creator=creator)
     if cluster.settle() != "a":
         raise NoScene("a is not the primary")
     links = [] if control else ["v3", "v4"]

@@ -76,8 +76,8 @@ def main():
     json.dump(value, open(f"{cl.dir}/coord/{version}", "w"))
     for i in range(3):
         cl.start(i)
-    if not resumes(cl, 0, UNHEARD, 20) and cl.primary(10) is None and all(cl.alive(i) for i in range(3)):
-        print(f"no primary for 20 s after {last} epochs", cl.cli("status", 0)[1], cl.log(0), sep="\n")
+    if not resumes(cl, 0, UNHEARD, 20) or cl.primary(20) is None:
+        print(f"they did not ask about n3, or then elected nobody, after {last} epochs", cl.cli("status", 0)[1], cl.log(0), sep="\n")
         return 1
     primary = cl.ready()
     assert cl.conn(primary)("GET", "k") == b"v"

@@ -13,7 +13,7 @@ b and c cannot tell that outage from a rollback, during which a and d went on wi
 those two, and offer `abreast resume`, which loses nothing.
 
 With `return`, a and d come back instead, and no operator is needed.
-With `whole`, d is never down, and with `control`, etcd is away for 1 s. There should then be a plain failover.
+With `whole`, d is never down, and with `control`, etcd is away for 2 s. There should then be a plain failover.
 """
 
 import sys
@@ -34,7 +34,7 @@ def scene(binary: str, control: bool) -> tuple[object, str]:
     cluster.etcd.kill()
     cluster.etcd.wait()
     cluster.kill("a")
-    time.sleep(1 if control else 6)
+    time.sleep(2 if control else 6)
     cluster.start_etcd()
     if not control and "whole" not in sys.argv[2:]:
         if not says(cluster, "b", UNHEARD) or wait_for(cluster.primary, 3):

@@ -6,7 +6,7 @@ docs/runbooks.md, A node is down: "if it was the primary, a backup has taken ove
 
 This is docs/deploying.md's cluster, with etcd on a, b and c, but `coordinator = "etcd://a:2379, b:2379,
 c:2379/albums"`. `init`, the nodes, `status` and `verify` take that without a word. Then the machine a is lost, with its
-node and its etcd. Refusing the spaces, ignoring them and warning of them all count as right. `control` has no spaces.
+node and its etcd. The spaces should be ignored, so that a backup takes over. `control` has no spaces.
 """
 
 import re
@@ -25,14 +25,12 @@ def scene(program: str, is_control: bool) -> tuple[object, str]:
     code, text = site.run("init")
     if code != 0:
         need(not is_control, text)
-        return False, f"`init` refuses the list: {text.splitlines()[0]}"
+        return True, f"`init` refuses the list: {text.splitlines()[0]}"
     for name in site.names:
         site.start(name)
     site.wait_ready()
     need(site.client("a")("SET", "key", 1) == "OK", "a is not the primary")
     time.sleep(5)
-    if "Trouble:" in site.run("status", "127.0.0.1:7000")[1]:
-        return False, "`status` warns"
     need(site.run("verify", "127.0.0.1:7000")[0] == 0, "`verify` failed")
 
     site.etcds["a"].kill()

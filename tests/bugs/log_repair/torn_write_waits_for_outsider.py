@@ -4,10 +4,9 @@
 n0 and n1, the whole sync set, come back with sound disks. They elect nobody for as long as n2's process is there, and `status` only says that an election is under way.
 full: n2's disk is full, reserve and all, so its start waits for room. This needs root, for unshare -m.
 hung: n2's reads of its log hang. This needs cc.
-loop: n2 is killed and started again every 3 s, as by the OOM killer and a supervisor, before it has opened its log. This needs cc.
 Should: as after any restart, they ask about n2, and no more. There is a primary within seconds of the operator's word, though n2's process is still there (P126).
 With `control` no write is torn.
-usage: torn_write_waits_for_outsider.py ABREAST full|hung|loop [control]   (exit 1: the bug shows)"""
+usage: torn_write_waits_for_outsider.py ABREAST full|hung [control]   (exit 1: the bug shows)"""
 
 
 import layout
@@ -75,9 +74,7 @@ def shows():
     began = time.time()
     if "full" not in sys.argv and not resumes(cl, 1, UNHEARD):
         return True
-    while (value := served(cl, 3)) is None and time.time() < began + 40:
-        if "loop" in sys.argv:
-            cl.kill(2), cl.start(2)
+    value = served(cl, max(3, began + 40 - time.time()))
     os.environ.pop("LD_PRELOAD", None)
     print(f"served {value} after {time.time() - began:.1f} s")
     if value is None:

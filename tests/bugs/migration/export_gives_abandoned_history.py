@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
 # case: B405 mended
+# case: B405 mended -- new
 """After `accept-loss`, a hung node that was given up wakes, and takes a copy of the cluster's data. Meanwhile
 `abreast export` is run on it. Its old checkpoint has a higher position than the cluster, so it passes as fresh: the
 export exits with 0, has the abandoned history, and lacks every write since the loss.
 Should: the export has every write that was acknowledged before it began, or fails.
-usage: export_gives_abandoned_history.py ABREAST [control]   (control: the export begins once the copy has arrived)"""
+usage: export_gives_abandoned_history.py ABREAST [new] [control]   (control: the export waits for the copy)"""
 
 import os
 import signal
+import sys
 import time
 
 from released import released
@@ -16,7 +18,9 @@ from zones_rig import Cluster, NoScene, main, wait_for
 
 def scene(binary: str, control: bool) -> tuple[bool, str]:
     # Positions repeat after a loss only while an upgrade is unfinished, so the last release creates the cluster.
-    cluster = Cluster(binary, dict.fromkeys("abcd"), extra=["--rebuild-rate", "1MiB"], creator=released())
+    # With `new` this build does, at its own level.
+    creator = None if "new" in sys.argv[2:] else released()
+    cluster = Cluster(binary, dict.fromkeys("abcd"), extra=["--rebuild-rate", "1MiB"], creator=creator)
     cluster.conn(cluster.settle()).pipe([("SET", f"photo{n}", os.urandom(100_000)) for n in range(120)])
     cluster.cli("verify", "a")
     cluster.kill("c", "d")

@@ -1,4 +1,5 @@
-# case: B610 mended
+# case: B661 mended
+# case: B661 mended -- control
 # case: B661 mended -- swapped
 """A cursor that release 0.3 gave out goes on, and its scan misses no key.
 
