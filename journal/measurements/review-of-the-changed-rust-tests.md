@@ -4,7 +4,7 @@ The reviewer was a model, and wrote none of these changes. It compared `9608effa
 
 The rule: a test that demanded what is now refused asserts the refusal, its reason, and that the saved write comes back. One that only needed a new scene keeps its claim, and still catches its weakening. None becomes looser in another way.
 
-**It ran no test.** It could build nothing beside a timed CI, and the test program that it was to use had been deleted. So every finding is from reading, and no edit below has been compiled.
+**It ran no test.** It could build nothing beside a timed CI, and the test program that it was to use had been deleted. So every finding is from reading, and it compiled none of its edits. [What came of them](#what-was-tightened) is at the end.
 
 It read the diff of all 141 existing test functions that were edited, renamed, moved or deleted: 73 of the simulator, 46 under `src`, and 22 others. It read their changed helpers, the changes to `sim/src` and `check`, and the simulator's new stories.
 It did not read the scripts, or new files of tests in other crates.
@@ -124,3 +124,31 @@ It gives `Promise::Saved` for any outcome but `StillBlocked`. A weakening then c
 | `a_write_is_held_for_three_seconds_in_all` | It no longer tests a reset, since the state is dropped with its request. |
 
 The new forgetful seeds never end by bringing every node back. They show that no wrong answer is given, but not that a stop has a reason, or that it can be ended. Only stories show those.
+
+## What was tightened
+
+All nine, by another model, which changed no code of the product. None showed a fault of it.
+
+| | the edit | against the review's |
+| --- | --- | --- |
+| 1 | At most 18 confirmations in 1,000 runs, and 23 with zones. | They count 69 in 5,000 and 35 in 2,000, where the review thought that there might be none. The bounds are a quarter more. |
+| 2 | `Split` waits until a node of the pair answers `NOREPLICAS` and then serves a read. An acknowledged write fails it at once. | It polls, since one probe could fail on a slow machine. If the others elect a primary, as they can when the pair's backup is not yet back in the sync set, the fault has missed and is played again. The tests' seed does cut etcd off. |
+| 3 | No write before the grant may get `OK`, the status must say that writes are refused, and the last reply must be exactly `OK`. | Every write is checked, not only the last. |
+| 4 | c starts on even seeds, with or without the weakening. | The same. All 20 seeds catch it. |
+| 5 | Both compare the digest of the folder's store after the crash. | The same. |
+| 6 | `a_folder_of_a_later_format_is_refused_and_keeps_its_label` and `an_archive_of_a_later_format_is_refused`. | The first starts on a real folder, so that it covers the folder's own range of formats. |
+| 7 | The folders crash before `finish-upgrade` too. | The same. |
+| 8 | 4 s for the primary's zone of several nodes, and 8 s for all else. | The same. |
+| 9 | `confirm_in_vain` gives `Recovers`. | One story had relied on `Saved`: the checker takes a clone's writes for the cluster's. It now says itself that the clone's data is served. |
+
+The tests of real processes ran at least three times each, on a busy machine. One of eight runs of the partitions failed, well after its `Split`: etcd ended with `SIGHUP`.
+The shell that had started the run exited just as etcd was frozen, [as has happened before](../decisions/strict-tests.md).
+
+## What was not
+
+- **`mend` still confirms whatever is asked.** To allow only two domains that are empty or have lost data, the simulator needs its own record of those, and there was no time to test one.
+  Eight of the first 600 seeds ask. The three that were traced each had two or more members with nothing on their disks, which is the documented case.
+- **The bounds of number 1 are near chance.** A change that deals every seed a new run moves those counts by about 8 and 6, and the room is 21 and 11. If one fails, trace the seeds that ask before blaming a rule.
+- **A `Split` that is played again tosses its coin again,** so it may end without the refusal.
+- **The new assertions were not seen to fail against a broken product,** but for the weakenings of numbers 4, 8 and 9.
+- `losses::require` still gives `Saved` for whatever a story demands.

@@ -143,8 +143,13 @@ fn assert_folders_open_and_go_on(release: &str) {
     cluster.wait_ready();
     assert_holds_all(&cluster, "final");
 
+    let crash = |cluster: &mut Cluster| {
+        (0..3).for_each(|node| cluster.kill(node));
+        cluster.start_all();
+        assert_holds_all(cluster, "final");
+    };
+    // First at the level that can still be rolled back.
+    crash(&mut cluster);
     assert!(cluster.admin("finish-upgrade", &[]).success().contains("format level 9"));
-    (0..3).for_each(|node| cluster.kill(node));
-    cluster.start_all();
-    assert_holds_all(&cluster, "final");
+    crash(&mut cluster);
 }

@@ -223,15 +223,20 @@ fn etcd_is_reached_with_a_certificate_and_not_without() {
         Running(program.stderr(log(&format!("n{node}"))).spawn().unwrap())
     });
     let set = |node| Connection::open(ports.client(node)).ok()?.try_ask("SET a 1").ok();
-    let mut write_until = |what, word: &str| {
-        eventually(what, || {
-            nodes.iter_mut().for_each(|node| assert_eq!(node.0.try_wait().unwrap(), None));
-            (0..2).filter_map(set).find(|reply| reply.to_string().contains(word))
-        })
+    let mut write_to_both = || {
+        nodes.iter_mut().for_each(|node| assert_eq!(node.0.try_wait().unwrap(), None));
+        Vec::from_iter((0..2).filter_map(set).map(|reply| reply.to_string()))
     };
-    write_until("a write has no place for its third record", "NOREPLICAS");
+    let mut is_refused = || {
+        let replies = write_to_both();
+        assert!(replies.iter().all(|reply| reply != "OK"), "a write was saved with no witness");
+        replies.iter().any(|reply| reply.contains("NOREPLICAS"))
+    };
     let status = || cli(&["status", &ports.client(0).to_string()]).stdout;
-    wait_until("the watermark is missed", || status().contains("watermark"));
+    wait_until("writes are refused for want of a third record", || {
+        is_refused() && status().contains("so writes are refused")
+    });
+    wait_until("the watermark is missed", || is_refused() && status().contains("watermark"));
 
     let grant_prefix = async {
         let root = etcd_client::ConnectOptions::new().with_user("root", "password");
@@ -240,5 +245,5 @@ fn etcd_is_reached_with_a_certificate_and_not_without() {
         etcd.role_grant_permission(user, prefix).await
     };
     runtime.block_on(grant_prefix).unwrap();
-    write_until("a write is saved", "OK");
+    wait_until("a write is saved", || write_to_both().iter().any(|reply| reply == "OK"));
 }

@@ -175,10 +175,13 @@ impl Recorder {
         reply.is_some_and(|reply| reply.error_code().is_some())
     }
 
-    /// Whether a node promptly acknowledges a write, to a key that no client uses.
-    pub(crate) fn saves_a_write(&self, node: usize) -> bool {
-        let reply = ask(self.shared.nodes[node], BRIEFLY, &["SET", "probe", "1"]);
-        reply.is_some_and(|reply| reply.error_code().is_none())
+    /// Whether a node answers a write with `NOREPLICAS`, and then serves a read, of a key that no
+    /// client uses. It is an error if it acknowledges the write.
+    pub(crate) fn refuses_only_writes(&self, node: usize) -> Result<bool> {
+        let ask = |words| ask(self.shared.nodes[node], BRIEFLY, words);
+        let Some(reply) = ask(&["SET", "probe", "1"]) else { return Ok(false) };
+        let code = reply.error_code().with_context(|| format!("node {node} saved a write"))?;
+        Ok(code == "NOREPLICAS" && matches!(ask(&["GET", "nothing"]), Some(Reply::Nil)))
     }
 
     pub(crate) fn is_primary(&self, node: usize) -> bool {

@@ -156,15 +156,27 @@ impl Scene<'_> {
         Ok(())
     }
 
-    /// Every write needs a third record. So a pair that has lost etcd too must save nothing, and
-    /// must go on once it has etcd again.
+    /// Every write needs a third record. So a pair that has lost etcd too must refuse writes, serve
+    /// reads, and go on once it has etcd again.
     fn split(&mut self, pair: [usize; 2]) -> Result<()> {
         self.isolate(&pair);
         if !self.cluster.is_cut_off_from_etcd(self.primary) {
             return self.go_on(2200..4000);
         }
         self.rest(2200..4000);
-        ensure!(!self.recorder.saves_a_write(self.primary), "a pair saved a write with no witness");
+        let look = || -> Result<Option<bool>> {
+            for node in pair {
+                if self.recorder.refuses_only_writes(node).context("with no witness")? {
+                    return Ok(Some(true));
+                }
+            }
+            // The others can elect if the pair's backup had yet to return to the sync set.
+            let mut others = (0..self.cluster.nodes).filter(|node| !pair.contains(node));
+            Ok(others.any(|node| self.recorder.is_primary(node)).then_some(false))
+        };
+        let refuses =
+            wait_for("the pair to refuse writes and serve reads", || look().transpose())??;
+        self.aim_at("the refusal", self.primary, refuses);
         self.say("reconnect etcd to", &pair);
         for node in pair {
             self.cluster.network.reconnect(node, self.cluster.etcd());

@@ -3,13 +3,14 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use abreast_log::{Mark, Position};
+use abreast_log::{FormatLevel, Mark, Position};
+use abreast_store::Digest;
 use abreast_vfs::Vfs;
 use abreast_vfs::sim::{Fault, Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
 
 use super::{DIR, Member, checkpoint_files, mark, storage};
 use crate::admin::archive::restore::restore_folder;
-use crate::{BackupError, Manifest};
+use crate::{BackupError, Error, Manifest};
 
 const ARCHIVE: &str = "/archives/monday";
 /// Where a restored cluster goes on.
@@ -37,6 +38,14 @@ pub(super) fn manifest_of(files: &[(String, Vec<u8>)]) -> Manifest {
         Member::first().hash_secret,
         sizes.collect(),
     )
+}
+
+/// The digest of what the data folder's store holds.
+pub(super) fn stored_digest(vfs: &Arc<dyn Vfs>) -> Digest {
+    let dir = Path::new(DIR).join("store");
+    abreast_store::inspect(&*storage(vfs).engine, &dir, &Member::first().hash_secret)
+        .unwrap()
+        .digest
 }
 
 #[test]
@@ -77,11 +86,28 @@ fn an_archive_with_a_manifest_is_whole_and_a_restored_folder_has_its_data() {
             let node = member.start(vfs)?;
             let start = Mark { position: LEAP, ..mark(2) };
             assert_eq!((node.checkpoint, node.writer.end()), (start, start));
+            assert_eq!(stored_digest(vfs), manifest.digest);
             assert!(!node.folder.has_loss()?);
         }
         Ok(())
     };
     for_each_seed(4, |seed| crash_at_every_operation(seed, &Done::Nothing, workload, recover));
+}
+
+#[test]
+fn an_archive_of_a_later_format_is_refused() {
+    let mut manifest = serde_json::to_value(manifest_of(&checkpoint_files(2))).unwrap();
+    let (vfs, archive) = (SimDisk::new(0).vfs(), Path::new(ARCHIVE));
+    vfs.ensure_dir(archive).unwrap();
+    let mut read_as = |format: u32| {
+        manifest["format"] = format.into();
+        vfs.write_atomically(&archive.join("backup.json"), manifest.to_string().as_bytes())
+            .unwrap();
+        Manifest::read(&storage(&vfs), archive)
+    };
+    read_as(FormatLevel::NEWEST.0).unwrap();
+    let later = read_as(FormatLevel::NEWEST.0 + 1);
+    assert!(matches!(later, Err(BackupError::Other(Error::NewFormat(_)))), "{later:?}");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use abreast_log::{Batch, Draft, Epoch, FormatLevel, Mark, Point, Position, Recor
 use abreast_vfs::sim::{Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
 use abreast_vfs::{Open, Vfs};
 
-use super::archive::{LEAP, manifest_of};
+use super::archive::{LEAP, manifest_of, stored_digest};
 use super::{DIR, Member, SEGMENT_BYTES, batch, checkpoint_files, mark, storage};
 use crate::admin::archive::restore::restore_folder;
 use crate::{
@@ -142,11 +142,14 @@ fn a_follower_that_crashes_keeps_all_that_it_committed_and_resumes() {
 fn a_restored_folder_has_the_state_of_its_position_and_survives_a_power_loss() {
     let (source, disk) = (Source::new(), SimDisk::new(1));
     source.archive(&disk.vfs());
-    assert_eq!(source.restore(&disk.vfs(), 5).unwrap(), manifest_of(&checkpoint_files(5)).digest);
-    let node =
-        source.heir.start(&disk.restart(Restart::PowerLoss { survival: 0.0 }).vfs()).unwrap();
+    let digest = manifest_of(&checkpoint_files(5)).digest;
+    assert_ne!(digest, source.manifest.digest);
+    assert_eq!(source.restore(&disk.vfs(), 5).unwrap(), digest);
+    let vfs = disk.restart(Restart::PowerLoss { survival: 0.0 }).vfs();
+    let node = source.heir.start(&vfs).unwrap();
     let start = Mark { position: LEAP, ..mark(5) };
     assert_eq!((node.checkpoint, node.writer.end()), (start, start));
+    assert_eq!(stored_digest(&vfs), digest);
 }
 
 #[test]

@@ -4,7 +4,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
-use abreast_log::{Batch, Epoch, EpochId, Mark, Point, Position, RecordBuilder, Writer};
+use abreast_log::{
+    Batch, Epoch, EpochId, FormatLevel, Mark, Point, Position, RecordBuilder, Writer,
+};
 use abreast_replication::{Config, Edition, LogId, Seen, StoreHealth};
 use abreast_vfs::sim::{
     Outcome, Restart, SimDisk, crash_at_every_operation, crash_during_recovery, for_each_seed,
@@ -652,4 +654,16 @@ fn what_was_seen_is_the_old_or_the_new_after_any_crash_and_nothing_after_damage(
     let damaged = String::from_utf8(vfs.read(&path).unwrap()).unwrap().replace(":1234", ":9234");
     vfs.write_atomically(&path, damaged.as_bytes()).unwrap();
     assert_eq!(folder.seen(1), Seen::default());
+}
+
+#[test]
+fn a_folder_of_a_later_format_is_refused_and_keeps_its_label() {
+    let (member, vfs) = (Member::first(), SimDisk::new(0).vfs());
+    let raise_to = |level| member.start(&vfs).unwrap().folder.raise_label(&vfs, level).unwrap();
+    raise_to(FormatLevel::NEWEST);
+    raise_to(FormatLevel(FormatLevel::NEWEST.0 + 1));
+    let label = || vfs.read(&Path::new(DIR).join("node.json")).unwrap();
+    let later = label();
+    assert!(matches!(member.start(&vfs), Err(Error::NewFormat(_))));
+    assert_eq!(label(), later);
 }

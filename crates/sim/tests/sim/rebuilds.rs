@@ -270,9 +270,11 @@ fn a_new_log_that_has_confirmed_writes_waits_for_the_primary_to_return() {
         let mut world = strand_a_new_log(seed, weakening).unwrap();
         let report = world.status(1).and_then(|it| it.members[1].report);
         world.inject(Start(0));
-        if seed.is_multiple_of(2) && weakening.is_none() {
+        if seed.is_multiple_of(2) {
             // No node has run all along, so every member must be heard.
-            waits_for(&mut world, 0, &[2]).unwrap();
+            if weakening.is_none() {
+                waits_for(&mut world, 0, &[2]).unwrap();
+            }
             world.inject(Start(2));
         }
         report.is_some_and(|it| !it.lost) && world.run_until(|it| it.primary() == Some(0)).is_ok()

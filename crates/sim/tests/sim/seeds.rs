@@ -7,20 +7,26 @@ use abreast_sim::{
 
 #[test]
 fn the_promises_hold_under_random_faults() {
+    const SEEDS: u64 = 5000;
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let counts = run_seeds(0..5000, None, threads).unwrap_or_else(|failure| panic!("{failure}"));
+    let counts = run_seeds(0..SEEDS, None, threads).unwrap_or_else(|failure| panic!("{failure}"));
     // A simulator that never got this far would pass too.
     let rare = [counts.uncertain_writes, counts.cuts, counts.installs, counts.unknown_swaps];
     assert!(rare.iter().all(|&count| count > 100), "{counts:?}");
     assert!(counts.primaries > 10_000 && counts.stale_refusals > 10_000, "{counts:?}");
+    // A rule that is too wary asks for an operator more often. 14 runs in 1,000 do, and this is a quarter more.
+    assert!(counts.confirmations * 1000 <= 18 * SEEDS, "{counts:?}");
 }
 
 #[test]
 fn the_promises_hold_while_zones_are_lost_and_changed() {
+    const SEEDS: u64 = 2000;
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let seeds = ZONED_SEEDS..ZONED_SEEDS + 2000;
+    let seeds = ZONED_SEEDS..ZONED_SEEDS + SEEDS;
     let counts = run_seeds(seeds, None, threads).unwrap_or_else(|failure| panic!("{failure}"));
     assert!(counts.primaries > 4000 && counts.installs > 100, "{counts:?}");
+    // 18 runs in 1,000 ask for an operator, and this is a quarter more.
+    assert!(counts.confirmations * 1000 <= 23 * SEEDS, "{counts:?}");
 }
 
 #[test]

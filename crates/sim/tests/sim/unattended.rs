@@ -15,8 +15,8 @@ fn domain(world: &World, zones: &str, machine: usize) -> Vec<usize> {
     if zones.starts_with('-') { vec![machine] } else { world.zone_around(machine) }
 }
 
-/// The coordinator goes with it. For a single node, that lasts longer than any node vouches for its
-/// value. For a zone of several it lasts as long as a slow election in etcd.
+/// The coordinator goes with it. That lasts longer than any node vouches for its value, but for the
+/// primary's zone of several nodes, where it lasts as long as a slow election in etcd.
 #[test]
 fn any_node_or_zone_is_lost_though_the_coordinator_is_long_in_coming_back() {
     let faults: [fn(usize) -> Fault; 3] = [Kill, Pause, |it| LoseDisk(it, Loss::Empty)];
@@ -25,7 +25,8 @@ fn any_node_or_zone_is_lost_though_the_coordinator_is_long_in_coming_back() {
             let tell = |world: &mut World| -> Outcome {
                 let fault = faults[world.config().cluster as usize % faults.len()];
                 let machines = domain(world, zones, lost);
-                let outage = ms(if machines.len() == 1 { 8000 } else { 3000 });
+                let outage =
+                    ms(if machines.len() > 1 && machines.contains(&0) { 4000 } else { 8000 });
                 inject(world, machines.into_iter().map(fault));
                 world.inject(CoordinatorDown(true));
                 world.run_for(outage)?;

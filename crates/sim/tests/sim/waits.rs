@@ -37,7 +37,7 @@ pub(crate) fn confirm_in_vain(world: &mut World, machine: usize) -> Outcome {
     match (world.outcome.take(), world.primary()) {
         (Some(Err(CommandError::StillBlocked)), None) => Ok(()),
         ended => {
-            Err(Violation { promise: Promise::Saved, how: format!("it ended with {ended:?}") })
+            Err(Violation { promise: Promise::Recovers, how: format!("it ended with {ended:?}") })
         }
     }
 }

@@ -19,7 +19,10 @@ fn the_folder_of_a_clone_does_not_vouch_for_itself_though_its_copy_is_the_newest
             each(world, 0..2, Start);
             world.run_for(ms(6000))?;
             require(world.primary().is_none(), "the clone's data is served")?;
-            confirm_in_vain(world, 0)?;
+            // The checker takes the clone's writes for the cluster's, so it would not object.
+            let confirmed = confirm_in_vain(world, 0);
+            require(world.primary().is_none(), "the clone's data is served once confirmed")?;
+            confirmed?;
             world.inject(Command(0, Command::AcceptLoss { after: shown(world, 0) }));
             assert_eq!(outcome(world)?, Err(CommandError::Unchecked(name_of(1))));
             Ok(())
