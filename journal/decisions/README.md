@@ -28,6 +28,7 @@
 - [Compaction leaves alone the runs that a transfer has sent](copies-and-compaction.md)
 - [What a miss costs, and which engine stays](cost-of-a-miss.md)
 - [A disk that tests can crash](crash-tests.md)
+- [One type says whether a node has lost data](custody.md)
 - [Sixteen databases: stored keys, the catalog and counts](databases.md)
 - [What a deadline costs: renewed keys keep their entries](deadline-costs.md)
 - [The log on disk](disk-log.md)
@@ -48,6 +49,7 @@
 - [One rule for clients' memory](fair-shares.md)
 - [One fault model, and five rules that meet it](fault-model.md)
 - [Fewer bytes on disk](fewer-bytes.md)
+- [The judges of a leader only advise](fitness.md)
 - [A follower knows how far behind it is](follower-knows-how-far-it-is.md)
 - [The format level travels in the log's marks](format-level-in-the-log.md)
 - [The fuzzer, and a limit on a request's CPU time](fuzzer.md)

@@ -65,7 +65,7 @@ The judge caught each of eight doctored records. With three memories put back, a
 | A heartbeat lay unread through a pause of 4.5 s, and kept a backup in touch across a rollback of etcd. `9608effa` stopped there. | lost writes | 2 of 3 | [B735](../bugs/735-late-answer-keeps-touch.md), mended. 4 of 4 runs then waited. |
 | One zone went on alone, by each of three remedies of `zones.md`. After a rollback of etcd the others elected without it. The third, a removal, also needs one disk put back. | lost writes | 2 of 2 for each. Two more runs could not set the scene. | [B736](../bugs/736-one-zone-goes-on-alone.md), mended. Each then waited. |
 | A lagging replica was promoted before the cut-over, which then ignored `--marker`, and exited with 0 without 101 keys. | lost writes | 5 of 5 | [B738](../bugs/738-promoted-replica-proves-nothing.md). This test did not run its fix. |
-| etcd's folder was put back with the same value and an older watermark. The idle primary did not renew it, and `status` showed no trouble. Both disks were put back later. | lost writes, with three memories | 2 of 2 | open when this test ended |
+| etcd's folder was put back with the same value and an older watermark. The idle primary did not renew it, and `status` showed no trouble. Both disks were put back later. | lost writes, with three memories | 2 of 2 | mended afterwards, as B742 |
 | A node that was stopped while it restarted for damage exited with 0. | a false all-clear | 2 of 2, and twice at random | [B737](../bugs/737-stop-meets-restart.md), mended |
 | So did one that had restarted, and waited for a copy. | the same | once, at random | The manual now says what 0 means. |
 | A SIGTERM just before that restart was lost. | the node ran on | 1 of 3, and once at random | B737 |
@@ -73,7 +73,7 @@ The judge caught each of eight doctored records. With three memories put back, a
 | `status` advised a lone node to add a member, and to start one that was pending. | useless advice | 2 of 2 each | reworded |
 | With two nodes and no etcd, `backup`, `verify` and reads of keys that were due failed, though the runbook said that reads and `backup` go on. | a wrong page | once | reworded |
 | After a `CONFIG SET` on a followed replica, one `LOLWUT` or `ASKING` there made every cut-over exit with 1. | a needless refusal | 3 of 3, and 1 of 1 | [B739](../bugs/739-foreign-read-spoils-cut-over.md). This test did not run its fix. |
-| A rollback of etcd undid `finish-upgrade` unnoticed, and let the old program in on an empty folder. That node never caught up. After a `recover` there was no primary. | a stop | 2 of 2 | open when this test ended |
+| A rollback of etcd undid `finish-upgrade` unnoticed, and let the old program in on an empty folder. That node never caught up. After a `recover` there was no primary. | a stop | 2 of 2 | mended afterwards, as B743 |
 | While etcd is empty, `status` may advise `resume`, which is refused. Its next line advises `recover`, which works. | useless advice | 2 of 2, and at random | open when this test ended |
 | A node of `9608effa` answers `resume` with a list of its commands. | an unclear error | twice | a lead |
 | A disk from before one recovery, put back before another, was said to hold saved writes that the others lack. The runbook's list of such false alarms does not have this case. | a needless stop | two random runs, and probably six more; not staged | a lead |
