@@ -14,7 +14,7 @@ Why things are as they are. The README and docs/ say what holds now. An entry he
 | --- | --- |
 | What is the goal, and why one primary? | [the main job](decisions/main-job.md), [one primary or shards](decisions/one-primary-or-shards.md) |
 | How do backups keep up? | [no analyser](decisions/replay-analyser.md), [the viral album](decisions/replay-viral.md), [snapshots](decisions/replay-snapshots.md), [the stall](measurements/replay-stall.md) and [its cause](decisions/hot-partition-starved.md) |
-| What can the hardware do? | the rooflines of [requests](measurements/request-path-roofline.md) and of [storage](measurements/storage-path-roofline.md) |
+| What can the hardware do? | [where the time goes](measurements/where-the-time-goes.md), and the rooflines of [requests](measurements/request-path-roofline.md) and of [storage](measurements/storage-path-roofline.md) |
 | Why this request path? | [plan, then run](decisions/plan-then-run.md), [rounds](decisions/rounds.md), [sealing](decisions/sealing.md), [grouped lookups](decisions/group-lookups.md) |
 | Why an engine of our own? | [the bake-off](decisions/engine-bake-off.md), [against RocksDB](decisions/lsm-engine.md), [the extent pool](decisions/extent-pool.md) |
 | Why is a failover safe? | [who is primary](decisions/failover.md), [the fault model](decisions/fault-model.md), [zones](decisions/zones.md), [clocks](decisions/steady-clocks.md) |

@@ -105,3 +105,7 @@ The checks of zones and of the feed now run beside each other and the checkers' 
 | Reserve fewer cores for the Rust tests of real clusters | Up to 2 minutes. They sync on one real disk and have no second try, and no run could show the rate of failures in time. |
 
 The list of cases went into the scripts, since it changed in 149 of 368 commits. Its first form put the arguments straight after the state, and three cases whose argument is the word `alone` changed their meaning. A comparison of the two lists showed that, and arguments now follow `--`.
+
+## Outcome
+
+The estimate was wrong. From a fresh clone on an otherwise almost idle machine, `.ci/run` took 26 minutes: 5.6 to build, 7.3 for 1,858 Rust tests, 1 for the short checks and 12 for 946 cases. That is no quicker than before, though it runs more.

@@ -6,6 +6,7 @@
 - [The baseline](baseline.md)
 - [Figures that the manual gave before 0.3.0](before-0.3.0.md)
 - [The commit path's cost and tail](commit-path.md)
+- [What the fault model cost on the main path](cost-of-the-fault-model.md)
 - [What the fixes since 0.3.0 cost on the main path](cost-of-the-fixes-since-0.3.0.md)
 - [What the fixes since a240445 cost](cost-of-the-fixes.md)
 - [Why the disk stops, and how not to make it](disk-stalls.md)
@@ -58,5 +59,6 @@
 - [Upgrades from the real 0.3.0, and back](upgrade-from-0.3.0.md)
 - [Waiters and subscribers, after their fixes](waiters-and-subscribers-after-their-fixes.md)
 - [The simulator's tests that the witness had weakened, and the leads about it](weakenings-beside-the-witness.md)
+- [Where the main job's time goes, on `909122d5`](where-the-time-goes.md)
 - [Outside checks of zones and queues, and of the rewritten main path](zone-and-queue-checks.md)
 - [Zones on separate machines](zones-on-separate-machines.md)

@@ -96,3 +96,8 @@ The judge caught each of eight doctored records. With three memories put back, a
 - Heavy load, data beyond memory, slow links, wrong clocks, full or hung disks, TLS and users.
 - Any Redis but 7.0, and the nightly job.
 - The scenes' scripts are not in the repository. Those of the two losses were not steady on a busy machine.
+
+## After the last fixes
+
+On `d598b690`, `forgetful_check.py` ran the seeds 101 to 103 for two minutes each: 10 episodes and 59,607 acknowledged writes, and every promise held. The script of the ignored marker now ends with an exit code of 1 from the import.
+No tester has attacked the fixes of B738 to B743.
