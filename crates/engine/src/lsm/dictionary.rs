@@ -193,10 +193,10 @@ pub(super) fn train(sample: &Sample, current: Option<&Dictionary>) -> Option<Arc
         Vec::from_iter(pieces.chunks(HOLD_OUT_EVERY).flat_map(|chunk| &chunk[1..]).cloned())
     });
     // The table gets only what the words leave.
-    let (mut codes, mut literals) = (Vec::new(), Vec::new());
+    let mut draft = Box::<words::Draft>::default();
     for value in &mut long_values {
-        if vocabulary.encode(value, &mut codes, &mut literals) {
-            value.clone_from(&literals);
+        if vocabulary.encode(value, &mut draft) {
+            value.clone_from(&draft.literals);
         }
     }
     let [entries, long_values] = [entries, long_values].map(|pieces| {

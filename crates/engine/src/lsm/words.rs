@@ -18,15 +18,17 @@
 //! Spaces alone decide where words start, so unlike a symbol's, no word's lookup waits for another's.
 //! Rare words miss the processor's cache, so both directions work in stages that let the misses overlap.
 
+mod spaces;
+
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
-use std::hint::select_unpredictable;
+use std::ops::Range;
 
-use abreast_view::prefetch::prefetch;
-use arrayvec::ArrayVec;
+use abreast_view::prefetch::Intent;
 
+use self::spaces::spaces;
 use super::bits::{BitReader, BitWriter};
-use super::symbols::{LEAST_USES, most_used_first};
+use super::symbols::{LEAST_USES, MOST_BYTES, most_used_first};
 
 const WORD_BYTES: usize = size_of::<u128>();
 const SPACE: u8 = b' ';
@@ -41,8 +43,14 @@ const MOST_COUNTED: usize = 200_000;
 const SYMBOLS_PERCENT: usize = 42;
 /// Text has a space in every so many bytes, on average.
 const MOST_MEAN_WORD_BYTES: usize = 24;
-/// How many words go through one stage before the next.
-const STAGE_WORDS: usize = 96;
+/// How many words go through one stage of decoding before the next.
+const STAGE_WORDS: usize = 128;
+/// So many codes fit in what a [`BitReader`] shows at once.
+const CODES_A_PEEK: usize = 3;
+/// Spaces are sought in so many bytes at once.
+const WINDOW_BYTES: usize = u64::BITS as usize;
+/// More than a text has bytes, with its padding, or words.
+const ROOM: usize = 2 * MOST_BYTES;
 
 /// Ones in the first so many bytes.
 static MASKS: [u128; WORD_BYTES + 1] = {
@@ -76,14 +84,7 @@ impl Word {
 
     #[inline(always)]
     fn len(self) -> usize {
-        const ONES: u64 = u64::MAX / 0xff;
-        let [low, high] = [self.0 as u64, (self.0 >> 64) as u64].map(|half| {
-            let half = half ^ (ONES * u64::from(SPACE));
-            // The lowest bit that this sets is in the first zero byte.
-            half.wrapping_sub(ONES) & !half & ONES << 7
-        });
-        let (spaces, before) = select_unpredictable(low != 0, (low, 0), (high, 8));
-        before + (spaces | 1 << 63).trailing_zeros() as usize / 8 + 1
+        (spaces(&self.0.to_le_bytes()) | 1 << (WORD_BYTES - 1)).trailing_zeros() as usize + 1
     }
 }
 
@@ -97,6 +98,70 @@ pub(super) fn is_text(value: &[u8]) -> bool {
 #[inline]
 fn literal_len(bytes: &[u8]) -> usize {
     memchr::memchr(SPACE, bytes).unwrap_or(bytes.len())
+}
+
+/// The [encoded](Vocabulary::encode) form of a text, and buffers that would take too long to clear.
+///
+/// Indexes are taken modulo [`ROOM`], which changes nothing and saves the bounds checks.
+pub(super) struct Draft {
+    pub(super) codes: Vec<u8>,
+    pub(super) literals: Vec<u8>,
+    /// The text, a space, and zeros to the end of a window.
+    padded: [u8; ROOM + WORD_BYTES],
+    /// Zero, and then the place after each space.
+    starts: [u16; ROOM + WINDOW_BYTES],
+    /// What the first slot for each word has.
+    likely_ranks: [u16; ROOM],
+}
+
+impl Default for Draft {
+    fn default() -> Self {
+        let (codes, literals) = Default::default();
+        Self { codes, literals, padded: [0; _], starts: [0; _], likely_ranks: [0; _] }
+    }
+}
+
+impl Draft {
+    /// Takes `text` in, and counts its spaces and the one that it is read as ending with.
+    #[inline(always)]
+    fn split(&mut self, text: &[u8]) -> usize {
+        self.padded[..text.len()].copy_from_slice(text);
+        self.padded[text.len()..][..WINDOW_BYTES].fill(0);
+        self.padded[text.len()] = SPACE;
+        let (windows, _) = self.padded.as_chunks::<WINDOW_BYTES>();
+        let mut count = 0;
+        for (number, window) in windows[..=text.len() / WINDOW_BYTES].iter().enumerate() {
+            let parts = window.as_chunks().0.iter();
+            let mut left = parts.rfold(0, |later, it| later << WORD_BYTES | u64::from(spaces(it)));
+            let starts = &mut self.starts[(count + 1) % ROOM..][..WINDOW_BYTES];
+            count += left.count_ones() as usize;
+            // Most windows need one turn. Writing too many is cheaper than a branch for each.
+            for group in starts.as_chunks_mut::<16>().0 {
+                for start in group {
+                    *start = (number * WINDOW_BYTES + 1) as u16 + left.trailing_zeros() as u16;
+                    left &= left.wrapping_sub(1);
+                }
+                if left == 0 {
+                    break;
+                }
+            }
+        }
+        count
+    }
+}
+
+/// The first word in a `place` of a [`Draft`]'s text, which ends with a space and has no other.
+#[inline(always)]
+fn first_word(padded: &[u8; ROOM + WORD_BYTES], place: &Range<usize>) -> Word {
+    let bytes = padded[place.start % ROOM..].first_chunk().expect("there is room for one more");
+    Word(u128::from_le_bytes(*bytes) & MASKS[(place.end - place.start).min(WORD_BYTES)])
+}
+
+#[inline(always)]
+fn put_rank(bits: &mut BitWriter, rank: usize) {
+    let class = (rank | 1).ilog2();
+    let low_bits = (rank ^ 1 << class) as u64;
+    bits.put(low_bits << CLASS_BITS | u64::from(class), CLASS_BITS + class);
 }
 
 pub(super) struct Vocabulary {
@@ -184,52 +249,47 @@ impl Vocabulary {
         self.words.len() == FIRST_RANK
     }
 
-    /// Replaces `codes` and `literals` with those of `text`. Returns false instead if it has too few
-    /// known words to gain by them.
-    pub(super) fn encode(&self, text: &[u8], codes: &mut Vec<u8>, literals: &mut Vec<u8>) -> bool {
+    /// Puts the codes and literals of `text`, of at most [`MOST_BYTES`], in `draft`. Returns false instead
+    /// if it has too few known words to gain by them.
+    pub(super) fn encode(&self, text: &[u8], draft: &mut Draft) -> bool {
         if text.len() < WORD_BYTES || literal_len(text) == text.len() {
             return false;
         }
+        let count = draft.split(text);
+        let Draft { codes, literals, padded, starts, likely_ranks } = draft;
+        let places = starts[..=count].windows(2).map(|it| usize::from(it[0])..usize::from(it[1]));
+        // Misses overlap only in a loop that is short enough for many turns to be in flight.
+        for (place, rank) in places.clone().zip(&mut *likely_ranks) {
+            *rank = self.ranks[self.first_slot(first_word(padded, &place))];
+            self.prefetch(usize::from(*rank));
+        }
         codes.clear();
         literals.clear();
-        let mut bits = BitWriter::new(codes, 3 * (text.len() + 1));
-        let (mut next, mut encoded) = (0, 0);
-        while next <= text.len() {
-            // Each word with its slot, which becomes its likely rank, and its end.
-            let mut found = ArrayVec::<(Word, usize, usize), STAGE_WORDS>::new();
-            while next <= text.len() && !found.is_full() {
-                let (word, len) = Word::at(text, next);
-                next += len;
-                found.push((word, self.first_slot(word), next));
+        let mut bits = BitWriter::new(codes, 3 * (count + text.len() / WORD_BYTES));
+        for (mut place, &rank) in places.zip(&*likely_ranks) {
+            let is_right = self.words[usize::from(rank)] == first_word(padded, &place);
+            if is_right & (place.end - place.start <= WORD_BYTES) {
+                put_rank(&mut bits, rank.into());
+                continue;
             }
-            // Misses overlap only in a loop that is short enough for many turns to be in flight.
-            for (_, slot, _) in &mut found {
-                *slot = self.ranks[*slot].into();
-            }
-            for (word, rank, _) in &mut found {
-                *rank = select_unpredictable(self.words[*rank] == *word, *rank, LITERAL);
-            }
-            for &(word, mut rank, end) in &found {
-                // A literal may have taken several.
-                if end <= encoded {
-                    continue;
-                }
-                let start = std::mem::replace(&mut encoded, end);
+            while !place.is_empty() {
+                let rank = self.ranks[self.probe(first_word(padded, &place))].into();
+                put_rank(&mut bits, rank);
                 if rank == LITERAL {
-                    rank = self.ranks[self.probe(word)].into();
+                    literals.extend_from_slice(&text[place.start..place.end.min(text.len())]);
+                    break;
                 }
-                if rank == LITERAL {
-                    encoded = start + literal_len(&text[start..]) + 1;
-                    literals.extend_from_slice(&text[start..text.len().min(encoded)]);
-                }
-                let class = (rank | 1).ilog2();
-                let low_bits = (rank ^ 1 << class) as u64;
-                bits.put(low_bits << CLASS_BITS | u64::from(class), CLASS_BITS + class);
+                place.start += WORD_BYTES;
             }
         }
         // These are the start of a longer code than fits in the padding, so no length is stored.
         bits.finish(0x7f);
         codes.len() * 100 <= (text.len() - literals.len()) * SYMBOLS_PERCENT
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, rank: usize) {
+        Intent::Read.prefetch_line(self.words.as_ptr().wrapping_add(rank));
     }
 
     /// Appends the text to `out`, unless the codes are not this vocabulary's.
@@ -239,31 +299,40 @@ impl Vocabulary {
         mut literals: &[u8],
         out: &mut Vec<u8>,
     ) -> Option<()> {
-        out.reserve(6 * codes.len() + literals.len() + WORD_BYTES);
-        let mut bits = BitReader::new(codes);
+        let (mut bits, mut ranks) = (BitReader::new(codes), [0_u16; STAGE_WORDS]);
         while bits.left() > 0 {
-            let mut ranks = ArrayVec::<u16, STAGE_WORDS>::new();
-            while bits.left() > 0 && !ranks.is_full() {
-                let code = bits.peek();
-                let class = code as u32 % (1 << CLASS_BITS);
-                bits.skip(CLASS_BITS + class);
-                if bits.left() >= 0 {
-                    let rank = 1 << class | (code >> CLASS_BITS) as usize & ((1 << class) - 1);
-                    prefetch(self.words.get(rank)?);
-                    ranks.push(rank as u16);
+            let mut count = 0;
+            while bits.left() > 0 && count + CODES_A_PEEK <= STAGE_WORDS {
+                let mut next = bits.peek();
+                for _ in 0..CODES_A_PEEK {
+                    let class = next as u32 % (1 << CLASS_BITS);
+                    next >>= CLASS_BITS;
+                    let rank = 1 << class | next as usize & ((1 << class) - 1);
+                    next >>= class;
+                    bits.skip(CLASS_BITS + class);
+                    self.prefetch(rank);
+                    ranks[count % STAGE_WORDS] = rank as u16;
+                    count += usize::from(bits.left() >= 0);
                 }
             }
-            for rank in ranks.iter().map(|rank| usize::from(*rank)) {
+            // Every word is written as 16 bytes, and the next one writes over the excess.
+            let mut end = out.len();
+            out.resize(end + WORD_BYTES * count + literals.len(), 0);
+            let text = &mut out[..];
+            for rank in ranks[..count].iter().map(|rank| usize::from(*rank)) {
                 if rank == LITERAL {
-                    out.extend_from_slice(literals.split_off(..literal_len(literals))?);
-                    out.push(SPACE);
+                    let literal = literals.split_off(..literal_len(literals))?;
                     literals.split_off_first();
+                    text[end..][..literal.len()].copy_from_slice(literal);
+                    text[end + literal.len()] = SPACE;
+                    end += literal.len() + 1;
                 } else {
-                    let (word, end) = (self.words[rank], out.len());
-                    out.extend_from_slice(&word.0.to_le_bytes());
-                    out.truncate(end + word.len());
+                    let word = self.words.get(rank)?;
+                    text[end..end + WORD_BYTES].copy_from_slice(&word.0.to_le_bytes());
+                    end += word.len();
                 }
             }
+            out.truncate(end);
         }
         out.pop().map(drop)
     }
@@ -311,16 +380,31 @@ mod tests {
         let sample: Vec<_> = (0..2000).map(|_| any_text(rng)).filter(|it| is_text(it)).collect();
         let vocabulary = Vocabulary::train(sample.iter().map(Vec::as_slice));
         let saved = Vocabulary::from_bytes(&vocabulary.to_bytes());
-        let (mut codes, mut literals, mut encoded) = (Vec::new(), Vec::new(), 0);
+        let (mut draft, mut encoded) = (Draft::default(), 0);
         for _ in 0..20_000 {
             let (text, mut back) = (any_text(rng), Vec::new());
-            if vocabulary.encode(&text, &mut codes, &mut literals) {
-                saved.decode(&codes, &literals, &mut back).unwrap();
+            if vocabulary.encode(&text, &mut draft) {
+                saved.decode(&draft.codes, &draft.literals, &mut back).unwrap();
                 assert_eq!(back, text);
                 encoded += 1;
             }
         }
         assert!(encoded > 15_000, "{encoded}");
+    }
+
+    #[test]
+    fn the_longest_texts_come_back_whatever_their_words() {
+        let vocabulary = Vocabulary::from_bytes(b" a aaaaaaaaaaaaaaaa");
+        let mut draft = Draft::default();
+        for word in [&b" "[..], b"a ", b"b ", b"aaaaaaaaaaaaaaaa ", &[b'a'; 999]] {
+            for len in MOST_BYTES - WINDOW_BYTES..=MOST_BYTES {
+                let mut text = Vec::from_iter(word.iter().copied().cycle().take(len));
+                text[len / 2] = SPACE;
+                let (_, mut back) = (vocabulary.encode(&text, &mut draft), Vec::new());
+                vocabulary.decode(&draft.codes, &draft.literals, &mut back).unwrap();
+                assert_eq!(back, text);
+            }
+        }
     }
 
     #[test]
