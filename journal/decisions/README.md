@@ -28,6 +28,7 @@
 - [Compaction leaves alone the runs that a transfer has sent](copies-and-compaction.md)
 - [What a miss costs, and which engine stays](cost-of-a-miss.md)
 - [A disk that tests can crash](crash-tests.md)
+- [Current reads ask the primary with the ping that already exists](current-reads.md)
 - [One type says whether a node has lost data](custody.md)
 - [Sixteen databases: stored keys, the catalog and counts](databases.md)
 - [What a deadline costs: renewed keys keep their entries](deadline-costs.md)

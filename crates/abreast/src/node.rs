@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use abreast_cluster::{Node, Tuning, Zone};
 use abreast_replay::Strategy;
+use abreast_security::Reads;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use rustix::net::sockopt;
@@ -111,6 +112,12 @@ pub(crate) struct Args {
     /// Refuse a connection's requests once this far behind with them, unless it sets CLIENT MAX-DELAY. 0 is never.
     #[arg(long, value_name = "MS", default_value_t = 0, env = "ABREAST_MAX_DELAY_MS")]
     max_delay_ms: u64,
+    // Fresh by default, since a current read waits for a round trip to the primary and for replay, and
+    // for as long as a failover takes. Choose current if an application reads on backups what it has
+    // just written. See journal/decisions/current-reads.md.
+    /// What reads may miss while this node is a backup: up to 2 s (fresh), or nothing (current). A user's line and CLIENT READS come first.
+    #[arg(long, value_name = "fresh|current", default_value = "fresh", env = "ABREAST_READS", value_parser = parse_reads)]
+    reads: Reads,
     /// Refuse a command or a block once it has used this much CPU time. 0 is never.
     #[arg(long, value_name = "MS", default_value_t = 30_000, env = "ABREAST_MAX_CPU_MS")]
     max_cpu_ms: u64,
@@ -246,6 +253,7 @@ fn serve(args: Args, memory: ByteSize) -> anyhow::Result<()> {
         memory: memory.as_u64(),
         max_clients: args.max_clients.min(machine::descriptors_for_clients()),
         max_delay: (args.max_delay_ms > 0).then(|| Duration::from_millis(args.max_delay_ms)),
+        reads: args.reads,
         max_cpu: (args.max_cpu_ms > 0).then(|| Duration::from_millis(args.max_cpu_ms)),
         users: reloader.users(),
         tls: acceptor(Ports::Clients),
@@ -327,6 +335,10 @@ fn abort_on_panic() {
         logging::flush();
         std::process::abort();
     }));
+}
+
+fn parse_reads(name: &str) -> Result<Reads, &'static str> {
+    Reads::named(name.as_bytes()).ok_or("it must be fresh or current")
 }
 
 #[cfg(test)]

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use abreast_cluster::{Secret, Url};
 use abreast_security::{
-    Credentials, Live, Role, SecretText, TlsFiles, TlsSettings, Users, host_of, parse_users,
-    read_pem,
+    Account, Credentials, Live, Role, SecretText, TlsFiles, TlsSettings, Users, host_of,
+    parse_users, read_pem,
 };
 use anyhow::{Context, bail, ensure};
 use clap::builder::BoolishValueParser;
@@ -113,19 +113,23 @@ impl Security {
         self.users_file.as_deref().into_iter().chain(self.password_file.as_deref())
     }
 
-    fn accounts(&self) -> anyhow::Result<Vec<(Credentials, Role)>> {
+    fn accounts(&self) -> anyhow::Result<Vec<Account>> {
         let listed = SecretText::find(self.users_file.as_deref(), "ABREAST_USERS")?;
         let mut accounts = listed.as_ref().map(parse_users).transpose()?.unwrap_or_default();
         let password = SecretText::find(self.password_file.as_deref(), "ABREAST_PASSWORD")?;
-        accounts
-            .extend(password.map(|password| (Credentials { user: None, password }, Role::Admin)));
+        let credentials = password.map(|password| Credentials { user: None, password });
+        accounts.extend(credentials.map(|credentials| Account {
+            credentials,
+            role: Role::Admin,
+            reads: None,
+        }));
         Ok(accounts)
     }
 
     /// How to reach a node that has these options, as its user of least power.
     pub(crate) fn access(&self) -> anyhow::Result<Access> {
-        let least = self.accounts()?.into_iter().min_by_key(|(_, role)| *role);
-        self.tls.access(least.map(|(credentials, _)| credentials))
+        let least = self.accounts()?.into_iter().min_by_key(|account| account.role);
+        self.tls.access(least.map(|account| account.credentials))
     }
 
     pub(crate) fn peer_secret_file(&self) -> Option<&Path> {

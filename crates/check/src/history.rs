@@ -34,6 +34,9 @@ pub(crate) struct Operation {
     pub(crate) commands: Vec<Command>,
     /// Sent with `AT` and this least position.
     pub(crate) at: Option<u64>,
+    /// Its connection had asked for current reads.
+    #[serde(default)]
+    pub(crate) is_current: bool,
     /// The trail was `WATCH`ed, and then seen to be this long.
     pub(crate) watched: Option<i64>,
     /// No later than the first byte left.

@@ -29,7 +29,15 @@ fn setup(nodes: u8, coordinator: Coordinator, replay: &str, faults: &[Fault]) ->
 }
 
 fn load(seed: u64) -> Load {
-    Load { seed, seconds: 0, clients: 6, think_micros: 5000, ballast: 3.0, large: false }
+    Load {
+        seed,
+        seconds: 0,
+        clients: 6,
+        think_micros: 5000,
+        ballast: 3.0,
+        large: false,
+        current_reads: false,
+    }
 }
 
 fn survives_with(nodes: u8, seed: u64, coordinator: Coordinator, replay: &str, faults: &[Fault]) {
@@ -46,6 +54,10 @@ fn passes(setup: &Setup, load: &Load) {
         panic!("{report}\nthe history, logs and data are in {}", folder.keep().display());
     }
     assert!(report.failovers() > 0, "the faults did not bite:\n{report}");
+    assert!(
+        !load.current_reads || report.current_reads() > 1000,
+        "too few were current:\n{report}"
+    );
 }
 
 const CRASHES: [Fault; 6] =
@@ -84,6 +96,23 @@ fn lost_disks() {
 fn backups_that_pass_the_log_on() {
     let faults = [KillPrimary, KillBackups, FreezeBackup, RandomCuts, LoseACopy, Switchover];
     survives_with(7, 4, Coordinator::Etcd, "sharded", &faults);
+}
+
+#[test]
+fn current_reads_are_linearizable() {
+    let faults = [
+        KillPrimary,
+        FreezePrimary,
+        FreezeBackup,
+        IsolatePrimary,
+        IsolateBackup,
+        Split,
+        Switchover,
+    ];
+    passes(
+        &setup(4, Coordinator::Etcd, "sharded", &faults),
+        &Load { current_reads: true, ..load(7) },
+    );
 }
 
 #[test]

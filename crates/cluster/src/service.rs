@@ -12,6 +12,7 @@ use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::backup::current::CurrentReads;
 use crate::clock::jumps::Jumps;
 use crate::space::ballast::Ballast;
 use crate::space::in_flight::{InFlight, LogClaim};
@@ -102,6 +103,7 @@ pub struct Service {
     ballast: Option<Arc<Ballast>>,
     pub(crate) in_flight: Box<InFlight>,
     progress: watch::Sender<Progress>,
+    pub(crate) current_reads: Box<CurrentReads>,
 }
 
 impl Service {
@@ -146,9 +148,14 @@ impl Service {
     /// Whether every write that any primary had acknowledged by `moment` is readable. A backup knows that
     /// only once a later heartbeat has been answered.
     pub fn has_all_acknowledged_by(&self, moment: Moment) -> bool {
-        let (age, valid_until) = (moment.elapsed(), self.valid_until.load(SeqCst));
-        let is_fresh_since = || Duration::from_nanos(valid_until) + age > clock::now() + MAX_LAG;
-        self.check_current().is_ok() && (self.sequencer.is_some() || is_fresh_since())
+        self.is_current_at(moment) && self.check_current().is_ok()
+    }
+
+    /// Whether a read that had come by `arrival` is linearizable, if it [may be served](Self::may_read). If
+    /// not, [wait](crate::Node::await_current) for that. Within 2 s it is so, or the node is stale.
+    #[inline]
+    pub fn is_current_at(&self, arrival: Moment) -> bool {
+        self.sequencer.is_some() || self.current_reads.covers(arrival.end())
     }
 
     /// Whether the lease or the freshness holds, which is enough for work that uses no data.
@@ -359,6 +366,9 @@ impl Service {
     }
 
     fn advance(&self, readable: Position) {
+        if self.sequencer.is_none() {
+            self.current_reads.advance(readable);
+        }
         self.progress.send_if_modified(|progress| {
             let moves = !progress.ended && readable > progress.readable;
             if moves {
@@ -413,6 +423,19 @@ impl Services {
             Some(service) if service.sequencer.is_none() => service.renew(fresh + MAX_LAG),
             _ => drop(self.begin(store, clock, None, fresh + MAX_LAG, Room::Elections)),
         }
+        self.vouch(fresh, Position::ZERO);
+    }
+
+    /// See [`Output::Vouched`](abreast_replication::Output::Vouched).
+    pub(crate) fn vouch(&self, as_of: Time, position: Position) {
+        if let Some(service) = &*self.current.load() {
+            service.current_reads.vouch(as_of, position);
+        }
+    }
+
+    /// When the latest current read came, if it lacks an answer.
+    pub(crate) fn unanswered_read(&self) -> Option<Time> {
+        self.current.load().as_ref()?.current_reads.unanswered()
     }
 
     /// Serves nothing until the lease or the freshness is renewed.
@@ -476,6 +499,7 @@ impl Services {
             ballast: self.ballast.get().cloned(),
             in_flight: Box::default(),
             progress: watch::Sender::new(progress),
+            current_reads: Box::default(),
         });
         self.replace(Some(Arc::clone(&service)));
         // Replay may have told the last service of a move in the meantime.

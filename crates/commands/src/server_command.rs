@@ -70,6 +70,7 @@ pub enum ClientCommand {
     Info,
     List,
     MaxDelay,
+    Reads,
     SetInfo,
     SetName,
 }

@@ -18,6 +18,8 @@ impl FormatLevel {
     pub const FIRST: Self = Self(8);
     /// The log may [leap](crate::BatchHeader::is_leap).
     pub const LEAPS: Self = Self(9);
+    /// A primary may ask the backups to say at once how far they have replayed.
+    pub const WATCHES: Self = Self(9);
     /// The last that this build knows.
     pub const NEWEST: Self = Self(9);
 }

@@ -202,6 +202,9 @@ pub enum Input {
     Installed,
     /// Reads see this position. Give it before each `Tick`, on the primary too.
     Readable(Position),
+    /// A current read that had come by this time waits for an [`Output::Vouched`]. Give it for the
+    /// latest such read after each `Vouched` and each `Tick` too.
+    ReadWaits(Time),
     /// A comparison of digests, or an operator, has judged this node's store.
     Store(StoreHealth),
     /// How the store's checkpoints are getting on. Give it before each `Tick`.
@@ -337,7 +340,15 @@ pub enum Output {
     /// What is readable holds every write that was acknowledged before this time. It only grows.
     /// The primary gets these too, so that it can go on serving as a backup.
     Fresh(Time),
-    /// Forget every `Fresh`, at once, and serve no reads until the next.
+    /// A read that came before `as_of` is linearizable once `position` is readable, if the node may
+    /// serve reads at all. These come in any order.
+    Vouched {
+        /// When the primary was asked.
+        as_of: Time,
+        /// How far it had committed when it answered.
+        position: Position,
+    },
+    /// Forget every `Fresh` and `Vouched`, at once, and serve no reads until the next.
     StopServing,
 
     /// Run this test, and answer [`Input::Probed`]. It replaces any that has not begun.

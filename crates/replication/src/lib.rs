@@ -34,6 +34,7 @@
 //! | --- | --- |
 //! | the clock is before the last [`Output::Lease`] | writes and linearizable reads |
 //! | the last [`Output::Fresh`] is less than 2 s ago, less a margin for clock rates | a backup's reads |
+//! | that, and an [`Output::Vouched`] from after the request is readable | a backup's linearizable reads |
 //! | there has been none since the start or [`Output::StopServing`] | nothing: it is loading |
 
 mod command;

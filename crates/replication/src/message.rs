@@ -47,6 +47,11 @@ impl Envelope {
         self.from
     }
 
+    /// Whether reads may be waiting for it, so that it is worth sending ahead of any queue.
+    pub fn is_awaited(&self) -> bool {
+        matches!(self.message, Message::Ping { .. } | Message::Pong(..))
+    }
+
     /// Whether it only says how far the primary has committed. The next one makes it needless.
     pub fn is_commit(&self) -> bool {
         matches!(self.message, Message::Commit { .. })

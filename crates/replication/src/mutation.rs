@@ -34,6 +34,8 @@ pub enum Mutation {
     IgnoreLease,
     /// Vouch for a backup's freshness without a lease.
     VouchWithoutLease,
+    /// Take the primary's answer for the reads that came while it was on its way too.
+    CurrentAsOfAnswer,
     /// After a pause that the clock missed, go on trusting its earlier readings.
     IgnorePause,
     /// Go on with a store that was passed over when an operator judged the others.
@@ -266,6 +268,7 @@ impl Mutation {
         Self::LeadWithoutBestLog,
         Self::IgnoreLease,
         Self::VouchWithoutLease,
+        Self::CurrentAsOfAnswer,
         Self::IgnorePause,
         Self::IgnoreDoubt,
         Self::ForceAtOnce,

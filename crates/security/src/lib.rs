@@ -17,7 +17,7 @@ pub use reload::{FileWatch, Live, SecurityHealth};
 pub use secret::{Credentials, SecretText, SignIn};
 pub use tls::{TlsFiles, TlsSettings, blocking_client, host_of, read_pem};
 pub use tokio_rustls::{TlsAcceptor, TlsConnector};
-pub use users::{DEFAULT_USER, Grant, Role, Users, parse_users};
+pub use users::{Account, DEFAULT_USER, Grant, Reads, Role, Users, parse_users};
 
 /// A secret, a certificate or a list of users cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -29,7 +29,9 @@ pub enum Error {
     #[error("{0} is empty, or is not text")]
     Variable(&'static str),
     /// This line of the list of users is malformed.
-    #[error("line {0} of the users is not `NAME read-only|read-write|admin PASSWORD`")]
+    #[error(
+        "line {0} of the users is not `NAME read-only|read-write|admin PASSWORD [reads=current|reads=fresh]`"
+    )]
     UserLine(usize),
     /// The list of users names nobody.
     #[error("the list of users is empty")]

@@ -19,11 +19,54 @@ pub enum Role {
     Admin,
 }
 
-/// Reads lines of `NAME ROLE PASSWORD`. Blank lines, and those that start with `#`, are skipped.
-pub fn parse_users(text: &SecretText) -> Result<Vec<(Credentials, Role)>, Error> {
+/// What a backup's reads may miss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reads {
+    /// The writes of the last two seconds, at worst.
+    Fresh,
+    /// Nothing that any client had seen when they arrived.
+    Current,
+}
+
+impl Reads {
+    /// What options, commands and the list of users call it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Fresh => "fresh",
+            Self::Current => "current",
+        }
+    }
+
+    /// The one of that name, in any case.
+    pub fn named(name: &[u8]) -> Option<Self> {
+        [Self::Fresh, Self::Current]
+            .into_iter()
+            .find(|it| name.eq_ignore_ascii_case(it.name().as_bytes()))
+    }
+}
+
+/// A line of the list of users.
+#[derive(Debug)]
+pub struct Account {
+    /// What signs in.
+    pub credentials: Credentials,
+    /// What that earns.
+    pub role: Role,
+    /// None leaves it to the node.
+    pub reads: Option<Reads>,
+}
+
+/// Reads lines of `NAME ROLE PASSWORD [reads=KIND]`. Blank lines, and those that start with `#`, are skipped.
+pub fn parse_users(text: &SecretText) -> Result<Vec<Account>, Error> {
     let mut users = Vec::new();
     for (line, number) in text.expose().lines().zip(1..) {
-        let (name, role, password) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+        let mut words = Vec::from_iter(line.split_whitespace());
+        let reads =
+            words.get(3).and_then(|word| Reads::named(word.strip_prefix("reads=")?.as_bytes()));
+        if reads.is_some() {
+            words.remove(3);
+        }
+        let (name, role, password) = match words[..] {
             [] => continue,
             [first, ..] if first.starts_with('#') => continue,
             [name, "read-only", password] => (name, Role::ReadOnly, password),
@@ -31,8 +74,8 @@ pub fn parse_users(text: &SecretText) -> Result<Vec<(Credentials, Role)>, Error>
             [name, "admin", password] => (name, Role::Admin, password),
             _ => return Err(Error::UserLine(number)),
         };
-        let password = password.into();
-        users.push((Credentials { user: Some(name.to_owned()), password }, role));
+        let credentials = Credentials { user: Some(name.to_owned()), password: password.into() };
+        users.push(Account { credentials, role, reads });
     }
     if users.is_empty() { Err(Error::NoUsers) } else { Ok(users) }
 }
@@ -53,15 +96,21 @@ impl fmt::Debug for Grant {
 
 /// Those who may sign in. A name may come twice, so that its password can be changed gradually.
 #[derive(Clone, Default)]
-pub struct Users(Vec<(blake3::Hash, Role, String)>);
+pub struct Users(Vec<(blake3::Hash, Role, String, Option<Reads>)>);
 
 impl Users {
     /// Keeps only a hash of each password.
-    pub fn new(users: &[(Credentials, Role)]) -> Self {
-        let entry = |(Credentials { user, password }, role): &(Credentials, Role)| {
-            let name = user.as_deref().unwrap_or(DEFAULT_USER);
-            (fingerprint(name.as_bytes(), password.expose().as_bytes()), *role, name.to_owned())
-        };
+    pub fn new(users: &[Account]) -> Self {
+        let entry =
+            |Account { credentials: Credentials { user, password }, role, reads }: &Account| {
+                let name = user.as_deref().unwrap_or(DEFAULT_USER);
+                (
+                    fingerprint(name.as_bytes(), password.expose().as_bytes()),
+                    *role,
+                    name.to_owned(),
+                    *reads,
+                )
+            };
         Self(users.iter().map(entry).collect())
     }
 
@@ -87,17 +136,26 @@ impl Users {
         self.role_of(grant.fingerprint) >= Some(grant.role)
     }
 
+    /// The reads of the user with this name, unless that is left to the node. If its lines differ, it has the stricter.
+    pub fn reads_of(&self, name: &str) -> Option<Reads> {
+        self.0
+            .iter()
+            .filter(|(_, _, known, _)| known == name)
+            .filter_map(|(.., reads)| *reads)
+            .max()
+    }
+
     /// Each name with its highest role. With no users, `default` may do everything.
     pub fn roles(&self) -> BTreeMap<&str, Role> {
         let mut roles = BTreeMap::from_iter(self.anonymous().map(|role| (DEFAULT_USER, role)));
-        for (_, role, name) in &self.0 {
+        for (_, role, name, _) in &self.0 {
             roles.entry(name).and_modify(|known| *known = *role.max(known)).or_insert(*role);
         }
         roles
     }
 
     fn role_of(&self, given: blake3::Hash) -> Option<Role> {
-        self.0.iter().filter(|(known, ..)| *known == given).map(|(_, role, _)| *role).max()
+        self.0.iter().filter(|(known, ..)| *known == given).map(|(_, role, ..)| *role).max()
     }
 }
 
@@ -115,7 +173,7 @@ fn fingerprint(name: &[u8], password: &[u8]) -> blake3::Hash {
 mod tests {
     use super::*;
 
-    fn parse(text: &str) -> Result<Vec<(Credentials, Role)>, Error> {
+    fn parse(text: &str) -> Result<Vec<Account>, Error> {
         parse_users(&text.into())
     }
 
@@ -129,6 +187,18 @@ mod tests {
         assert_eq!(users.check(b"an", b"old"), None);
         assert_eq!(users.check(b"", b""), None);
         assert_eq!(users.anonymous(), None);
+    }
+
+    #[test]
+    fn a_user_has_the_strictest_reads_of_its_lines() {
+        let list = "ann admin old\r\nann admin new reads=current\r\nbob admin reads=current\ncy admin x reads=fresh";
+        let users = Users::new(&parse(list).unwrap());
+        let reads = ["ann", "bob", "cy"].map(|name| users.reads_of(name));
+        assert_eq!(reads, [Some(Reads::Current), None, Some(Reads::Fresh)]);
+        for list in ["ann admin x reads=soon", "ann admin x current", "ann admin x reads=current y"]
+        {
+            assert!(parse(list).is_err(), "{list}");
+        }
     }
 
     #[test]

@@ -40,7 +40,7 @@ use abreast_cluster::{Node, Service};
 use abreast_lobby::Lobby;
 use abreast_log::MAX_RECORD_BYTES;
 use abreast_resp::Limits;
-use abreast_security::{Live, TlsAcceptor, Users};
+use abreast_security::{Live, Reads, TlsAcceptor, Users};
 
 pub use client::latency::{Histogram, Wait};
 pub use commands::admin::Report;
@@ -79,6 +79,8 @@ pub struct Options {
     pub max_clients: usize,
     /// What `CLIENT MAX-DELAY` is until a connection sets it.
     pub max_delay: Option<Duration>,
+    /// What reads are on a backup, unless the user or the connection has its own.
+    pub reads: Reads,
     /// A command or a block that uses more CPU time than this is refused.
     pub max_cpu: Option<Duration>,
     /// The users who may sign in. If there are none, no password is needed.
@@ -99,6 +101,8 @@ struct Server {
     blocked: &'static blocking::Blocked,
     tracking: tracking::Tracking,
     key_feeds: [tokio::sync::watch::Sender<key_changes::feed::Demand>; 2],
+    /// Each feed has put the invalidations through this position in their mailboxes.
+    keys_passed: [tokio::sync::watch::Sender<abreast_log::Position>; 2],
     holdings: commands::wait::Holdings,
     started: Instant,
     /// Tells this process from every other, in 40 hexadecimal digits.
@@ -108,6 +112,7 @@ struct Server {
     memory: u64,
     max_clients: usize,
     max_delay: Option<Duration>,
+    reads: Reads,
     max_cpu: Option<Duration>,
     users: Live<Users>,
     lobby: Option<Lobby>,
@@ -192,6 +197,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         blocked: &audience.blocked,
         tracking: tracking::Tracking::default(),
         key_feeds: Default::default(),
+        keys_passed: Default::default(),
         holdings: commands::wait::Holdings::default(),
         started: Instant::now(),
         run_id: format!("{:032x}{:08x}", rand::random::<u128>(), rand::random::<u32>()),
@@ -200,6 +206,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         memory: options.memory,
         max_clients: options.max_clients,
         max_delay: options.max_delay,
+        reads: options.reads,
         max_cpu: options.max_cpu,
         users: options.users,
         clients: Registry::default(),
@@ -261,6 +268,7 @@ fn tidy(server: &Server) {
         let users = server.users.get();
         if !Arc::ptr_eq(&users, &enforced) {
             server.clients.kill_revoked(&users);
+            server.clients.entries().iter().for_each(|entry| entry.choose_reads(server));
             enforced = users;
         }
     }

@@ -7,6 +7,7 @@ use abreast_log::Position;
 use abreast_store::Misses;
 
 use crate::commands::admin::AdminTask;
+use crate::key_changes::feed::Feed;
 
 /// How soon to look again whether there is memory, or whether a hold has ended. Nothing announces it.
 pub(crate) const MEMORY_POLL: Duration = Duration::from_millis(25);
@@ -54,6 +55,8 @@ pub(crate) enum Reason {
     Clock,
     /// A peer to check that clock, since the request sets a deadline.
     ClockCheck,
+    /// A backup to show all that the primary had committed when it came.
+    Current,
     /// Memory that other clients hold.
     Memory,
     /// A key that a slow request has.
@@ -91,6 +94,12 @@ pub(crate) enum WakesOn {
     Seat,
     /// A peer has checked the clock since this moment.
     ClockCheck(Moment),
+    /// The service is current for a read that had come by this moment.
+    Current(Moment),
+    /// The count of [`Node::holdings_seen`](abreast_cluster::Node::holdings_seen) is beyond this.
+    Holdings(u64),
+    /// This feed has passed this position.
+    KeyFeed(Feed, Position),
     NextService,
     Election,
 }
@@ -158,6 +167,12 @@ impl Pause {
     #[inline]
     pub(crate) fn is_for(&self, reason: Reason) -> bool {
         self.reason() == Some(reason)
+    }
+
+    /// Whether it waits for a peer's answer, which also serves the requests that came with it.
+    #[inline]
+    pub(crate) fn is_for_round_trip(&self) -> bool {
+        matches!(self.reason(), Some(Reason::ClockCheck | Reason::Current))
     }
 
     #[inline]

@@ -23,7 +23,7 @@ pub enum Promise {
     Fresh,
     /// No two nodes hold a lease at once.
     OneWriter,
-    /// A primary's read misses nothing that was acknowledged, or read there, before it was sent.
+    /// A primary's read, or a current one, misses nothing that was acknowledged or read so before it was sent.
     Linearizable,
     /// Once faults stop, writes resume and every member serves again.
     Recovers,
@@ -54,7 +54,7 @@ pub(crate) struct Checker {
     ledger: Vec<u64>,
     /// When each position was acknowledged. Both rise.
     acknowledged: Vec<(Duration, Position)>,
-    /// The highest position that a primary has shown or acknowledged.
+    /// The highest position that has been acknowledged, or shown by a linearizable read.
     linearized: Position,
     /// For each write, the machines that have had it durable, one bit each.
     pub(crate) copies: Vec<u32>,
@@ -139,13 +139,19 @@ impl Checker {
     }
 
     /// A read is served at `state`, by a node that had shown `shown`.
-    pub(crate) fn read(&mut self, state: State, primary: bool, shown: Position, due: Expectation) {
+    pub(crate) fn read(
+        &mut self,
+        state: State,
+        linearizable: bool,
+        shown: Position,
+        due: Expectation,
+    ) {
         let at = state.id.position;
         self.observe(state);
         let misses = |position| move || format!("a read at {at} misses {position}");
         self.require(at >= shown, Promise::OnePrefix, misses(shown));
         self.require(at >= due.on_backup, Promise::Fresh, misses(due.on_backup));
-        if primary {
+        if linearizable {
             self.require(at >= due.on_primary, Promise::Linearizable, misses(due.on_primary));
             self.linearized = self.linearized.max(at);
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use abreast_replication::Time;
 use rand::Rng;
 
 use crate::checker::Expectation;
@@ -35,15 +36,31 @@ impl World {
     }
 
     pub(crate) fn serve_read(&mut self, machine: usize, expectation: Expectation) {
-        let (clock, primary) = (self.clock(machine), self.has_lease(machine));
-        let process = self.process(machine);
-        let (state, fresh) = (process.store, process.fresh.filter(|_| !process.has_stepped));
-        if primary || fresh.is_some_and(|as_of| clock < as_of + MAX_LAG) {
-            let shown = std::mem::replace(&mut self.machines[machine].shown, state.id.position);
-            self.checker.read(state, primary, shown, expectation);
+        let primary = self.has_lease(machine);
+        if primary || self.is_fresh(machine) {
+            self.show(machine, primary, expectation);
             self.counts.reads += 1;
-        } else if fresh.is_some() {
+        } else if self.fresh_as_of(machine).is_some() {
             self.counts.stale_refusals += 1;
         }
+        if self.settings.has_current_reads && !primary {
+            self.begin_current_read(machine, expectation);
+        }
+    }
+
+    fn fresh_as_of(&mut self, machine: usize) -> Option<Time> {
+        let process = self.process(machine);
+        process.fresh.filter(|_| !process.has_stepped)
+    }
+
+    pub(crate) fn is_fresh(&mut self, machine: usize) -> bool {
+        self.fresh_as_of(machine).is_some_and(|as_of| self.clock(machine) < as_of + MAX_LAG)
+    }
+
+    /// Answers a read with what the machine's store has.
+    pub(crate) fn show(&mut self, machine: usize, is_linearizable: bool, expectation: Expectation) {
+        let state = self.process(machine).store;
+        let shown = std::mem::replace(&mut self.machines[machine].shown, state.id.position);
+        self.checker.read(state, is_linearizable, shown, expectation);
     }
 }

@@ -11,6 +11,7 @@ use abreast_replication::{
 
 use crate::checker::Expectation;
 use crate::coordinator::Swap;
+use crate::current::CurrentReads;
 use crate::disk::{Record, State};
 use crate::settings::ms;
 use crate::world::Event;
@@ -24,6 +25,7 @@ pub(crate) struct Process {
     /// Zero unless it leads.
     pub(crate) lease: Time,
     pub(crate) fresh: Option<Time>,
+    pub(crate) current_reads: CurrentReads,
     /// Its time of day has stepped forward, and the node has yet to be told.
     pub(crate) has_stepped: bool,
     /// It has been told, and the lease has not been renewed since.
@@ -81,6 +83,8 @@ pub(crate) enum Step {
     Search(Search),
     GoBack,
     Read(Expectation),
+    /// A current read has begun to wait.
+    Ask,
     Write,
 }
 
@@ -138,6 +142,7 @@ impl World {
             paused: None,
             lease: Time::ZERO,
             fresh: None,
+            current_reads: CurrentReads::default(),
             has_stepped: false,
             is_lease_void: false,
             store: machine.disk.checkpoint,
@@ -180,6 +185,7 @@ impl World {
                 self.tell(machine, Input::StorePace(pace));
                 self.give_readings(machine);
                 self.tell(machine, Input::Tick);
+                self.ask_for_reads(machine);
                 self.see_to_loss(machine);
                 self.log_anew_if_needed(machine);
                 self.after(self.settings.tick, self.for_process(machine, Step::Tick));
@@ -218,9 +224,11 @@ impl World {
                 self.go_back(machine);
             }
             Step::Read(expectation) => self.serve_read(machine, expectation),
+            Step::Ask => self.ask_for_reads(machine),
             Step::Write => self.serve_write(machine),
         }
         self.carry_out(machine);
+        self.serve_current_reads(machine);
     }
 
     fn note_config(&mut self, machine: usize) {
@@ -288,7 +296,11 @@ impl World {
         {
             let is_routine = matches!(
                 output,
-                Output::Send { .. } | Output::Configured(_) | Output::Fresh(_) | Output::Lease(_)
+                Output::Send { .. }
+                    | Output::Configured(_)
+                    | Output::Fresh(_)
+                    | Output::Lease(_)
+                    | Output::Vouched { .. }
             );
             if !is_routine {
                 trace!(self, "{}: {output:?}", self.machines[machine].name);
@@ -339,7 +351,15 @@ impl World {
             }
             Output::Commit(through) => self.commit(machine, through),
             Output::Fresh(as_of) => self.process(machine).fresh = Some(as_of),
-            Output::StopServing => self.process(machine).fresh = None,
+            Output::Vouched { .. } if !self.settings.has_current_reads => {}
+            Output::Vouched { as_of, position } => {
+                self.process(machine).current_reads.vouch(as_of, position);
+                self.ask_for_reads(machine);
+            }
+            Output::StopServing => {
+                let process = self.process(machine);
+                (process.fresh, process.current_reads) = Default::default();
+            }
             Output::Probe(probe) => self.probe(machine, probe),
             Output::HandingOver { .. } => {}
             Output::Finished(outcome) => self.outcome = Some(outcome),

@@ -24,6 +24,7 @@ macro_rules! trace {
 mod checker;
 mod clients;
 mod coordinator;
+mod current;
 mod disk;
 mod driver;
 mod fault;

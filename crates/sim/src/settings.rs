@@ -37,6 +37,8 @@ pub struct Settings {
     pub checkpoint_every: u64,
     /// Between two rounds of requests from clients.
     pub clients: Duration,
+    /// Every read on a backup is also sent as a current one.
+    pub has_current_reads: bool,
     /// How much a clock may run fast or slow, in thousandths.
     pub drift: u64,
     /// The cluster's format level at first, which is also the newest that its builds support.
@@ -66,6 +68,7 @@ impl Default for Settings {
             transfer: ms(500),
             checkpoint_every: 100,
             clients: ms(10),
+            has_current_reads: false,
             drift: 1,
             level: FormatLevel::FIRST,
             weakening: None,
@@ -101,6 +104,7 @@ impl Settings {
             transfer: ms(one_of(rng, &[10, 300, 2000])),
             checkpoint_every: one_of(rng, &[3, 20, 1000]),
             clients: ms(one_of(rng, &[40, 120, 400])),
+            has_current_reads: false,
             drift: one_of(rng, &[0, 50]),
             level: FormatLevel::FIRST,
             weakening: None,

@@ -96,6 +96,10 @@ pub struct Counts {
     pub uncertain_writes: u64,
     /// Served.
     pub reads: u64,
+    /// Served by a backup, as current reads.
+    pub current_reads: u64,
+    /// How many microseconds those have waited in all.
+    pub current_waits: u64,
     /// Refused by a node that had been serving, because it could not show that it was fresh.
     pub stale_refusals: u64,
     /// Leaders that got a lease.
@@ -121,6 +125,8 @@ impl std::ops::AddAssign for Counts {
         self.writes += other.writes;
         self.uncertain_writes += other.uncertain_writes;
         self.reads += other.reads;
+        self.current_reads += other.current_reads;
+        self.current_waits += other.current_waits;
         self.stale_refusals += other.stale_refusals;
         self.primaries += other.primaries;
         self.cuts += other.cuts;

@@ -12,6 +12,7 @@ mod cluster_port;
 mod cold;
 mod connections;
 mod copied_folders;
+mod current_reads;
 mod damage;
 mod databases;
 mod expiry_index;

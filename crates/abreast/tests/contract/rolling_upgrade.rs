@@ -185,3 +185,20 @@ fn the_level_is_in_the_log_of_a_new_cluster_and_of_nodes_that_restart_or_are_reb
     cluster.start_all();
     (0..NODES).for_each(|node| assert_eq!(logged_level(&cluster, node), 9));
 }
+
+#[test]
+fn reads_are_current_and_wait_is_answered_beside_the_last_release() {
+    let (old, new) = builds();
+    let mut cluster = cluster_of(&old);
+    restart_as(&mut cluster, 2, &new);
+    assert_eq!(cluster.connect(1).ask("CLIENT READS CURRENT").code(), "ERR");
+    let mut reader = cluster.connect(2);
+    assert_eq!(reader.ask("CLIENT READS CURRENT"), "OK");
+    crate::current_reads::reads_its_writes(&mut cluster.connect_primary(), &mut [reader]);
+
+    cluster.admin("switchover", &["--to", "n2"]).success();
+    let (mut writer, drops) =
+        (cluster.connect_primary(), cluster.log(2).matches("no connection").count());
+    (0..10).for_each(|_| assert_eq!(writer.pipeline(&["SET a 1", "WAIT 2 0"]), "[OK 2]"));
+    assert_eq!(cluster.log(2).matches("no connection").count(), drops);
+}

@@ -73,7 +73,11 @@ pub fn judge(history: &History) -> Report {
             Outcome::Uncertain => "unanswered",
             Outcome::Unexpected(_) => "unexpected",
         };
-        let kind = if operation.is_write() { "writes" } else { "reads" };
+        let kind = match operation.is_write() {
+            true => "writes",
+            false if operation.is_current => "current reads",
+            false => "reads",
+        };
         *outcomes.entry(format!("{kind} {outcome}")).or_default() += 1;
     }
     Report {
@@ -103,6 +107,11 @@ impl Report {
     /// Whether every promise held.
     pub fn passed(&self) -> bool {
         self.violations.is_empty()
+    }
+
+    /// How many current reads were answered.
+    pub fn current_reads(&self) -> usize {
+        self.outcomes.get("current reads answered").copied().unwrap_or(0)
     }
 
     /// How many times writes moved from one node to another.

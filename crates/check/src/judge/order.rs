@@ -71,7 +71,7 @@ fn check_recency(answered: &[&Operation], found: &mut Vec<Violation>) {
     let nodes = answered.iter().map(|op| op.node + 1).max().unwrap_or(0);
     let by_node: Vec<_> = (0..nodes).map(|n| HighWater::of(answered, |op| op.node == n)).collect();
     let saved = HighWater::of(answered, Operation::is_record);
-    let by_primaries = HighWater::of(answered, on_primary);
+    let linearized = HighWater::of(answered, |op| on_primary(op) || op.is_current);
     let by_anyone = HighWater::of(answered, |_| true);
     for &operation in answered {
         let mut must_follow = |earlier: Option<&Operation>, promise, what| {
@@ -88,7 +88,10 @@ fn check_recency(answered: &[&Operation], found: &mut Vec<Violation>) {
             must_follow(by_anyone.before(sent), Promise::Linearizable, what);
         } else if on_primary(operation) {
             let what = "a primary answered from the past";
-            must_follow(by_primaries.before(sent), Promise::Linearizable, what);
+            must_follow(linearized.before(sent), Promise::Linearizable, what);
+        } else if operation.is_current {
+            let what = "a current read answered from the past";
+            must_follow(linearized.before(sent), Promise::Linearizable, what);
         }
     }
 }

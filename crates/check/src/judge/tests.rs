@@ -96,6 +96,24 @@ fn a_read_shows_the_state_at_its_position() {
 }
 
 #[test]
+fn a_current_read_misses_no_write_and_nothing_that_another_has_shown() {
+    fn read(story: &mut Story, node: usize, position: u64, is_current: bool) {
+        let operation = story.count(position, &position.to_string());
+        (operation.node, operation.is_current) = (node, is_current);
+    }
+    assert_eq!(after_two_likes("1,2,", |story| read(story, 1, 2, true)), []);
+    assert_eq!(after_two_likes("1,2,", |story| read(story, 1, 1, true)), [Promise::Linearizable]);
+    let after_a_glimpse = |is_current| {
+        after_two_likes("1,2,3,", |story| {
+            story.like(3, 3).outcome = Outcome::Uncertain;
+            read(story, 1, 3, true);
+            read(story, 2, 2, is_current);
+        })
+    };
+    assert_eq!([false, true].map(after_a_glimpse), [vec![], vec![Promise::Linearizable]]);
+}
+
+#[test]
 fn an_uncertain_block_is_all_or_nothing_and_never_undone() {
     let seen = |trail, length, count| {
         after_two_likes(trail, |story| {

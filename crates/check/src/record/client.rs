@@ -59,6 +59,10 @@ impl Client<'_> {
         let mut connection =
             Connection::open(self.shared.nodes[node], Duration::from_millis(patience))?;
         let connection_id = self.shared.next_id();
+        let is_current = self.shared.has_current_reads && self.rng.random();
+        if is_current && connection.call(&["CLIENT", "READS", "CURRENT"])?.error_code().is_some() {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         for _ in 0..self.rng.random_range(1..400) {
             if self.shared.stopping.load(Relaxed) {
                 break;
@@ -66,6 +70,7 @@ impl Client<'_> {
             let mut operations = self.next_operations(&mut connection)?;
             for operation in &mut operations {
                 (operation.node, operation.connection) = (node, connection_id);
+                operation.is_current = is_current;
                 let highest = self.shared.highest.load(Relaxed);
                 let least = [0, highest, highest + 20].choose(&mut self.rng).copied();
                 operation.at = least.filter(|_| self.uses_at(operation));

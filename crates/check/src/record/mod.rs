@@ -54,11 +54,17 @@ pub struct Load {
     /// and check SCAN and its kin while what they list is deleted
     #[arg(long)]
     pub large: bool,
+    // Off by default, so that a seed keeps its workload. Turn it on after a change to leases,
+    // freshness or replay. See journal/decisions/current-reads.md.
+    /// Have half of the connections ask for current reads, which must be linearizable on any node
+    #[arg(long)]
+    pub current_reads: bool,
 }
 
 struct Shared {
     nodes: Vec<SocketAddr>,
     think: Duration,
+    has_current_reads: bool,
     clock: Stopwatch,
     workload: Workload,
     ids: AtomicU64,
@@ -109,6 +115,7 @@ impl Recorder {
         let shared = Arc::new(Shared {
             nodes,
             think: Duration::from_micros(load.think_micros),
+            has_current_reads: load.current_reads,
             clock: Stopwatch::start(),
             workload: Workload::new(load.large),
             ids: AtomicU64::new(1),

@@ -146,35 +146,6 @@ pub struct MemberStatus {
     pub security: SecurityHealth,
 }
 
-/// How much of the cluster's history a backup is known to have.
-#[derive(Clone, Copy, Debug)]
-pub struct Holding {
-    /// On its disk.
-    pub durable: Position,
-    /// In what its reads see.
-    pub readable: Position,
-}
-
-impl Holding {
-    /// One for each backup that has been heard from lately.
-    pub(crate) fn gather(shared: &Shared) -> Vec<Self> {
-        shared.inspect(|driver| {
-            let seen = driver.machine.status();
-            // While the role changes hands, every member may have last said that it is a backup.
-            let leader = seen.config.as_ref().and_then(|config| config.leader).unwrap_or(seen.name);
-            let members = seen.members.iter().filter(|it| it.reachable && it.name != leader);
-            let holdings = members.filter_map(|member| {
-                let report =
-                    member.report.filter(|it| it.role == Role::Backup && !it.rebuilding)?;
-                // The end of the log that it reports may be a tail that is yet to be cut.
-                let durable = driver.machine.confirmed(member.name).max(report.committed);
-                Some(Self { durable, readable: report.readable })
-            });
-            holdings.collect()
-        })
-    }
-}
-
 impl Gossip {
     /// It may wait for replay, so the caller must not hold the driver's lock.
     pub(crate) fn own(shared: &Shared) -> Self {

@@ -42,6 +42,12 @@ impl Moment {
         Self(monotonic())
     }
 
+    /// The end of its microsecond, as a reading of [`super::now`].
+    #[inline]
+    pub(crate) fn end(self) -> Duration {
+        Duration::from_micros(self.0 as u64 + 1)
+    }
+
     /// How long ago it was.
     pub fn elapsed(self) -> Duration {
         Duration::from_micros(monotonic().abs_diff(self.0))

@@ -10,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::Driver;
 use crate::clock;
 use crate::digests::DigestReport;
-use crate::peers::notes::Gossip;
+use crate::peers::notes::{Gossip, Note};
 use crate::peers::table::Peers;
 use crate::runtime::shared::Shared;
 use crate::runtime::worker::Worker;
@@ -40,6 +40,13 @@ impl Shared {
 
     pub(crate) fn with_peers<T>(&self, work: impl FnOnce(&mut Peers) -> T) -> T {
         work(&mut self.driver.0.lock().peers)
+    }
+
+    /// Sends `note` from this thread, unless the connection is busy. It may overtake those that are queued.
+    pub(crate) fn send_at_once(&self, to: Name, note: Note) {
+        if !self.control_lines.try_send(&self.clock, to, &note) {
+            self.with_peers(|peers| peers.send(to, note));
+        }
     }
 
     pub(crate) fn hear_gossip(&self, from: Name, gossip: Gossip, digests: DigestReport) {
@@ -92,8 +99,9 @@ impl Shared {
         divert: Option<Name>,
     ) -> Vec<Envelope> {
         let diverted = driver.dispatch(self, divert);
-        let outflows = driver.take_news();
+        let (outflows, awaited) = (driver.take_news(), std::mem::take(&mut driver.awaited));
         drop(driver);
+        awaited.into_iter().for_each(|(to, it)| self.send_at_once(to, Note::Protocol(it)));
         outflows.iter().for_each(|outflow| outflow.push(&self.tail));
         diverted
     }

@@ -73,6 +73,8 @@ pub(crate) struct Driver {
     transfers: HashMap<Name, (StreamId, Worker)>,
     /// The streams have something to send, once the lock is free.
     has_news: bool,
+    /// Messages that reads may be waiting for. They too are sent once the lock is free.
+    awaited: Vec<(Name, Envelope)>,
     routes: Routes,
     senders: Senders,
     /// Holds one call at most, since the state machine waits for each answer.
@@ -111,6 +113,7 @@ impl Driver {
             streams: HashMap::new(),
             transfers: HashMap::new(),
             has_news: false,
+            awaited: Vec::new(),
             routes: Routes::default(),
             senders,
             coordinator,
@@ -195,6 +198,10 @@ impl Driver {
                 self.has_news |= !self.leadership.as_ref().is_some_and(Leadership::has_unsealed);
             }
             Output::Fresh(time) => self.set_fresh(shared, Some(time)),
+            Output::Vouched { as_of, position } => {
+                shared.events.services.vouch(as_of, position);
+                self.ask_for_reads(shared);
+            }
             Output::StopServing => self.set_fresh(shared, None),
             Output::Probe(probe) => self.probe = Some(probe),
             Output::HandingOver { to, reason: Reason::Ordered } => {
@@ -214,7 +221,14 @@ impl Driver {
             Some(stream) => stream.outflow.enclose(envelope),
             // A node that waits for a checkpoint has no use for it.
             None if envelope.is_commit() && self.transfers.contains_key(&to) => {}
+            None if envelope.is_awaited() => self.awaited.push((to, envelope)),
             None => self.peers.send(to, Note::Protocol(envelope)),
+        }
+    }
+
+    fn ask_for_reads(&mut self, shared: &Shared) {
+        if let Some(arrival) = shared.events.services.unanswered_read() {
+            self.machine.handle(clock::now(), Input::ReadWaits(arrival));
         }
     }
 
@@ -469,6 +483,7 @@ impl Driver {
             self.machine.handle(clock::now(), input);
             self.dispatch(shared, None);
         }
+        self.ask_for_reads(shared);
         let observe = |name| Observation {
             confirmed: self.machine.confirmed(name),
             round_trip: self.machine.round_trip(name),

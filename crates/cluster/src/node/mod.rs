@@ -10,6 +10,7 @@ pub(crate) mod sensors;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Waker;
 use std::time::Duration;
 
 use abreast_log::{EpochId, Mark, Position};
@@ -24,6 +25,7 @@ use self::rescue::Rescue;
 use crate::admin::archive::{self, Archive, BackupError};
 use crate::admin::requests::{self, Request};
 use crate::admin::{trust, verify};
+use crate::backup::current::Joined;
 use crate::backup::replayer::Replayer;
 use crate::balancer::Balancers;
 use crate::coordinator::watermark;
@@ -230,6 +232,16 @@ impl Node {
         clock.checked_since(arrival).await;
     }
 
+    /// Has `waker` woken once `service` [is current](Service::is_current_at) at `arrival`, or says that it is
+    /// already. Nothing announces that the service has become stale meanwhile.
+    pub fn await_current(&self, service: &Service, arrival: crate::Moment, waker: &Waker) -> bool {
+        let joined = service.current_reads.join(arrival.end(), waker);
+        if joined == Joined::First {
+            self.shared.handle(Input::ReadWaits(arrival.end()));
+        }
+        joined == Joined::Needless
+    }
+
     /// The cluster as this node sees it. It does no I/O.
     pub fn status(&self) -> Status {
         Status::gather(&self.shared)
@@ -268,6 +280,17 @@ impl Node {
     /// What each backup that is in touch is known to have. It does no I/O.
     pub fn holdings(&self) -> Vec<Holding> {
         Holding::gather(&self.shared)
+    }
+
+    /// A count to take before [`Self::holdings`], for [`Self::holdings_changed`].
+    pub fn holdings_seen(&self) -> u64 {
+        self.shared.events.holding_news.count()
+    }
+
+    /// Waits until they may have changed since that count was `seen`. It misses a change that takes over 50 ms to come.
+    pub async fn holdings_changed(&self, seen: u64) {
+        self.shared.events.holding_news.watch(&self.shared);
+        self.shared.events.holding_news.after(seen).await;
     }
 
     /// Has every member digest its whole state at one position.

@@ -1,6 +1,7 @@
-//! Sends the questions and answers by which peers [check the primary's clock](crate::clock).
+//! Sends the questions and answers that requests wait for, such as those by which peers
+//! [check the primary's clock](crate::clock).
 //!
-//! A write that sets a time to live waits for that round trip, and waking a thread takes longer than a small
+//! A current read, or a write that sets a time to live, waits for that round trip, and waking a thread takes longer than a small
 //! send. So a control connection's thread lends its sender out while it is idle, and whichever thread makes a
 //! question or an answer due sends it on the spot.
 
@@ -14,7 +15,7 @@ use tokio::sync::Notify;
 use crate::ClusterClock;
 use crate::clock::Moment;
 use crate::link::Sender;
-use crate::peers::notes::{Note, Stamped};
+use crate::peers::notes::Note;
 
 /// The sending ends of the control connections that are up.
 #[derive(Default)]
@@ -49,9 +50,9 @@ impl ControlLines {
         self.0.read().iter().filter(|line| line.to == peer).for_each(|line| line.ask_if_due(clock));
     }
 
-    /// Says whether it could. If not, the answer has to be queued.
-    pub(super) fn try_answer(&self, clock: &ClusterClock, peer: Name) -> bool {
-        self.0.read().iter().any(|line| line.to == peer && line.try_send(clock, Note::Answer))
+    /// Says whether it could. If not, the note has to be queued.
+    pub(crate) fn try_send(&self, clock: &ClusterClock, peer: Name, note: &Note) -> bool {
+        self.0.read().iter().any(|line| line.to == peer && line.try_send(clock, note))
     }
 }
 
@@ -59,12 +60,12 @@ impl Line {
     /// If the sender is busy, its thread calls this again when it has finished.
     fn ask_if_due(&self, clock: &ClusterClock) {
         if clock.is_question_due(self.to, self.asked.load()) {
-            self.try_send(clock, Note::Question);
+            self.try_send(clock, &Note::Question);
         }
     }
 
     /// Says whether the note was taken. It never waits for the socket.
-    fn try_send(&self, clock: &ClusterClock, note: Note) -> bool {
+    fn try_send(&self, clock: &ClusterClock, note: &Note) -> bool {
         let mut sender = self.sender.lock();
         let Some(sender) = sender.as_mut().filter(|it| it.buffered_bytes() == 0) else {
             return false;
@@ -76,8 +77,7 @@ impl Line {
             }
             self.asked.store(Moment::now());
         }
-        let stamped: Stamped = (clock.stamp(self.to), note);
-        sender.put(&stamped);
+        sender.put(&(clock.stamp(self.to), note));
         if !sender.try_flush() {
             self.needs_flush.notify_one();
         }

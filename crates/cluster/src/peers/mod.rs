@@ -5,6 +5,7 @@
 //! other node [call back](crate::peers::reverse_dial).
 
 pub(crate) mod clock_checks;
+pub(crate) mod holdings;
 pub(crate) mod notes;
 pub(crate) mod reverse_dial;
 pub(crate) mod table;
@@ -20,6 +21,7 @@ use crate::backup::log_receiver;
 use crate::clock;
 use crate::link::Flow;
 use crate::link::{Link, Purpose, is_incompatible, was_put_off};
+use crate::peers::holdings::Watched;
 use crate::peers::notes::{Note, Stamped};
 use crate::peers::table::Contact;
 use crate::recovery::log_repair;
@@ -111,14 +113,23 @@ pub(crate) async fn receive_notes(
 ) -> io::Result<()> {
     // If the peer has only just started, this node's next call will get through.
     let mut ask_at = clock::now() + 4 * REDIAL_PAUSE;
+    let mut watched = Watched::default();
     loop {
-        let (stamp, note): Stamped = link.receiver.receive_note().await?;
+        let (stamp, note): Stamped = tokio::select! {
+            biased;
+            never = watched.keep_telling(shared, from) => never,
+            stamped = link.receiver.receive_note() => stamped?,
+        };
         shared.clock.hear(from, stamp);
         shared.control_lines.ask_again(&shared.clock, from);
         match note {
-            Note::Question if shared.control_lines.try_answer(&shared.clock, from) => {}
-            Note::Question => shared.with_peers(|it| it.send(from, Note::Answer)),
+            Note::Question => shared.send_at_once(from, Note::Answer),
             Note::Answer => {}
+            Note::Watch => watched.renew(shared),
+            Note::Readable(position) => {
+                shared.with_peers(|it| it.note_readable(from, position));
+                shared.events.holding_news.note();
+            }
             Note::Protocol(envelope) => shared.handle(Input::Message(envelope)),
             Note::CallBack(flow) => call_back_for(shared, from, flow),
             Note::DigestReport { gossip, digests } => shared.hear_gossip(from, *gossip, digests),

@@ -35,6 +35,10 @@ pub(crate) enum Note {
     Question,
     /// It is sent only for the stamp that goes with it.
     Answer,
+    /// A client waits for the backups: see [`holdings`](super::holdings). From [`abreast_log::FormatLevel::WATCHES`] on.
+    Watch,
+    /// Answers that, with what the sender's reads see.
+    Readable(Position),
 }
 
 /// What a node tells the others that no rule of replication depends on.

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::time::Duration;
 
+use abreast_log::Position;
 use abreast_replication::{Config, Name, Time};
 use tokio::sync::mpsc;
 
@@ -53,6 +54,8 @@ struct Peer {
     gossip: Gossip,
     /// When those came.
     heard: Time,
+    /// Its last [`Note::Readable`], and when that came.
+    readable: Option<(Position, Time)>,
     /// Since when calls to it have failed.
     failing_since: Option<Time>,
     /// Whether the last of them found it [so](is_incompatible).
@@ -88,6 +91,7 @@ impl Peers {
                     contact,
                     gossip,
                     heard,
+                    readable: None,
                     failing_since,
                     is_incompatible: false,
                     called,
@@ -155,6 +159,18 @@ impl Peers {
     pub(crate) fn hear(&mut self, from: Name, gossip: Gossip) -> bool {
         let peer = self.0.get_mut(&from);
         peer.map(|peer| (peer.gossip, peer.heard) = (gossip, clock::now())).is_some()
+    }
+
+    pub(crate) fn note_readable(&mut self, from: Name, position: Position) {
+        if let Some(peer) = self.0.get_mut(&from) {
+            peer.readable = Some((position, clock::now()));
+        }
+    }
+
+    /// What a member has said that its reads see, unless that is older than `max_age`.
+    pub(crate) fn readable(&self, name: Name, max_age: Duration) -> Option<Position> {
+        let (position, heard) = self.0.get(&name)?.readable?;
+        (clock::now() < heard + max_age).then_some(position)
     }
 
     /// A node that has just started does not know the members yet.

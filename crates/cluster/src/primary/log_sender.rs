@@ -54,6 +54,7 @@ async fn take_confirmations(
 ) -> io::Result<Infallible> {
     loop {
         shared.handle(Input::Message(receiver.receive().await?));
+        shared.events.holding_news.note();
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use crate::data_dir::DataDir;
 use crate::digests::Digests;
+use crate::peers::holdings::HoldingNews;
 use crate::service::Services;
 use crate::space::ballast::Ballast;
 use crate::{Error, Options};
@@ -21,6 +22,7 @@ use crate::{Error, Options};
 pub(crate) struct Events {
     pub(crate) services: Services,
     pub(crate) digests: Mutex<Digests>,
+    pub(crate) holding_news: HoldingNews,
     /// See [`Node::are_clients_stuck`](crate::Node::are_clients_stuck).
     pub(crate) are_clients_stuck: AtomicBool,
     /// The first fatal error.

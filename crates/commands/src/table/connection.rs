@@ -60,6 +60,7 @@ const CLIENT: &[Command] = &[
     client("client|max-delay", 3, ClientCommand::MaxDelay, "Has requests refused while the node is this far behind with them."),
     client("client|no-evict", 3, ClientCommand::IgnoredSwitch, "Does nothing."),
     client("client|no-touch", 3, ClientCommand::IgnoredSwitch, "Does nothing."),
+    client("client|reads", -2, ClientCommand::Reads, "Has a backup's reads be CURRENT or only FRESH, or says which they are."),
     server("client|reply", 3, ReplyMode, "Turns replies OFF or ON, or has the node SKIP the next one.").with(ALONE),
     client("client|setinfo", 4, ClientCommand::SetInfo, "Names the client's library or its version."),
     client("client|setname", 3, ClientCommand::SetName, "Names the connection."),

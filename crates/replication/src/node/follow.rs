@@ -10,6 +10,7 @@
 
 use abreast_log::Position;
 
+use super::current::Asked;
 use super::log::Work;
 use super::{Node, Phase, State};
 use crate::message::{Message, Plan, Pong, Request, Want};
@@ -37,6 +38,7 @@ pub(super) struct Follow {
     committed: Position,
     /// When to ask again, or to ping.
     due: Time,
+    pub(super) asked: Asked,
     /// When something last came on the stream, or nothing was owed.
     progressed: Time,
     /// When the source last showed that it has a lease.
@@ -163,7 +165,7 @@ impl Node {
     }
 
     /// The stream, if this log is a prefix of its source's.
-    fn matched(&self) -> Option<&Follow> {
+    pub(super) fn matched(&self) -> Option<&Follow> {
         let follow = self.follow.as_ref()?;
         let is_open = matches!(self.log.work, Work::Idle | Work::Installing(_, Install::KeepLog));
         (matches!(follow.plan, Some(Plan::Log(_))) && is_open).then_some(follow)
@@ -213,6 +215,7 @@ impl Node {
             source_clock: Time::ZERO,
             committed: Position::ZERO,
             due: self.now,
+            asked: Asked::default(),
             progressed: self.now,
             vouched: None,
             leaseless: None,
@@ -263,6 +266,7 @@ impl Node {
         follow.due = self.now + self.timing.heartbeat;
         let Follow { source, stream, want, plan, source_clock: confirms, .. } = *follow;
         if plan.is_some() {
+            follow.asked = Asked::by_heartbeat(self.now);
             self.send(source, Message::Ping { stream, clock: self.now, confirms });
             self.acknowledge();
         } else {
@@ -309,6 +313,9 @@ impl Node {
     }
 
     pub(super) fn on_pong(&mut self, stream: StreamId, pong: Pong) {
+        if self.answer_reads(stream, pong) {
+            return;
+        }
         // It takes a stream a few round trips to open.
         let delay = self.follow.as_ref().map_or(Time::ZERO, |follow| self.delay(follow.source));
         let (now, patience) = (self.now, self.timing.patience + delay * 3);

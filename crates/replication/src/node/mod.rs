@@ -26,6 +26,7 @@
 //! | `copy` | a new store, which travels beside the log |
 //! | `anew` | a new log, for a node that is needed before its checkpoint has come |
 //! | `fresh` | when reads may be served |
+//! | `current` | what a read waits for, if it may miss nothing |
 //! | `admission` | when a new member may start |
 //! | `operate` | commands and status |
 //! | `invariants` | what the simulator asserts after each input |
@@ -35,6 +36,7 @@ mod advice;
 mod anew;
 mod coordinator;
 mod copy;
+mod current;
 mod custody;
 mod elect;
 mod evidence;
@@ -237,9 +239,10 @@ impl Node {
         let routine = match &input {
             Input::Appended(_) | Input::Synced(_) | Input::Readable(_) => true,
             Input::Watermark(_) | Input::StorePace(_) | Input::Readings(_) => true,
-            Input::ConfigNoted(_) => true,
+            Input::ConfigNoted(_) | Input::ReadWaits(_) => true,
             Input::Message(envelope) => {
                 matches!(envelope.message, Message::Ack { .. } | Message::Commit { .. })
+                    || self.is_only_for_reads(&envelope.message)
             }
             _ => false,
         };
@@ -268,6 +271,7 @@ impl Node {
             Input::Trimmed(through) => self.log.history.trim(through),
             Input::Installed => self.on_installed(),
             Input::Readable(position) => self.log.readable = position,
+            Input::ReadWaits(arrival) => self.on_read_waits(arrival),
             Input::Store(health) => self.on_store_judged(health),
             Input::StorePace(pace) => self.fitness.note_store_pace(pace),
             Input::Readings(readings) => self.readings = readings,

@@ -19,7 +19,7 @@ use abreast_commands::{Attempt, Context, Database, ScanRestart};
 use abreast_lobby::Pass;
 use abreast_log::Position;
 use abreast_resp::Protocol;
-use abreast_security::{DEFAULT_USER, Role};
+use abreast_security::{DEFAULT_USER, Reads, Role};
 
 use crate::Server;
 use crate::client::monitor::Monitor;
@@ -41,6 +41,8 @@ pub(crate) struct Settings {
     pub(crate) library_version: String,
     /// How long the node may be behind with its requests before it refuses them. None is for ever.
     pub(crate) max_delay: Option<Duration>,
+    /// What `CLIENT READS` has chosen, in the place of its user's or the node's.
+    pub(crate) reads: Option<Reads>,
     /// It has said `READONLY`, which matters only on the cluster port.
     pub(crate) reads_backups: bool,
     pub(crate) database: Database,
@@ -105,6 +107,7 @@ impl Client {
     pub(crate) fn new(server: Arc<Server>, entry: Arc<Entry>, port: Port) -> Self {
         let (protocol, failures, subscriptions, killed_itself) = Default::default();
         let (position, role) = (Some(Position::ZERO), server.users.get().anonymous());
+        entry.choose_reads(&server);
         Self {
             settings: Settings { max_delay: server.max_delay, ..Settings::default() },
             may_seek_primary: server.primary_watch.may_be_sought(&server.node),
@@ -145,6 +148,7 @@ impl Client {
             database: Database::ZERO,
             tracking: None,
             reads_backups: false,
+            reads: None,
             ..self.settings.clone()
         });
     }
@@ -177,6 +181,7 @@ impl Client {
 
     pub(crate) fn adopt(&mut self, settings: Settings) {
         self.entry.details.lock().settings = settings.clone();
+        self.entry.choose_reads(&self.server);
         self.settings = settings;
     }
 

@@ -8,13 +8,15 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use abreast_resp::Protocol;
-use abreast_security::{DEFAULT_USER, Grant, Users};
+use abreast_security::{DEFAULT_USER, Grant, Reads, Users};
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 
+use crate::Server;
 use crate::client::Settings;
 use crate::client::mailbox::Mailbox;
 use crate::client::side::SharedSide;
@@ -30,6 +32,8 @@ pub(crate) struct Entry {
     pub(crate) details: Mutex<Details>,
     pub(crate) mailbox: Mailbox,
     pub(crate) side: SharedSide,
+    /// See [`Self::choose_reads`].
+    reads_current: AtomicBool,
 }
 
 /// What changes during a connection's life. The texts hold no spaces or control characters.
@@ -77,7 +81,27 @@ impl Activity {
     }
 }
 
+impl Server {
+    /// The connection's own choice comes first, then its user's, and then the node's.
+    pub(crate) fn reads_of(&self, settings: &Settings, user: &str) -> Reads {
+        settings.reads.or_else(|| self.users.get().reads_of(user)).unwrap_or(self.reads)
+    }
+}
+
 impl Entry {
+    /// Whether its reads on a backup wait until they are current.
+    #[inline]
+    pub(crate) fn reads_current(&self) -> bool {
+        self.reads_current.load(Relaxed)
+    }
+
+    /// Works that out again. Call it when its settings, its user or the list of users have changed.
+    pub(crate) fn choose_reads(&self, server: &Server) {
+        let details = self.details.lock();
+        let reads = server.reads_of(&details.settings, &details.user);
+        self.reads_current.store(reads == Reads::Current, Relaxed);
+    }
+
     /// A line of `CLIENT LIST`, with Redis's fields in Redis's order. Those that measure buffers
     /// which only Redis has are 0. A `draft` stands in for the connection's settings.
     pub(crate) fn describe(&self, draft: Option<&Settings>) -> String {
@@ -138,6 +162,7 @@ impl Registry {
         let (id, fd, opened) = (open.last_id, socket.as_raw_fd(), Instant::now());
         let entry = Arc::new(Entry {
             side: SharedSide::default(),
+            reads_current: false.into(),
             id,
             address,
             local_address,

@@ -124,6 +124,8 @@ impl Client {
             self.monitor.take_if(|_| earned != Some(Role::Admin));
             details.grant = grant;
             details.user = String::from_utf8_lossy(name).into_owned();
+            drop(details);
+            self.entry.choose_reads(&self.server);
             return Ok(());
         }
         // Not even the name is logged: it may be a password in the wrong place.

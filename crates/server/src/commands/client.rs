@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use abreast_commands::{ClientCommand, keyword};
 use abreast_resp::{Reply, parse_integer};
+use abreast_security::Reads;
 
 use crate::blocking::Ending;
 use crate::client::registry::Entry;
@@ -43,6 +44,10 @@ impl Client {
                 draft.to_mut().max_delay = (ms > 0).then(|| Duration::from_millis(ms));
                 reply.ok();
             }),
+            ClientCommand::Reads if args.len() == 2 => {
+                return reply.bulk(self.server.reads_of(draft, &self.user()).name());
+            }
+            ClientCommand::Reads => draft.to_mut().set_reads(&args[2..]).map(|()| reply.ok()),
             ClientCommand::IgnoredSwitch => {
                 let is_valid =
                     [&b"on"[..], b"off"].iter().any(|it| it.eq_ignore_ascii_case(args[2]));
@@ -133,6 +138,15 @@ impl Settings {
     pub(crate) fn set_name(&mut self, name: &[u8]) -> Result<(), &'static str> {
         self.name = label(name)
             .ok_or("ERR Client names cannot contain spaces, newlines or special characters.")?;
+        Ok(())
+    }
+
+    fn set_reads(&mut self, words: &[&[u8]]) -> Result<(), String> {
+        self.reads = match words {
+            [word] if word.eq_ignore_ascii_case(b"default") => None,
+            [word] => Some(Reads::named(word).ok_or(errors::SYNTAX)?),
+            _ => return Err(errors::SYNTAX.to_owned()),
+        };
         Ok(())
     }
 

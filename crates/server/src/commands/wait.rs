@@ -1,7 +1,7 @@
 //! `WAIT` and `WAITAOF`: how many backups have a connection's writes.
 //!
 //! `WAITAOF` counts those that have them on disk. `WAIT` counts those whose reads show them, as
-//! Redis's does, which takes up to a heartbeat to learn. But the one backup that saved them always
+//! Redis's does. But the one backup that saved them always
 //! counts, so `WAIT 1` costs no more than the write.
 
 use std::time::{Duration, Instant};
@@ -64,21 +64,21 @@ impl Question {
 /// What the node last said of its backups. Asking takes the lock under which it replicates, so
 /// waiting connections share the answer.
 #[derive(Default)]
-pub(crate) struct Holdings(Mutex<(Option<Instant>, Vec<Holding>)>);
+pub(crate) struct Holdings(Mutex<(Option<Instant>, u64, Vec<Holding>)>);
 
 impl Holdings {
-    /// Answers `question` by what was so at some time after `since`.
+    /// Answers `question` by what was so at some time after `since`, and after so much `news`.
     pub(crate) fn count(
         &self,
         node: &Node,
-        since: Instant,
+        (since, news): (Instant, u64),
         question: &Question,
         written: Position,
     ) -> usize {
         let mut last = self.0.lock();
-        if last.0 <= Some(since) {
-            *last = (Some(Instant::now()), node.holdings());
+        if last.0 <= Some(since) || last.1 < news {
+            *last = (Some(Instant::now()), news, node.holdings());
         }
-        question.count(&last.1, written)
+        question.count(&last.2, written)
     }
 }

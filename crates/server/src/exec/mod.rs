@@ -8,6 +8,7 @@
 pub(crate) mod admission;
 mod attempt;
 pub(crate) mod backoff;
+pub(crate) mod current;
 pub(crate) mod expiry;
 mod full_disk;
 pub(crate) mod held_back;

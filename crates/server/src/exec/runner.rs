@@ -14,6 +14,7 @@ use crate::client::memory::{QUICK_LIMIT, must_drain_first};
 use crate::client::output::Output;
 use crate::errors;
 use crate::exec::admission::Admission;
+use crate::exec::current::await_current;
 use crate::exec::held_back::HeldBack;
 use crate::exec::tries::Tries;
 use crate::exec::{Arrival, Attempt, Job, Lack, Outcome, Queueing, run_quickly, run_slowly};
@@ -140,6 +141,8 @@ pub(crate) struct Runner<'a> {
     /// The CPU time that a job may use on a thread of its own.
     pub(crate) max_cpu: Option<Duration>,
     pub(crate) prefixes: &'a Prefixes,
+    /// On a backup, a read waits until it is current.
+    pub(crate) reads_current: bool,
     pub(crate) waiting_seats: &'a Arc<Semaphore>,
 }
 
@@ -215,6 +218,8 @@ impl Runner<'_> {
             Ok(Some(Refusal::Late))
         } else if self.account.must_wait() {
             Err(Pause::for_memory())
+        } else if self.reads_current && !writes {
+            await_current(self.service, how.arrival)
         } else {
             Ok(None)
         }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use abreast_cluster::{LogGap, Service};
 use abreast_log::{Batch, Position, Record, Write};
-use abreast_store::{KeyId, Store, Written};
+use abreast_store::{KeyId, OwnReports, Store, Written};
 use abreast_view::{Catalog, HashedKey, is_reserved};
 use tokio::sync::watch;
 
@@ -137,6 +137,7 @@ async fn follow(
     // Keeping a service would keep its store in memory after a rebuild.
     drop(first);
     loop {
+        server.keys_passed[feed as usize].send_replace(cursor.position());
         let batches = cursor.next().await?;
         let service = server.service().await;
         for batch in &batches {
@@ -147,8 +148,7 @@ async fn follow(
                 Feed::Awaited if is_own => {}
                 Feed::Awaited => {
                     lag.check(&service.store, batch)?;
-                    report(server, &service.store, batch);
-                    super::pass_on(server, &service, &mut Default::default());
+                    super::pass_on(server, &service, &mut report(server, &service.store, batch));
                 }
                 Feed::Broadcast => {
                     broadcast::announce(server, &service.store, batch, &mut lag).await?;
@@ -158,9 +158,10 @@ async fn follow(
     }
 }
 
-fn report(server: &Server, store: &Store, batch: &Batch) {
+fn report(server: &Server, store: &Store, batch: &Batch) -> OwnReports {
+    let mut reports = OwnReports::default();
     if store.awaited().is_empty() && !broadcast::has_clients(server) {
-        return;
+        return reports;
     }
     for (position, record) in batch.records() {
         let keys = keys(record).map(|key| KeyId::from(HashedKey::new(store.hash_secret(), key)));
@@ -168,9 +169,10 @@ fn report(server: &Server, store: &Store, batch: &Batch) {
             (position, record),
             keys,
             changes_everything(store, position, record),
-            None,
+            Some(&mut reports),
         );
     }
+    reports
 }
 
 /// The stored keys that a record writes. One may come more than once.

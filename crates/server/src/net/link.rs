@@ -299,6 +299,19 @@ impl Link {
                 let server = session.client.server.clone();
                 self.has_come(Box::pin(async move { server.node.check_clock(arrival).await }))
             }
+            WakesOn::Current(arrival) => session.service.as_ref().is_none_or(|service| {
+                session.client.server.node.await_current(service, arrival, &self.waker)
+            }),
+            WakesOn::Holdings(seen) => {
+                let server = session.client.server.clone();
+                self.has_come(Box::pin(async move { server.node.holdings_changed(seen).await }))
+            }
+            WakesOn::KeyFeed(feed, position) => {
+                let mut passed = session.client.server.keys_passed[feed as usize].subscribe();
+                self.has_come(Box::pin(
+                    async move { _ = passed.wait_for(|it| *it >= position).await },
+                ))
+            }
             WakesOn::Election => {
                 let server = session.client.server.clone();
                 self.has_come(Box::pin(async move { server.primary_watch.settled().await }))

@@ -13,7 +13,7 @@ use crate::client::memory::{CROWDED_KEEP_BYTES, KEEP_BYTES};
 use crate::exec::misses;
 use crate::exec::runner::wait_or_refuse;
 use crate::net::commit_watch::CommitWatch;
-use crate::pause::{Pause, Reason};
+use crate::pause::Pause;
 use crate::session::Session;
 use crate::{REQUEST_LIMITS, errors};
 
@@ -95,7 +95,7 @@ impl State {
     /// could not be told from the next. The client has taken no replies for `unread_for`.
     #[inline]
     pub(super) fn account_for_input(&mut self, unread_for: Duration) -> bool {
-        if self.pause.is_for(Reason::ClockCheck) && self.make_room_during_check() {
+        if self.pause.is_for_round_trip() && self.make_room_during_check() {
             return true;
         }
         let Self { input, session, pause } = self;
@@ -142,7 +142,7 @@ impl State {
         false
     }
 
-    /// A check of the clock takes a round trip to a peer, and serves the requests that were read before
+    /// A check of the clock, or a current read, takes a round trip to a peer, and serves the requests that were read before
     /// it began. So the next lot is read during this one's wait. That is optional: it uses only a part
     /// of a fair share, and never queues for memory.
     fn make_room_during_check(&mut self) -> bool {

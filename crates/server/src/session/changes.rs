@@ -11,6 +11,7 @@ use crate::change_feed::{Failure, Page, Query};
 use crate::client::memory;
 use crate::commands::sentinel::Port;
 use crate::errors;
+use crate::exec::current::await_current;
 use crate::exec::runner::{RequestFlags, limit_work};
 use crate::pause::{Pause, Reason, WakesOn};
 use crate::refusal::Refusal;
@@ -63,6 +64,11 @@ impl Session {
                 return Err(Pause::for_hold(Reason::Lease));
             }
             Err(why) => return Ok(Answer::Refused(Refusal::unavailable(why, false))),
+        }
+        if self.client.entry.reads_current()
+            && let Some(refusal) = await_current(Some(&service), flags.arrival)?
+        {
+            return Ok(Answer::Refused(refusal));
         }
         let (now, readable) = (Instant::now(), service.store.readable().position);
         let deadline = self.deadline(now, query.block);

@@ -8,6 +8,7 @@ use abreast_commands::{
 };
 use abreast_store::IoMode;
 
+use super::current_cache::follows_invalidations;
 use super::{Answer, Handled, Multi, QUICK_ARGS, QUICK_BYTES, ReplyMode, Session};
 use crate::client::Client;
 use crate::client::memory;
@@ -69,6 +70,12 @@ impl Session {
                 return self.error("ERR Command not allowed inside a transaction");
             }
             return self.enqueue(command, request);
+        }
+        if self.client.tracker.is_some()
+            && follows_invalidations(command)
+            && let Some(refusal) = self.await_invalidations(flags)?
+        {
+            return Ok(self.end_data_command(Err(refusal)));
         }
         match command.server() {
             None if command.has(Flags::BLOCKING) => {
@@ -355,6 +362,7 @@ impl Session {
             admission: &mut self.admission,
             max_cpu: client.server.max_cpu,
             prefixes: &request.prefixes,
+            reads_current: client.entry.reads_current(),
             waiting_seats: &client.server.waiting_seats,
         };
         (runner, Rest { client, earlier_runs: &request.earlier_runs, queue, watched })

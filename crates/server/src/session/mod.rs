@@ -11,6 +11,7 @@
 mod accounting;
 mod blocking;
 mod changes;
+mod current_cache;
 mod dispatch;
 mod multi;
 mod observe;
@@ -219,7 +220,7 @@ impl Session {
         self.end_group();
         self.held_back.pause(&pause);
         self.request.tries.pause(&pause, Instant::now);
-        let is_excused = pause.is_for(Reason::ClockCheck) || pause.may_be_long();
+        let is_excused = pause.is_for_round_trip() || pause.may_be_long();
         self.excused_since = is_excused.then(Instant::now);
         match pause {
             // Refusing outruns the network. Only after a pause does an empty socket mean anything.

@@ -150,6 +150,13 @@ impl Session {
             self.end_block();
             return self.error(errors::WATCH_REFUSED);
         }
+        if self.client.tracker.is_some()
+            && !self.queue.writes()
+            && let Some(refusal) = self.await_invalidations(flags)?
+        {
+            self.end_block();
+            return Ok(self.end_data_command(Err(refusal)));
+        }
         let (bytes, node_state) = (self.block_size(), self.prepare_scripts());
         let load = Load { bytes, large: bytes > QUICK_BLOCK_BYTES };
         let context = &self.context();

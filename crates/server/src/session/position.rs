@@ -1,12 +1,15 @@
 //! What speaks of earlier commands: the reply to `POSITION`, `WAIT` and `WAITAOF`.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::{Answer, Handled, Session};
 use crate::commands::wait::Question;
 use crate::errors;
 use crate::exec::backoff::{SHORTEST_PAUSE, poll_interval};
-use crate::pause::{Pause, Reason};
+use crate::pause::{Pause, Reason, WakesOn};
+
+/// For so long a `WAIT` hears of each step of the backups. After that one of them is in trouble, and it only polls.
+const EAGER: Duration = Duration::from_millis(100);
 
 impl Session {
     /// Holds the reply at `offset` with that of the last data command, of which it speaks.
@@ -29,17 +32,18 @@ impl Session {
             let (now, server) = (Instant::now(), &self.client.server);
             let began = *self.request.waiting_since.get_or_insert(now);
             let since = began.max(now - SHORTEST_PAUSE);
+            let news = (now < began + EAGER).then(|| server.node.holdings_seen());
+            let after = (since, news.unwrap_or(0));
             let holders =
-                server.holdings.count(&server.node, since, &question, self.client.written);
+                server.holdings.count(&server.node, after, &question, self.client.written);
             count = count.max(holders);
             let deadline = self.deadline(now, question.timeout);
             let leads =
                 self.is_on_primary() && !self.service.as_ref().is_some_and(|it| it.has_ended());
             if count < question.backups && now < deadline && leads {
-                return Err(Pause::until(
-                    Reason::Backups,
-                    deadline.min(now + poll_interval(now - began)),
-                ));
+                let wakes_on = news.map_or(WakesOn::Mailbox, WakesOn::Holdings);
+                let next_look = deadline.min(now + poll_interval(now - began));
+                return Err(Pause::wait(Reason::Backups, wakes_on, Some(next_look)));
             }
         }
         let offset = self.output.end();

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use abreast_log::Position;
+
 use super::{Session, blocking, changes};
 use crate::blocking::Place;
 use crate::client::side::Side;
@@ -31,6 +33,8 @@ pub(super) struct RequestState {
     pub(super) lapse_place: Option<Box<Place>>,
     /// If it is a blocking command that has found nothing.
     pub(super) parked: Option<Box<blocking::Parked>>,
+    /// The last write whose invalidations must come before its reply.
+    pub(super) invalidated_through: Option<Position>,
     /// How far it has read the log, if it is a `CHANGES`.
     pub(super) changes: Option<changes::Waiting>,
 }

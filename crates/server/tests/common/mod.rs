@@ -106,6 +106,7 @@ pub(crate) fn start(
         memory,
         max_clients: 10,
         max_delay: None,
+        reads: abreast_security::Reads::Fresh,
         max_cpu: None,
         users: Default::default(),
         tls: None,

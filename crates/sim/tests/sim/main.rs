@@ -3,6 +3,7 @@
 //! These tests are one program, since each program is linked and optimized by itself.
 
 mod coordinator;
+mod current_reads;
 mod defects;
 mod forgetful_seeds;
 mod forgetting;

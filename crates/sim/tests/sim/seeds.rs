@@ -55,7 +55,12 @@ fn believed(drawn: Settings) -> Settings {
     Settings { is_believed: true, ..drawn }
 }
 
-fn breaks_with(weakening: Mutation, promise: Promise, from: u64, change: fn(Settings) -> Settings) {
+pub(crate) fn breaks_with(
+    weakening: Mutation,
+    promise: Promise,
+    from: u64,
+    change: fn(Settings) -> Settings,
+) {
     let run =
         |seed, weakening| run_seed_with(seed, |it| Settings { weakening, ..change(it) }, false);
     let is_broken =

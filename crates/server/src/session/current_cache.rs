@@ -1,0 +1,68 @@
+//! Current reads for a client that has a cache.
+//!
+//! The node cannot stop a client from reading its own cache. It can see to it that whoever asks it anything
+//! learns what has changed: a current read, or a `PING`, is answered only after the invalidations of every
+//! write that any client had seen when it came.
+
+use std::time::Instant;
+
+use abreast_commands::{Access, Command, ServerCommand};
+
+use super::Session;
+use crate::exec::current::{STALENESS_POLL, await_current};
+use crate::exec::runner::RequestFlags;
+use crate::key_changes::feed::Feed;
+use crate::pause::{Pause, Reason, WakesOn};
+use crate::refusal::Refusal;
+
+/// Whether `command` is answered after those invalidations. `EXEC` is too.
+pub(super) fn follows_invalidations(command: &Command) -> bool {
+    command.uses_data() && command.access != Access::Write
+        || command.server() == Some(ServerCommand::Ping)
+}
+
+impl Session {
+    /// Ok(None) once they are in the output, or if the connection has no cache or no current reads.
+    #[cold]
+    pub(super) fn await_invalidations(
+        &mut self,
+        flags: RequestFlags,
+    ) -> Result<Option<Refusal>, Pause> {
+        let Some(tracker) =
+            self.client.tracker.as_ref().filter(|_| self.client.entry.reads_current())
+        else {
+            return Ok(None);
+        };
+        let Some(service) = self.service.as_deref() else { return Ok(Some(Refusal::Loading)) };
+        if service.has_ended() && flags.outlasts_service {
+            return Err(Pause::for_next_service());
+        }
+        match service.may_read() {
+            Ok(()) => {}
+            Err(why) if service.is_worth_awaiting(why, flags.arrival) => {
+                return Err(Pause::for_hold(Reason::Lease));
+            }
+            Err(why) => return Ok(Some(Refusal::unavailable(why, false))),
+        }
+        if !service.is_current_at(flags.arrival) {
+            let refusal = await_current(Some(service), flags.arrival)?;
+            // It has just ended, or become current.
+            return refusal.map(Some).ok_or_else(again);
+        }
+        let feed = if tracker.broadcasts() { Feed::Broadcast } else { Feed::Awaited };
+        let position = *self.request.invalidated_through.get_or_insert_with(|| match feed {
+            // A primary's own transactions invalidate what has been read before they are answered.
+            Feed::Awaited if service.sequencer.is_some() => service.began_at,
+            _ => service.store.readable().position,
+        });
+        if *self.client.server.keys_passed[feed as usize].borrow() < position {
+            let next_look = Some(Instant::now() + STALENESS_POLL);
+            return Err(Pause::wait(Reason::Current, WakesOn::KeyFeed(feed, position), next_look));
+        }
+        self.take_mail(flags.patience).map(|()| None)
+    }
+}
+
+fn again() -> Pause {
+    Pause::until(Reason::Current, Instant::now())
+}
