@@ -59,6 +59,7 @@
 - [A round's misses are looked up together](group-lookups.md)
 - [The command table and the handlers' interface](handlers-interface.md)
 - [Evicting by learned hit density](hit-density.md)
+- [Waiting for a hot key's lock](hot-locks.md)
 - [A hot partition was never merged](hot-partition-starved.md)
 - [Import and export](import-and-export.md)
 - [An import goes on only on proof](import-goes-on-only-on-proof.md)

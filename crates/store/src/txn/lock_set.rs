@@ -214,6 +214,12 @@ impl<'a> Locks<'a> {
         is_locked
     }
 
+    /// Shuts readers out of the shards that it has taken out of order, and says whether it could.
+    #[inline]
+    pub(crate) fn exclude_readers(&mut self, io_mode: IoMode) -> bool {
+        self.shards().all(|shard| shard.exclude_readers(io_mode))
+    }
+
     /// Whether it has this shard, or will lock it in a later stage.
     pub(crate) fn includes(&self, index: usize) -> bool {
         self.0.binary_search_by_key(&index, |claim| claim.index.into()).is_ok()

@@ -80,6 +80,12 @@ impl Transaction<'_> {
     }
 
     fn log_and_install(&mut self, is_due: impl FnOnce() -> bool) -> Result<Position, Refusal> {
+        // First, since a new reservation waits only for the transactions that keep readers out.
+        let Reader { locks, io_mode, .. } = &mut self.reader;
+        if !self.writes.is_empty() && locks.as_mut().is_some_and(|it| !it.exclude_readers(*io_mode))
+        {
+            return Err(Refusal::Outdated);
+        }
         self.check_reservations().map_err(|_| Refusal::Outdated)?;
         let Reader { store, locks, prefix, valid_before_ms, .. } = &mut self.reader;
         let locks = locks.as_mut().expect("a rehearsal is not committed");
