@@ -40,12 +40,14 @@ mod tests;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use abreast_view::{Direction, HashedKey, Interrupted, View};
+use smallvec::SmallVec;
 
 use self::chunk::Chunk;
 use self::node::Node;
 pub(super) use self::node::Subtree;
 use super::field::order_field;
 use crate::failure::Outcome;
+use crate::limits::sizes;
 
 /// Above every sort key, since no score is all ones.
 pub(super) const END: &[u8] = &[0xff; 8];
@@ -131,21 +133,43 @@ impl Order {
         if walk.direction == Direction::Backward {
             halves.reverse();
         }
-        walk.through(view, key, halves.into_iter()).map(drop)
+        for (subtree, end) in halves {
+            if walk.enter(view, key, subtree, end)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
     }
 }
 
 impl<V: FnMut(&[u8]) -> ControlFlow<()>> Walk<'_, V> {
-    /// Goes through neighbouring subtrees, each of which comes with where it ends.
-    fn through<'t>(
+    /// Goes through the children of a node that ends at `end`, from one sort key up to another.
+    #[inline(never)]
+    fn through(
         &mut self,
         view: &mut dyn View,
         key: HashedKey<'_>,
-        subtrees: impl Iterator<Item = (&'t Subtree, &'t [u8])>,
+        node: &Node,
+        (from, to): (&[u8], &[u8]),
+        end: &[u8],
     ) -> Result<ControlFlow<()>, Interrupted> {
-        for (subtree, end) in subtrees {
-            if self.enter(view, key, subtree, end)?.is_break() {
-                return Ok(Break(()));
+        let (first, last) = (node.place_of(from), node.place_of(to));
+        let mut counts = SmallVec::<[usize; 64]>::new();
+        if self.skip > 0 {
+            counts.extend(node.counts().take(last));
+        }
+        for nth in 0..=last - first {
+            let place = if self.direction == Direction::Forward { first + nth } else { last - nth };
+            // Those between the first and the last lie wholly inside, and need not be decoded.
+            if let Some(count) = counts.get(place).filter(|it| place > first && **it <= self.skip) {
+                self.skip -= count;
+                continue;
+            }
+            let child = node.take(place);
+            let flow = self.enter(view, key, &child, node.end_of(place, end))?;
+            node.put_unchanged(child);
+            if flow.is_break() {
+                return Ok(flow);
             }
         }
         Ok(Continue(()))
@@ -171,12 +195,7 @@ impl<V: FnMut(&[u8]) -> ControlFlow<()>> Walk<'_, V> {
         }
         if subtree.height > 0 {
             let node = subtree.node(view, key)?;
-            let places = node.place_of(from)..=node.place_of(to);
-            let child = |place| (&node.children[place], node.end_of(place, end));
-            return match self.direction {
-                Direction::Forward => self.through(view, key, places.map(child)),
-                Direction::Backward => self.through(view, key, places.rev().map(child)),
-            };
+            return self.through(view, key, node, (from, to), end);
         }
         let chunk = Chunk { key, generation: subtree.id, from, to };
         let (mut flow, mut unseen) = (Continue(()), subtree.count);
@@ -219,8 +238,7 @@ impl Editor<'_> {
     fn open_gap(&mut self, gap: &mut Subtree) -> Outcome {
         (gap.id, gap.dead) = (self.new_id(), 0);
         if gap.height > 0 {
-            let below = Subtree::gap(&gap.start, gap.height - 1);
-            gap.node = Node::new(vec![below])?.into();
+            *gap = Subtree::above(gap.id, [Subtree::gap(&gap.start, gap.height - 1)])?;
         }
         Ok(())
     }
@@ -242,10 +260,9 @@ impl Editor<'_> {
         }
         let node = tree.node_mut(self.view, self.key)?;
         let place = node.place_of(sort_key);
-        let (child, child_end) = node.child_mut(place, end);
-        let old_id = child.id;
-        let upper = self.insert(child, child_end, sort_key)?;
-        node.links_changed |= node.children[place].id != old_id;
+        let mut child = node.take(place);
+        let upper = self.insert(&mut child, node.end_of(place, end), sort_key)?;
+        node.put(place, child);
         self.adopt(tree, place + 1, upper)
     }
 
@@ -259,9 +276,10 @@ impl Editor<'_> {
         }
         tree.count += chunk.count;
         let node = tree.node_mut(self.view, self.key)?;
-        let place = node.children.len() - 1;
-        node.links_changed |= node.children[place].count == 0;
-        let upper = self.append(&mut node.children[place], chunk)?;
+        let place = node.len() - 1;
+        let mut child = node.take(place);
+        let upper = self.append(&mut child, chunk)?;
+        node.put(place, child);
         self.adopt(tree, place + 1, upper)
     }
 
@@ -273,19 +291,16 @@ impl Editor<'_> {
         child: Option<Subtree>,
     ) -> Outcome<Option<Subtree>> {
         let Some(child) = child else { return Ok(None) };
-        let Some(upper) = tree.node_mut(self.view, self.key)?.insert(place, child) else {
-            return Ok(None);
-        };
-        let upper = Subtree::above(self.new_id(), upper)?;
-        tree.count -= upper.count;
-        assert!(tree.count > 0 && upper.count > 0, "no gap follows another");
-        Ok(Some(upper))
+        let node = tree.node_mut(self.view, self.key)?;
+        node.insert(place, child)?;
+        let is_full = node.len() >= sizes().fan_out;
+        Ok(is_full.then(|| tree.split_node(self.new_id())).transpose()?)
     }
 
     /// Adds a level, if the root has been split.
     fn grow(&mut self, root: &mut Subtree, upper: Option<Subtree>) -> Outcome {
         if let Some(upper) = upper {
-            *root = Subtree::above(self.new_id(), vec![std::mem::take(root), upper])?;
+            *root = Subtree::above(self.new_id(), [std::mem::take(root), upper])?;
         }
         Ok(())
     }
@@ -298,11 +313,13 @@ impl Editor<'_> {
         }
         let node = tree.node_mut(self.view, self.key)?;
         let place = node.place_of(sort_key);
-        let (child, child_end) = node.child_mut(place, end);
-        let old_id = child.id;
-        self.remove(child, child_end, sort_key)?;
-        node.links_changed |= node.children[place].id != old_id;
-        node.merge_gaps_at(place);
+        let mut child = node.take(place);
+        self.remove(&mut child, node.end_of(place, end), sort_key)?;
+        let is_gap = child.count == 0;
+        node.put(place, child);
+        if is_gap {
+            node.merge_gaps_at(place);
+        }
         tree.count -= 1;
         if tree.count == 0 {
             tree.delete_node(self.view, self.key);

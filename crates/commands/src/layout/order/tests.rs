@@ -39,9 +39,11 @@ fn audit(
     }
     assert!((0..2).all(|part| fields.insert(node_field(tree.id, part).to_vec())));
     let node = tree.node(view, key()).unwrap();
-    assert_eq!(node.children[0].start, tree.start);
-    assert!(node.children.windows(2).all(|pair| pair[0].count + pair[1].count > 0));
-    for (place, child) in node.children.iter().enumerate() {
+    let children: Vec<_> = (0..node.len()).map(|place| node.take(place)).collect();
+    assert_eq!(children[0].start, tree.start);
+    assert!(node.counts().eq(children.iter().map(|child| child.count)));
+    assert!(children.windows(2).all(|pair| pair[0].count + pair[1].count > 0));
+    for (place, child) in children.iter().enumerate() {
         audit((child, node.end_of(place, end)), model, view, fields);
     }
 }
