@@ -20,6 +20,8 @@ impl FormatLevel {
     pub const LEAPS: Self = Self(9);
     /// A primary may ask the backups to say at once how far they have replayed.
     pub const WATCHES: Self = Self(9);
+    /// The header of a large sorted set may describe its last node.
+    pub const RECENT_NODES: Self = Self(9);
     /// The last that this build knows.
     pub const NEWEST: Self = Self(9);
 }

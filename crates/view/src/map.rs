@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 
-use abreast_log::{Record, Write};
+use abreast_log::{FormatLevel, Record, Write};
 
 use crate::{
     Borrower, ByName, Catalog, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey,
@@ -25,6 +25,8 @@ pub struct MapView {
     pub expiries: BTreeMap<Vec<u8>, Expiry>,
     /// What [`catalog`](crate::Keyspace::catalog) answers.
     pub catalog: Catalog,
+    /// What [`level`](crate::Writes::level) answers.
+    pub level: FormatLevel,
 }
 
 impl MapView {
@@ -149,6 +151,10 @@ impl Keyspace for MapView {
 }
 
 impl Writes for MapView {
+    fn level(&self) -> FormatLevel {
+        self.level
+    }
+
     fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
         self.catalog = catalog;
         Ok(())

@@ -1,8 +1,8 @@
 //! What the header of a spilled map holds after its length.
 //!
 //! The header is logged with nearly every change, and most of its numbers are zero in most maps.
-//! So a bitmap says which are not, and only those follow, all as varints. The start of a sorted
-//! set's tail comes last. A map in which everything is zero has no details at all.
+//! So a bitmap says which are not, and only those follow, all as varints. The starts of a sorted
+//! set's recent node and tail come last. A map in which everything is zero has no details at all.
 
 use abreast_log::varint;
 
@@ -11,7 +11,7 @@ use super::order::Order;
 
 #[inline]
 pub(super) fn put(out: &mut Vec<u8>, hashed: &Hashed, order: &Order) {
-    let Order { root, tail, last_id } = order;
+    let Order { root, recent, tail, last_id } = order;
     // The usual ones are first, so that the bitmap is mostly one byte.
     let numbers = [
         hashed.dead,
@@ -24,11 +24,15 @@ pub(super) fn put(out: &mut Vec<u8>, hashed: &Hashed, order: &Order) {
         root.dead as u64,
         hashed.generation,
         hashed.moved_below.into(),
+        recent.start.len() as u64,
+        recent.count as u64,
+        recent.id,
     ];
     let present = numbers.iter().rfold(0, |bits, number| bits << 1 | u64::from(*number != 0));
     if present != 0 || !tail.start.is_empty() {
         varint::put(out, present);
         numbers.iter().filter(|number| **number != 0).for_each(|number| varint::put(out, *number));
+        out.extend_from_slice(&recent.start);
         out.extend_from_slice(&tail.start);
     }
 }
@@ -52,5 +56,11 @@ pub(super) fn take(mut details: &[u8], hashed: &mut Hashed, order: &mut Order) {
     order.root.dead = next() as usize;
     hashed.generation = next();
     hashed.moved_below = next() as u32;
+    let start_len = next() as usize;
+    if start_len > 0 {
+        (order.recent.height, order.recent.count, order.recent.id) = (1, next() as usize, next());
+        let start = details.split_off(..start_len).expect("its length was given");
+        order.recent.start.extend_from_slice(start);
+    }
     order.tail.start.extend_from_slice(details);
 }

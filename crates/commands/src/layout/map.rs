@@ -93,7 +93,7 @@ impl<'k> Map<'k> {
         let Self { collection, hashed, order } = self;
         if collection.entry.spilled {
             details::take(collection.details(), hashed, order);
-            order.tail.count = collection.len - order.root.count;
+            order.tail.count = collection.len - order.root.count - order.recent.count;
         }
     }
 

@@ -91,6 +91,21 @@ fn ranks_and_counts_take_a_logarithm() {
 }
 
 #[test]
+fn a_late_arrival_takes_one_node_in_a_set_of_any_size() {
+    let mut local = Local::default();
+    repeat(&mut local, "zadd z # #", 0..200_000);
+    for late in [150, 500, 1900] {
+        let score = 200_000 - late;
+        assert_eq!(local.line(&format!("zadd z {score}.5 late")), "1");
+        // The header, the member and its node are read. Its place in the order is written too.
+        assert_eq!((local.cost.reads, local.cost.puts), (3, 4));
+        assert_eq!(local.line("zrevrank z late"), (late - 1).to_string());
+        local.line("zrem z late");
+    }
+    local.audit();
+}
+
+#[test]
 fn the_ends_of_a_queue_do_not_step_over_what_was_popped() {
     let mut local = Local::default();
     repeat(&mut local, "zadd z # #", 0..50_000);

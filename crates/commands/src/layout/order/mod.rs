@@ -16,6 +16,10 @@
 //! The last chunk, the *tail*, is described in the header and not in a node. So a small set has no
 //! nodes, and a set that grows by time reads and writes none, except when a full tail is split.
 //!
+//! In a tall tree the last node of chunks hangs from the header too, as the *recent* node. It covers
+//! the few thousand members before the tail. So a member that arrives late, or a rank near the top,
+//! takes one node whatever the set's size. When it is full, its lower half joins the root.
+//!
 //! A deleted member leaves a tombstone, and a scan steps over those within its range. So each
 //! chunk also counts its deletions, and its fields start with a *generation*. When the tombstones
 //! far outnumber its members, the members move to a generation that was never used before. A chunk
@@ -39,7 +43,7 @@ mod tests;
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use abreast_view::{Direction, HashedKey, Interrupted, View};
+use abreast_view::{Direction, FormatLevel, HashedKey, Interrupted, View};
 use smallvec::SmallVec;
 
 use self::chunk::Chunk;
@@ -56,8 +60,10 @@ pub(super) const END: &[u8] = &[0xff; 8];
 /// to it is kept until it is saved.
 #[derive(Default)]
 pub(super) struct Order {
-    /// Everything before the tail.
+    /// Everything before the other two.
     pub(super) root: Subtree,
+    /// One node of chunks, just before the tail. There is none if its start is empty.
+    pub(super) recent: Subtree,
     pub(super) tail: Subtree,
     /// The last number that was given to a node or a generation.
     pub(super) last_id: u64,
@@ -84,18 +90,21 @@ impl Order {
         sort_key: &[u8],
     ) -> Outcome {
         let editor = &mut Editor { view, key, last_id: &mut self.last_id };
-        if sort_key < &self.tail.start[..] {
-            let upper = editor.insert(&mut self.root, &self.tail.start, sort_key)?;
-            return editor.grow(&mut self.root, upper);
-        }
-        let Some(upper) = editor.insert(&mut self.tail, END, sort_key)? else { return Ok(()) };
-        let full = std::mem::replace(&mut self.tail, upper);
-        if full.start.is_empty() {
-            self.root = full;
-            return Ok(());
-        }
-        let upper = editor.append(&mut self.root, full)?;
-        editor.grow(&mut self.root, upper)
+        let Self { root, recent, tail, .. } = self;
+        let upper = if compare(sort_key, &tail.start).is_ge() {
+            let Some(upper) = editor.insert(tail, END, sort_key)? else { return Ok(()) };
+            let full = std::mem::replace(tail, upper);
+            if recent.start.is_empty() {
+                return editor.place_chunk(root, recent, full);
+            }
+            editor.append(recent, full)?
+        } else if !recent.start.is_empty() && compare(sort_key, &recent.start).is_ge() {
+            editor.insert(recent, &tail.start, sort_key)?
+        } else {
+            let upper = editor.insert(root, end_of_root(recent, tail), sort_key)?;
+            return editor.grow(root, upper);
+        };
+        upper.map_or(Ok(()), |upper| editor.add_to_root(root, std::mem::replace(recent, upper)))
     }
 
     /// Removes a sort key that is present.
@@ -107,10 +116,14 @@ impl Order {
         sort_key: &[u8],
     ) -> Outcome {
         let editor = &mut Editor { view, key, last_id: &mut self.last_id };
-        if sort_key >= &self.tail.start[..] {
-            return editor.remove(&mut self.tail, END, sort_key);
+        let Self { root, recent, tail, .. } = self;
+        if compare(sort_key, &tail.start).is_ge() {
+            return editor.remove(tail, END, sort_key);
         }
-        editor.remove(&mut self.root, &self.tail.start, sort_key)?;
+        if !recent.start.is_empty() && compare(sort_key, &recent.start).is_ge() {
+            return editor.remove(recent, &tail.start, sort_key);
+        }
+        editor.remove(root, end_of_root(recent, tail), sort_key)?;
         if self.root.count == 0 {
             self.root = Subtree::default();
         }
@@ -121,6 +134,14 @@ impl Order {
     #[inline]
     pub(super) fn save(&self, view: &mut dyn View, key: HashedKey<'_>) {
         self.root.save(view, key);
+        self.recent.save(view, key);
+    }
+
+    /// The subtrees that the header describes, in order, and where each ends.
+    #[inline]
+    fn parts(&self) -> [(&Subtree, &[u8]); 3] {
+        let Self { root, recent, tail, .. } = self;
+        [(root, end_of_root(recent, tail)), (recent, &tail.start), (tail, END)]
     }
 
     pub(super) fn walk(
@@ -129,11 +150,11 @@ impl Order {
         key: HashedKey<'_>,
         walk: &mut Walk<impl FnMut(&[u8]) -> ControlFlow<()>>,
     ) -> Result<(), Interrupted> {
-        let mut halves = [(&self.root, &self.tail.start[..]), (&self.tail, END)];
+        let mut parts = self.parts();
         if walk.direction == Direction::Backward {
-            halves.reverse();
+            parts.reverse();
         }
-        for (subtree, end) in halves {
+        for (subtree, end) in parts {
             if walk.enter(view, key, subtree, end)?.is_break() {
                 break;
             }
@@ -211,6 +232,11 @@ impl<V: FnMut(&[u8]) -> ControlFlow<()>> Walk<'_, V> {
     }
 }
 
+#[inline]
+fn end_of_root<'a>(recent: &'a Subtree, tail: &'a Subtree) -> &'a [u8] {
+    if recent.start.is_empty() { &tail.start } else { &recent.start }
+}
+
 /// Compares sort keys. Most differ in their scores, and this then spares a call.
 #[inline]
 fn compare(a: &[u8], b: &[u8]) -> std::cmp::Ordering {
@@ -266,19 +292,44 @@ impl Editor<'_> {
         self.adopt(tree, place + 1, upper)
     }
 
-    /// Adds a chunk after all the others.
-    fn append(&mut self, tree: &mut Subtree, chunk: Subtree) -> Outcome<Option<Subtree>> {
-        if tree.height == 0 {
-            return Ok(Some(chunk));
+    /// Places a chunk that has left the tail of a set without a `recent` node. A tall set gets one.
+    fn place_chunk(&mut self, root: &mut Subtree, recent: &mut Subtree, chunk: Subtree) -> Outcome {
+        if chunk.start.is_empty() {
+            *root = chunk;
+        } else if root.height > 1 && self.view.level() >= FormatLevel::RECENT_NODES {
+            *recent = Subtree::above(self.new_id(), [chunk])?;
+        } else {
+            self.add_to_root(root, chunk)?;
+        }
+        Ok(())
+    }
+
+    /// Adds a subtree after all that is in the root.
+    fn add_to_root(&mut self, root: &mut Subtree, last: Subtree) -> Outcome {
+        // A root that was emptied has started again as a chunk.
+        while root.height < last.height {
+            *root = match root.count {
+                0 => Subtree::gap(&[], last.height),
+                _ => Subtree::above(self.new_id(), [std::mem::take(root)])?,
+            };
+        }
+        let upper = self.append(root, last)?;
+        self.grow(root, upper)
+    }
+
+    /// Adds a subtree, which is no taller, after all the others.
+    fn append(&mut self, tree: &mut Subtree, last: Subtree) -> Outcome<Option<Subtree>> {
+        if tree.height == last.height {
+            return Ok(Some(last));
         }
         if tree.count == 0 {
             self.open_gap(tree)?;
         }
-        tree.count += chunk.count;
+        tree.count += last.count;
         let node = tree.node_mut(self.view, self.key)?;
         let place = node.len() - 1;
         let mut child = node.take(place);
-        let upper = self.append(&mut child, chunk)?;
+        let upper = self.append(&mut child, last)?;
         node.put(place, child);
         self.adopt(tree, place + 1, upper)
     }

@@ -75,7 +75,11 @@ fn it_matches_an_ordered_set_and_leaves_no_stray_objects() {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (mut view, mut order, mut model) =
             (MapView::default(), Order::default(), BTreeSet::new());
-        for _ in 0..60 {
+        for round in 0..60 {
+            // A third of the sets are upgraded on the way, and a third never.
+            if round == [0, 20, 60][seed as usize % 3] {
+                view.level = FormatLevel::RECENT_NODES;
+            }
             // A run of neighbours, up or down, or a scattering, is added or removed.
             let (first, step) = (rng.random_range(0..5000), *[1, 4999, 37].choose(rng).unwrap());
             let adds = rng.random_bool(0.4);
@@ -93,12 +97,13 @@ fn it_matches_an_ordered_set_and_leaves_no_stray_objects() {
             check_a_walk(&order, &model, &mut view, rng);
             order = reopened(order, &mut view);
             let mut fields = BTreeSet::new();
-            for half in [(&order.root, &order.tail.start[..]), (&order.tail, END)] {
-                audit(half, &model, &mut view, &mut fields);
+            for part in order.parts() {
+                audit(part, &model, &mut view, &mut fields);
             }
             assert!(view.objects.values().flat_map(|objects| objects.keys()).eq(&fields));
             tallest = tallest.max(order.root.height);
         }
+        assert_eq!(order.recent.start.is_empty(), view.level < FormatLevel::RECENT_NODES);
     }
     assert!(tallest >= 4);
 }

@@ -5,8 +5,8 @@ use std::ops::Bound::Included;
 
 use abreast_commands::{Args, Command};
 use abreast_view::{
-    Borrower, Catalog, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted,
-    Keyspace, MapView, Notes, Objects, SpaceTotals, Time, Totals, Visitor, Writes,
+    Borrower, Catalog, Direction, Expiry, FieldRange, FormatLevel, HEADER, HashSecret, HashedKey,
+    Interrupted, Keyspace, MapView, Notes, Objects, SpaceTotals, Time, Totals, Visitor, Writes,
 };
 
 /// What a command asked of its view.
@@ -176,6 +176,10 @@ impl Keyspace for StrictView<'_> {
 }
 
 impl Writes for StrictView<'_> {
+    fn level(&self) -> FormatLevel {
+        FormatLevel::NEWEST
+    }
+
     fn set_catalog(&mut self, catalog: Catalog) -> Result<(), Interrupted> {
         self.map_to_write(None).set_catalog(catalog)
     }
