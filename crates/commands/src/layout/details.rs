@@ -5,6 +5,7 @@
 //! set's recent node and tail come last. A map in which everything is zero has no details at all.
 
 use abreast_log::varint;
+use smallvec::SmallVec;
 
 use super::hashed::Hashed;
 use super::order::Order;
@@ -60,7 +61,9 @@ pub(super) fn take(mut details: &[u8], hashed: &mut Hashed, order: &mut Order) {
     if start_len > 0 {
         (order.recent.height, order.recent.count, order.recent.id) = (1, next() as usize, next());
         let start = details.split_off(..start_len).expect("its length was given");
-        order.recent.start.extend_from_slice(start);
+        order.recent.start = SmallVec::from_slice(start);
     }
-    order.tail.start.extend_from_slice(details);
+    if !details.is_empty() {
+        order.tail.start = SmallVec::from_slice(details);
+    }
 }

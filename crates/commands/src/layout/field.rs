@@ -12,7 +12,7 @@
 use smallvec::SmallVec;
 
 use super::Score;
-use super::number::sortable;
+use super::number::{sortable, sortable_word};
 
 /// Every hash is below this.
 pub(super) const HASH_END: u32 = 1 << 31;
@@ -40,8 +40,12 @@ pub(super) fn split_hashed_field(field: &[u8], at: usize) -> (u32, &[u8]) {
     (u32::from_be_bytes(*front.last_chunk().expect("a hash comes before the member")), member)
 }
 
-pub(super) fn node_field(id: u64, part: u8) -> Field {
-    joined(&[&[NODE], &sortable(id as i64), &[part]])
+#[inline]
+pub(super) fn node_field(id: u64, part: u8) -> SmallVec<[u8; 16]> {
+    // One word holds it all, so no call has to copy a few bytes.
+    let (id, len) = sortable_word(id as i64);
+    let word = u128::from(NODE) << 120 | id >> 8 | u128::from(part) << (112 - 8 * len);
+    SmallVec::from_buf_and_len(word.to_be_bytes(), len + 2)
 }
 
 /// A score and a member as bytes that sort as a sorted set does: its *sort key*.

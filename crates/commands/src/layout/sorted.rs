@@ -88,7 +88,7 @@ impl Map<'_> {
         &self,
         view: &mut dyn View,
         rows: &Selection,
-        visit: &mut Visitor,
+        visit: &mut (impl FnMut(&[u8], &[u8]) -> ControlFlow<()> + ?Sized),
     ) -> Outcome {
         let Selection { direction, mut offset, mut limit, .. } = *rows;
         let edges = match &rows.interval {
@@ -99,7 +99,10 @@ impl Map<'_> {
             }
             interval => match self.edges(view, interval)? {
                 Some(edges) => edges,
-                None => return self.select_unordered(view, rows, visit),
+                None => {
+                    return self
+                        .select_unordered(view, rows, &mut |member, score| visit(member, score));
+                }
             },
         };
         if limit > 0 {
@@ -302,7 +305,7 @@ impl Map<'_> {
 fn page(
     mut offset: usize,
     mut limit: usize,
-    visit: &mut Visitor,
+    visit: &mut (impl FnMut(&[u8], &[u8]) -> ControlFlow<()> + ?Sized),
 ) -> impl FnMut(&[u8], &[u8]) -> ControlFlow<()> {
     move |member, score| {
         if offset > 0 {

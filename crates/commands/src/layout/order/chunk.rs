@@ -39,6 +39,15 @@ impl Chunk<'_> {
         let range = (Included(&from[..]), Excluded(&to[..]));
         view.read_members(self.key, range, direction, &mut |field, _| visit(&field[prefix..]))
     }
+
+    pub(super) fn len(&self, view: &mut dyn View) -> Result<usize, Interrupted> {
+        let mut len = 0;
+        self.scan(view, Direction::Forward, |_| {
+            len += 1;
+            Continue(())
+        })?;
+        Ok(len)
+    }
 }
 
 impl Editor<'_> {
@@ -82,24 +91,27 @@ impl Editor<'_> {
         }
         let chunk = Chunk { key: self.key, generation: tree.id, from: &tree.start, to: end };
         let allowance = MOST_MOVED_BYTES.min(MOVED_BYTES_A_DELETION * tree.dead);
-        let (mut sort_keys, mut bytes) = (Vec::new(), 0);
+        let (mut sort_keys, mut ends, mut bytes) = (Vec::new(), Vec::with_capacity(tree.count), 0);
         chunk.scan(self.view, Direction::Forward, |sort_key| {
             bytes += sort_key.len();
             if bytes > allowance {
                 return Break(());
             }
-            sort_keys.push(sort_key.to_vec());
+            sort_keys.extend_from_slice(sort_key);
+            ends.push(bytes);
             Continue(())
         })?;
         tree.dead = 0;
         if bytes > allowance {
             return Ok(());
         }
-        assert_eq!(sort_keys.len(), tree.count, "a chunk has as many members as its count says");
+        assert_eq!(ends.len(), tree.count, "a chunk has as many members as its count says");
         let old = std::mem::replace(&mut tree.id, self.new_id());
-        for sort_key in sort_keys {
-            self.view.erase(self.key, &order_field(old, &sort_key));
-            self.view.write(self.key, &order_field(tree.id, &sort_key), &[&[]]);
+        let mut start = 0;
+        for end in ends {
+            let sort_key = &sort_keys[std::mem::replace(&mut start, end)..end];
+            self.view.erase(self.key, &order_field(old, sort_key));
+            self.view.write(self.key, &order_field(tree.id, sort_key), &[&[]]);
         }
         Ok(())
     }

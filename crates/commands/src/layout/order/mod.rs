@@ -40,15 +40,12 @@ mod chunk;
 mod node;
 #[cfg(test)]
 mod tests;
+mod walk;
 
-use std::ops::ControlFlow::{self, Break, Continue};
+use abreast_view::{FormatLevel, HashedKey, View};
 
-use abreast_view::{Direction, FormatLevel, HashedKey, Interrupted, View};
-use smallvec::SmallVec;
-
-use self::chunk::Chunk;
-use self::node::Node;
 pub(super) use self::node::Subtree;
+pub(super) use self::walk::Walk;
 use super::field::order_field;
 use crate::failure::Outcome;
 use crate::limits::sizes;
@@ -67,17 +64,6 @@ pub(super) struct Order {
     pub(super) tail: Subtree,
     /// The last number that was given to a node or a generation.
     pub(super) last_id: u64,
-}
-
-/// A visit to the members from one sort key up to another.
-pub(super) struct Walk<'a, V> {
-    pub(super) from: &'a [u8],
-    pub(super) to: &'a [u8],
-    pub(super) direction: Direction,
-    /// How many more to pass over before the first is visited. Whole subtrees are passed unread.
-    pub(super) skip: usize,
-    /// Is given sort keys.
-    pub(super) visit: V,
 }
 
 impl Order {
@@ -143,93 +129,6 @@ impl Order {
         let Self { root, recent, tail, .. } = self;
         [(root, end_of_root(recent, tail)), (recent, &tail.start), (tail, END)]
     }
-
-    pub(super) fn walk(
-        &self,
-        view: &mut dyn View,
-        key: HashedKey<'_>,
-        walk: &mut Walk<impl FnMut(&[u8]) -> ControlFlow<()>>,
-    ) -> Result<(), Interrupted> {
-        let mut parts = self.parts();
-        if walk.direction == Direction::Backward {
-            parts.reverse();
-        }
-        for (subtree, end) in parts {
-            if walk.enter(view, key, subtree, end)?.is_break() {
-                break;
-            }
-        }
-        Ok(())
-    }
-}
-
-impl<V: FnMut(&[u8]) -> ControlFlow<()>> Walk<'_, V> {
-    /// Goes through the children of a node that ends at `end`, from one sort key up to another.
-    #[inline(never)]
-    fn through(
-        &mut self,
-        view: &mut dyn View,
-        key: HashedKey<'_>,
-        node: &Node,
-        (from, to): (&[u8], &[u8]),
-        end: &[u8],
-    ) -> Result<ControlFlow<()>, Interrupted> {
-        let (first, last) = (node.place_of(from), node.place_of(to));
-        let mut counts = SmallVec::<[usize; 64]>::new();
-        if self.skip > 0 {
-            counts.extend(node.counts().take(last));
-        }
-        for nth in 0..=last - first {
-            let place = if self.direction == Direction::Forward { first + nth } else { last - nth };
-            // Those between the first and the last lie wholly inside, and need not be decoded.
-            if let Some(count) = counts.get(place).filter(|it| place > first && **it <= self.skip) {
-                self.skip -= count;
-                continue;
-            }
-            let child = node.take(place);
-            let flow = self.enter(view, key, &child, node.end_of(place, end))?;
-            node.put_unchanged(child);
-            if flow.is_break() {
-                return Ok(flow);
-            }
-        }
-        Ok(Continue(()))
-    }
-
-    fn enter(
-        &mut self,
-        view: &mut dyn View,
-        key: HashedKey<'_>,
-        subtree: &Subtree,
-        end: &[u8],
-    ) -> Result<ControlFlow<()>, Interrupted> {
-        let start = &subtree.start[..];
-        let is_inside = || compare(self.from, start).is_le() && compare(end, self.to).is_le();
-        if subtree.count == 0 || subtree.count <= self.skip && is_inside() {
-            self.skip -= subtree.count;
-            return Ok(Continue(()));
-        }
-        let from = std::cmp::max_by(self.from, start, |a, b| compare(a, b));
-        let to = std::cmp::min_by(self.to, end, |a, b| compare(a, b));
-        if compare(from, to).is_ge() {
-            return Ok(Continue(()));
-        }
-        if subtree.height > 0 {
-            let node = subtree.node(view, key)?;
-            return self.through(view, key, node, (from, to), end);
-        }
-        let chunk = Chunk { key, generation: subtree.id, from, to };
-        let (mut flow, mut unseen) = (Continue(()), subtree.count);
-        chunk.scan(view, self.direction, |sort_key| {
-            match self.skip.checked_sub(1) {
-                Some(fewer) => self.skip = fewer,
-                None => flow = (self.visit)(sort_key),
-            }
-            unseen -= 1;
-            if unseen == 0 { Break(()) } else { flow }
-        })?;
-        Ok(flow)
-    }
 }
 
 #[inline]
@@ -242,6 +141,7 @@ fn end_of_root<'a>(recent: &'a Subtree, tail: &'a Subtree) -> &'a [u8] {
 fn compare(a: &[u8], b: &[u8]) -> std::cmp::Ordering {
     match (a.first_chunk(), b.first_chunk()) {
         (Some(x), Some(y)) if x != y => u64::from_be_bytes(*x).cmp(&u64::from_be_bytes(*y)),
+        (Some(_), Some(_)) => a.cmp(b),
         _ => a.iter().cmp(b),
     }
 }

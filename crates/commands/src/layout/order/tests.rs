@@ -1,8 +1,9 @@
 //! The tree against a plain ordered set, with its invariants checked as it grows and empties.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow::Continue;
 
-use abreast_view::{HashSecret, MapView};
+use abreast_view::{Direction, HashSecret, MapView};
 use rand::prelude::*;
 
 use super::*;
