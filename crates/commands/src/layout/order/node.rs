@@ -29,7 +29,10 @@ const SPARE_LINK_BYTES: usize = 4 << 10;
 /// About what a node takes besides its links.
 const NODE_BYTES: usize = 1 << 10;
 
-thread_local!(static SPARE: RefCell<Vec<Box<Node>>> = const { RefCell::new(Vec::new()) });
+thread_local! {
+    #[allow(clippy::vec_box, reason = "the boxes are what is reused")]
+    static SPARE: RefCell<Vec<Box<Node>>> = const { RefCell::new(Vec::new()) };
+}
 
 /// A chunk, or a node with all that is below it, as its parent describes it.
 #[derive(Default)]

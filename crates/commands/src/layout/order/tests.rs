@@ -49,15 +49,28 @@ fn audit(
     }
 }
 
-fn check_a_walk(order: &Order, model: &BTreeSet<Vec<u8>>, view: &mut MapView, rng: &mut StdRng) {
-    let mut edges = [(); 2].map(|()| rng.random_range(0..5000_u16).to_be_bytes().to_vec());
+/// The seed says how many bytes all sort keys share, and so how long the tree's starts are.
+fn numbered(seed: u64, number: u32) -> Vec<u8> {
+    let (shared, more) =
+        [(0, 0), (0, 7), (5, 4), (7, 0), (15, 2), (127, 0), (300, 1)][seed as usize % 7];
+    [&vec![7; shared][..], &(number as u16).to_be_bytes(), &vec![0; more]].concat()
+}
+
+fn check_a_walk(
+    (order, seed): (&Order, u64),
+    model: &BTreeSet<Vec<u8>>,
+    view: &mut MapView,
+    rng: &mut StdRng,
+) {
+    let mut edges = [(); 2].map(|()| numbered(seed, rng.random_range(0..5000)));
     edges.sort();
     let mut expected: Vec<_> = model.range(edges[0].clone()..edges[1].clone()).cloned().collect();
     let direction = *[Direction::Forward, Direction::Backward].choose(rng).unwrap();
     if direction == Direction::Backward {
         expected.reverse();
     }
-    let (skip, mut seen) = (rng.random_range(0..=expected.len() + 1), Vec::new());
+    let skips = [0, rng.random_range(0..=expected.len() + 1), usize::MAX];
+    let (skip, mut seen) = (*skips.choose(rng).unwrap(), Vec::new());
     let visit = |sort_key: &[u8]| {
         seen.push(sort_key.to_vec());
         Continue(())
@@ -70,9 +83,9 @@ fn check_a_walk(order: &Order, model: &BTreeSet<Vec<u8>>, view: &mut MapView, rn
 
 #[test]
 fn it_matches_an_ordered_set_and_leaves_no_stray_objects() {
-    Sizes::TINY.use_on_this_thread();
-    let mut tallest = 0;
-    for seed in 0..30 {
+    let (mut tallest, mut with_recent) = (0, 0);
+    for seed in 0..42 {
+        Sizes { fan_out: [4, 13][seed as usize % 2], ..Sizes::TINY }.use_on_this_thread();
         let rng = &mut StdRng::seed_from_u64(seed);
         let (mut view, mut order, mut model) =
             (MapView::default(), Order::default(), BTreeSet::new());
@@ -85,7 +98,7 @@ fn it_matches_an_ordered_set_and_leaves_no_stray_objects() {
             let (first, step) = (rng.random_range(0..5000), *[1, 4999, 37].choose(rng).unwrap());
             let adds = rng.random_bool(0.4);
             for nth in 0..rng.random_range(1..if adds { 300 } else { 3000 }) {
-                let sort_key = (((first + nth * step) % 5000_u32) as u16).to_be_bytes().to_vec();
+                let sort_key = numbered(seed, (first + nth * step) % 5000);
                 if adds && model.insert(sort_key.clone()) {
                     order.insert(&mut view, key(), &sort_key).unwrap();
                 } else if !adds && model.remove(&sort_key) {
@@ -95,16 +108,20 @@ fn it_matches_an_ordered_set_and_leaves_no_stray_objects() {
                     order = reopened(order, &mut view);
                 }
             }
-            check_a_walk(&order, &model, &mut view, rng);
+            (0..4).for_each(|_| check_a_walk((&order, seed), &model, &mut view, rng));
             order = reopened(order, &mut view);
             let mut fields = BTreeSet::new();
-            for part in order.parts() {
+            for (nth, part) in order.parts().into_iter().enumerate() {
+                if nth == 1 && part.0.start.is_empty() {
+                    continue;
+                }
                 audit(part, &model, &mut view, &mut fields);
             }
             assert!(view.objects.values().flat_map(|objects| objects.keys()).eq(&fields));
             tallest = tallest.max(order.root.height);
         }
-        assert_eq!(order.recent.start.is_empty(), view.level < FormatLevel::RECENT_NODES);
+        assert!(order.recent.start.is_empty() || view.level >= FormatLevel::RECENT_NODES);
+        with_recent += usize::from(!order.recent.start.is_empty());
     }
-    assert!(tallest >= 4);
+    assert!(tallest >= 4 && with_recent >= 14, "{tallest} levels, {with_recent} recent nodes");
 }
