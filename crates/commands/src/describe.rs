@@ -10,6 +10,7 @@ use crate::flags::Flags;
 use crate::glob::Glob;
 use crate::key_spec::{self, KeySpec};
 use crate::server_command::ScriptCommand::*;
+use crate::server_command::ServerCommand;
 use crate::table::{GROUPS, Group};
 
 const HELP: [&str; 6] = [
@@ -131,7 +132,8 @@ fn info(command: &Command, reply: &mut Reply) {
     };
     flags.extend((group(command).name == "pubsub").then_some("pubsub"));
     flags.extend(FLAG_NAMES.iter().filter(|(flag, _)| command.has(*flag)).map(|(_, name)| name));
-    flags.extend(matches!(command.keys, KeySpec::Found { .. }).then_some("movablekeys"));
+    let has_movable_keys = matches!(command.keys, KeySpec::Found { .. }) || is_prefix(command);
+    flags.extend(has_movable_keys.then_some("movablekeys"));
     let words = |reply: &mut Reply, words: &[&str]| {
         reply.set(words.len());
         words.iter().for_each(|word| reply.simple(word));
@@ -163,7 +165,18 @@ fn docs(names: Rest, reply: &mut Reply) {
     }
 }
 
-fn get_keys(request: Rest, reply: &mut Reply) {
+/// Whether it and two arguments go in front of another request, whose keys are its keys.
+fn is_prefix(command: &Command) -> bool {
+    matches!(command.server(), Some(ServerCommand::At | ServerCommand::Once))
+}
+
+fn get_keys(mut request: Rest, reply: &mut Reply) {
+    while let [name, _, _, inner @ ..] = request
+        && !inner.is_empty()
+        && Command::find(name).is_some_and(is_prefix)
+    {
+        request = inner;
+    }
     let Some(command) = Command::of(request.iter().copied()) else {
         return reply.error("ERR Invalid command specified");
     };

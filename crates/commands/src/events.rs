@@ -11,6 +11,10 @@ pub const MAX_CHANNEL_BYTES: usize = 1024;
 pub const SWITCH_MASTER: &str = "+switch-master";
 /// Sentinel's news of a backup.
 pub const NEW_REPLICA: &str = "+slave";
+/// Sentinel's news of a backup that has stopped serving reads.
+pub const REPLICA_DOWN: &str = "+sdown";
+/// Sentinel's news of one that serves them again.
+pub const REPLICA_UP: &str = "-sdown";
 
 const PUBLISHED: u8 = 1;
 const PUBLISHED_TO_SHARD: u8 = 2;
@@ -19,7 +23,9 @@ pub(crate) const NOTIFIED: u8 = 3;
 
 /// Whether only the node itself publishes on `channel`. Clients go where these messages tell them to.
 pub fn is_sentinel_channel(channel: &[u8]) -> bool {
-    [SWITCH_MASTER, NEW_REPLICA].iter().any(|name| name.as_bytes() == channel)
+    [SWITCH_MASTER, NEW_REPLICA, REPLICA_DOWN, REPLICA_UP]
+        .iter()
+        .any(|name| name.as_bytes() == channel)
 }
 
 /// A published message. In the log it is the channel's length in two bytes, the channel and the text.

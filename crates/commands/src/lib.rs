@@ -38,7 +38,8 @@ pub use command::{Access, Command, unknown_command, unknown_subcommand, wrong_ar
 pub use context::{Context, FullDisk, ScanRestart, Tracked, parse_database};
 pub use describe::{describe, help, list_categories};
 pub use events::{
-    Audience, MAX_CHANNEL_BYTES, Message, NEW_REPLICA, SWITCH_MASTER, is_sentinel_channel,
+    Audience, MAX_CHANNEL_BYTES, Message, NEW_REPLICA, REPLICA_DOWN, REPLICA_UP, SWITCH_MASTER,
+    is_sentinel_channel,
 };
 pub use flags::{Flags, Permission};
 pub use glob::{Glob, KeptGlob};

@@ -30,6 +30,31 @@ fn there_is_a_master_throughout_a_failover() {
 }
 
 #[test]
+fn backups_that_go_and_return_are_announced() {
+    let mut cluster = Cluster::start(3);
+    cluster.wait_acquainted();
+    let mut listener = cluster.connect(2);
+    listener.ask("PSUBSCRIBE ?s*");
+    let [first, second] = [0, 1].map(|node| cluster.ports.client(node).port());
+    let mut hears = |channel: &str, port: u16, master: u16| {
+        let text = format!("slave 127.0.0.1:{port} 127.0.0.1 {port} @ abreast 127.0.0.1 {master}");
+        while listener.receive().list()[2..] != [channel, text.as_str()] {}
+    };
+    // A node announces a change only from a state that it has seen.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    cluster.pause(1);
+    hears("+sdown", second, first);
+    cluster.resume(1);
+    hears("-sdown", second, first);
+    cluster.admin("switchover", &["--to", "n1"]).success();
+    hears("+slave", first, second);
+    cluster.kill(0);
+    hears("+sdown", first, second);
+    cluster.start_node(0);
+    hears("-sdown", first, second);
+}
+
+#[test]
 fn with_no_primary_the_last_one_is_flagged_as_down() {
     let mut cluster = Cluster::start(2);
     let (old, mut sentinel) = (cluster.primary(), cluster.connect_backup());

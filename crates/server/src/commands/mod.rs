@@ -12,6 +12,7 @@ pub(crate) mod info;
 pub(crate) mod pubsub;
 mod reports;
 pub(crate) mod sentinel;
+mod sentinel_events;
 pub(crate) mod wait;
 
 use std::time::Duration;

@@ -14,13 +14,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{MemberStatus, Node, Status};
-use abreast_commands::{Message, NEW_REPLICA, SWITCH_MASTER};
 use abreast_commands::{keyword, unknown_subcommand};
 use abreast_resp::Reply;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::Server;
+use crate::commands::sentinel_events::Announcer;
 use crate::pubsub::Broker;
 
 /// Stands for the primary's address until a node has heard of one.
@@ -386,7 +386,7 @@ impl PrimaryWatch {
 
     pub(crate) fn run(&self, node: &Node, broker: &Broker, service: &str) {
         // The first master may be lost before any look has seen it working.
-        let mut first_named = None;
+        let (mut first_named, mut announcer) = (None, Announcer::new(broker, service));
         loop {
             let status = node.status();
             self.note_naming(&status);
@@ -395,8 +395,9 @@ impl PrimaryWatch {
                 let before = self.last_seen.lock().replace((address.to_owned(), Instant::now()));
                 let old = before.map(|(old, _)| old).or_else(|| first_named.clone());
                 if let Some(old) = old.filter(|old| old != address) {
-                    publish_switch(broker, service, &status, &old, address);
+                    announcer.announce_switch(&status, &old, address);
                 }
+                announcer.announce_backups(&status, address);
             } else if self.saw_primary_lately() {
                 std::thread::sleep(ELECTION_POLL);
                 continue;
@@ -404,18 +405,5 @@ impl PrimaryWatch {
             self.settled.notify_waiters();
             std::thread::sleep(if self.is_outgoing.load(SeqCst) { ELECTION_POLL } else { POLL });
         }
-    }
-}
-
-/// The events with which Sentinel ends a failover. Some clients listen only for `+slave`.
-fn publish_switch(broker: &Broker, service: &str, status: &Status, old: &str, new: &str) {
-    let publish = |channel: &str, text: String| {
-        let (channel, text) = (channel.as_bytes(), text.as_bytes());
-        broker.deliver(Message { is_sharded: false, channel, text }, None);
-    };
-    let words = |address| <[&str; 2]>::from(split(address)).join(" ");
-    publish(SWITCH_MASTER, format!("{service} {} {}", words(old), words(new)));
-    for (_, at) in backups(status) {
-        publish(NEW_REPLICA, format!("slave {at} {} @ {service} {}", words(at), words(new)));
     }
 }
