@@ -3,6 +3,7 @@
 mod applications;
 #[path = "../common/mod.rs"]
 mod common;
+mod photos;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -81,6 +82,25 @@ impl Drop for Program {
     }
 }
 
+/// A client that must not end, and the file that it prints to.
+struct Running(Program, PathBuf);
+
+impl Running {
+    fn start(program: &mut Command, cluster: &Cluster) -> Self {
+        let [output, errors] = ["output", "client.log"].map(|name| cluster.dir().join(name));
+        program.stdout(File::create(&output).unwrap()).stderr(File::create(errors).unwrap());
+        Self(Program(program.spawn().unwrap()), output)
+    }
+
+    /// The whole lines that it has printed so far.
+    fn lines(&mut self) -> Vec<String> {
+        let Self(Program(child), output) = self;
+        assert_eq!(child.try_wait().unwrap(), None, "the client has ended");
+        let text = fs::read_to_string(output).unwrap();
+        text.split_inclusive('\n').filter_map(|l| Some(l.strip_suffix('\n')?.to_owned())).collect()
+    }
+}
+
 /// Runs a program that takes the nodes' addresses, and prints a line for each member that it has
 /// added to what `count` counts. Returns those lines.
 fn follows(program: &mut Command, faults: &[Fault], count: &str) -> Vec<String> {
@@ -101,20 +121,9 @@ fn follows_in(
     faults: &[Fault],
     count: &str,
 ) -> Vec<String> {
-    let [output, errors] = ["output", "client.log"].map(|name| cluster.dir().join(name));
-    program.stdout(File::create(&output).unwrap()).stderr(File::create(errors).unwrap());
-    let mut program = Program(program.spawn().unwrap());
-    let lines = || {
-        let text = fs::read_to_string(&output).unwrap();
-        text.split_inclusive('\n')
-            .filter_map(|l| Some(l.strip_suffix('\n')?.to_owned()))
-            .collect::<Vec<_>>()
-    };
-    endure(&mut cluster, faults, || {
-        assert_eq!(program.0.try_wait().unwrap(), None, "the client has ended");
-        lines().len()
-    });
-    let saved = lines();
+    let mut program = Running::start(program, &cluster);
+    endure(&mut cluster, faults, || program.lines().len());
+    let saved = program.lines();
     assert!(cluster.connect_primary().ask(count).int() >= saved.len() as i64);
     saved
 }
