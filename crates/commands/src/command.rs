@@ -1,7 +1,8 @@
 //! A row of the table, and how it is run.
 
 use abreast_resp::Reply;
-use abreast_view::{Counting, Interrupted, Space, View};
+use abreast_view::prefetch::MemberHint;
+use abreast_view::{Counting, HashedKey, Interrupted, Space, View};
 
 use crate::blocking::Wait;
 use crate::context::Context;
@@ -11,10 +12,10 @@ use crate::handlers::import::guard::guarding_keys;
 use crate::handlers::import::owners;
 use crate::handlers::streams::read::place_of;
 use crate::key_spec::KeySpec;
-use crate::layout::{Hint, Key, stored_key};
+use crate::layout::{Hint, Key, is_surely_plain, stored_key};
 use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use crate::notifications::{noting_misses, run_and_notify};
-use crate::request::{Args, keep_hash};
+use crate::request::{Args, UNKNOWN, keep_hash};
 use crate::server_command::{ScriptCommand, ServerCommand};
 use crate::{absent, key_usage};
 
@@ -175,22 +176,41 @@ impl Command {
         }
     }
 
+    /// The same for the usual request, whose only key is its first argument, `name`, and is stored under that.
+    /// It does nothing for any other.
+    #[inline(always)]
+    pub fn hash_only_key<'a>(
+        &self,
+        (name, context): (&'a [u8], &Context),
+        hashes: &mut Vec<u64>,
+    ) -> Option<HashedKey<'a>> {
+        let has_one = matches!(self.keys, KeySpec::Range { first: 1, last: 1, .. });
+        if !has_one || !is_surely_plain(name, context) {
+            return None;
+        }
+        let key = Some(HashedKey::new(&context.secret, name)).filter(|it| it.hash() != UNKNOWN)?;
+        hashes.push(key.hash());
+        Some(key)
+    }
+
     /// Passes on those keys as they are stored, without hashing them.
     #[inline]
     pub fn stored_keys(&self, args: &Args<'_>, mut each: impl FnMut(&[u8])) {
         self.key_names(args, |_, name| each(&stored_key(name, args.context())));
     }
 
-    /// Passes on a field for the first members of its first key that it will probably touch, if that is
-    /// a large collection, or for where it will start to scan. It must accept `args`.
-    #[inline]
-    pub fn likely_members(&self, args: &Args<'_>, each: impl FnMut(&[u8])) {
-        if let Some(hint) = self.hint {
-            hint.fields(&args.context().secret, args, each);
-        }
+    /// Where in its first key it will probably work, if that is a large collection. It must accept `argc`
+    /// words, each of which is given by `word`.
+    #[inline(always)]
+    pub fn member_hint<'a>(
+        &self,
+        argc: usize,
+        word: impl Fn(usize) -> &'a [u8],
+    ) -> Option<MemberHint<'a>> {
+        Some(self.hint?.of(argc, word))
     }
 
-    /// The same for every member that `args` name. It may take an option for a member.
+    /// Passes on a field for every member that `args` name. It may take an option for a member.
     pub fn named_members(&self, args: &Args<'_>, each: impl FnMut(&[u8])) {
         if let Some(hint) = self.hint {
             hint.members(&args.context().secret, args, each);

@@ -28,7 +28,7 @@ static BY_NAME: LazyLock<[Option<Slot>; SLOTS]> = LazyLock::new(|| {
         let spelling = spelling(name).expect("the name is short enough");
         let is_exact =
             name.len() <= 2 * size_of::<u64>() && name.iter().all(u8::is_ascii_lowercase);
-        let free = probes(spelling).find(|&slot| slots[slot].is_none());
+        let free = (home(spelling)..).map(|at| at % SLOTS).find(|&at| slots[at].is_none());
         slots[free.expect("probing never ends")] = Some(Slot { spelling, is_exact, command });
     }
     slots
@@ -52,32 +52,40 @@ fn spelling(name: &[u8]) -> Option<Spelling> {
     Some((name.len() as u8, first | LOWER_CASE, last | LOWER_CASE))
 }
 
-#[inline]
-fn probes((_, first, last): Spelling) -> impl Iterator<Item = usize> {
+/// The slot at which a search begins.
+#[inline(always)]
+fn home((_, first, last): Spelling) -> usize {
     let hash = first ^ last.rotate_left(29);
-    let hash = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SLOTS.ilog2());
-    (hash as usize..).map(|slot| slot % SLOTS)
+    (hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SLOTS.ilog2())) as usize
 }
 
 impl Command {
     /// The command of this name, in either case.
-    #[inline]
+    #[inline(always)]
     pub fn find(name: &[u8]) -> Option<&'static Self> {
         let (slots, wanted) = (&*BY_NAME, spelling(name)?);
-        let is_it = |slot: &Slot| {
-            slot.spelling == wanted
-                && (slot.is_exact || slot.command.name.as_bytes().eq_ignore_ascii_case(name))
-        };
-        probes(wanted).map_while(|slot| slots[slot]).find(is_it).map(|slot| slot.command)
+        let mut at = home(wanted);
+        loop {
+            let slot = slots[at % SLOTS].as_ref()?;
+            if slot.spelling == wanted && (slot.is_exact || slot.command.is_called(name)) {
+                return Some(slot.command);
+            }
+            at += 1;
+        }
+    }
+
+    #[cold]
+    fn is_called(&self, name: &[u8]) -> bool {
+        self.name.as_bytes().eq_ignore_ascii_case(name)
     }
 
     /// The row for a request with these words: its subcommand's if it names one, or else its command's.
-    #[inline]
+    #[inline(always)]
     pub fn of<'a>(words: impl IntoIterator<Item = &'a [u8]>) -> Option<&'static Self> {
         let mut words = words.into_iter();
         let command = Self::find(words.next()?)?;
         if command.has(Flags::MAY_STORE) {
-            return Some(command.or_read_only_form(&mut words));
+            return Some(command.or_read_only_form(&mut { words }));
         }
         if command.subcommands.is_empty() {
             return Some(command);

@@ -12,7 +12,7 @@ use crate::layout::Key;
 /// How many of a request's first arguments may have their hashes kept.
 const MOST_HASHES: usize = 128;
 /// The hash of an argument that is not a key. A key with this hash is merely hashed again.
-const UNKNOWN: u64 = 0;
+pub(crate) const UNKNOWN: u64 = 0;
 
 /// A command's name and then its arguments, of which there are as many as its arity allows.
 ///

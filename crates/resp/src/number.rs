@@ -23,6 +23,12 @@ pub fn parse_integer(text: &[u8]) -> Option<i64> {
     if negative { 0_i64.checked_sub_unsigned(size) } else { size.try_into().ok() }
 }
 
+/// A double that is written as an integer.
+#[inline]
+pub(crate) fn as_whole(value: f64) -> Option<i64> {
+    Some(value as i64).filter(|&whole| whole as f64 == value && whole.unsigned_abs() <= 1 << 62)
+}
+
 /// The text of a double: the fewest digits that read back exactly, as since Redis 7.2.
 pub struct Double {
     text: [u8; 32],
@@ -34,8 +40,7 @@ impl Double {
     pub fn new(value: f64) -> Self {
         let mut text = [0; 32];
         let mut rest = &mut text[..];
-        let whole = value as i64;
-        let written = if whole as f64 == value && whole.unsigned_abs() <= 1 << 62 {
+        let written = if let Some(whole) = as_whole(value) {
             rest.write_all(itoa::Buffer::new().format(whole).as_bytes())
         } else if value.is_nan() {
             rest.write_all(b"nan")

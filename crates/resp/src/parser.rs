@@ -114,7 +114,7 @@ impl Parser {
     /// Returns the length of the request at the start of `input`, once it is whole. After `None`,
     /// call again with the same bytes and more. An inline request is unescaped in place, so it
     /// cannot be parsed a second time.
-    #[inline]
+    #[inline(always)]
     pub fn parse(&mut self, input: &mut [u8]) -> Result<Option<usize>, ProtocolError> {
         if self.scanned == 0 {
             if let Some(len) = self.parse_usual(input) {
@@ -130,19 +130,16 @@ impl Parser {
     /// keeps no state in between, it takes half the instructions.
     #[inline(always)]
     fn parse_usual(&mut self, input: &[u8]) -> Option<usize> {
-        let (count, mut end) = short_length_line(input).filter(|_| input[0] == b'*')?;
+        let (count, mut end) = marked_length_line(b'*', input)?;
         if count > self.limits.max_args {
             return None;
         }
+        let mut rest = &input[end..];
         for _ in 0..count {
-            let rest = &input[end..];
-            let (length, len) = short_length_line(rest).filter(|_| rest[0] == b'$')?;
-            let place = end + len..end + len + length;
-            end = place.end + 2;
-            if input.get(place.end..end)? != b"\r\n" {
-                return None;
-            }
-            self.args.push(place);
+            let (length, len) = marked_length_line(b'$', rest)?;
+            let [b'\r', b'\n', after @ ..] = rest.get(len + length..)? else { return None };
+            self.args.push(end + len..end + len + length);
+            (end, rest) = (end + len + length + 2, after);
         }
         (end <= self.limits.max_request_bytes).then_some(end)
     }
@@ -287,6 +284,28 @@ fn short_length_line(input: &[u8]) -> Option<(usize, usize)> {
             Some((digit(hundreds) * 100 + digit(tens) * 10 + digit(ones), 6))
         }
         _ => None,
+    }
+}
+
+/// As [`short_length_line`], if the line begins with `marker`. Most have one digit or two.
+#[inline(always)]
+fn marked_length_line(marker: u8, input: &[u8]) -> Option<(usize, usize)> {
+    // What is left of four bytes, without those of a line that ends in zero, is a digit only in such a line.
+    let digit_in = |bytes: &[u8; 4], first: u8| {
+        let zero = u32::from_le_bytes([first, b'0', b'\r', b'\n']);
+        let digit = u32::from_le_bytes(*bytes).wrapping_sub(zero).rotate_right(8);
+        (digit < 10).then_some(digit as usize)
+    };
+    if let Some(ones) = digit_in(input.first_chunk()?, marker) {
+        return Some((ones, 4));
+    }
+    let (first, rest @ [tens @ b'1'..=b'9', ..]) = input.split_first_chunk::<1>()? else {
+        return None;
+    };
+    match digit_in(rest.first_chunk()?, *tens) {
+        _ if *first != [marker] => None,
+        Some(ones) => Some((usize::from(tens - b'0') * 10 + ones, 5)),
+        None => short_length_line(input),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Writes replies. The caller says what a value is, and the protocol decides how it looks.
 
 use crate::Double;
+use crate::number::as_whole;
 
 /// A marker, a `u64` and the line's end.
 const MAX_NUMBER_LINE_BYTES: usize = 23;
@@ -194,9 +195,13 @@ impl<'a> Reply<'a> {
 
     /// A double, which in RESP2 is a string.
     pub fn double(&mut self, value: f64) {
-        match self.protocol {
-            Protocol::Resp2 => self.bulk(Double::new(value).as_bytes()),
-            Protocol::Resp3 => self.line(b',', Double::new(value).as_bytes()),
+        let mut put = |text: &[u8]| match self.protocol {
+            Protocol::Resp2 => self.bulk(text),
+            Protocol::Resp3 => self.line(b',', text),
+        };
+        match as_whole(value) {
+            Some(whole) => put(itoa::Buffer::new().format(whole).as_bytes()),
+            None => put(Double::new(value).as_bytes()),
         }
     }
 

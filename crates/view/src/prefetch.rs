@@ -1,8 +1,32 @@
 //! Asking the processor for memory without waiting for it. Nothing here changes a result.
 
+use crate::HashSecret;
+
 const CACHE_LINE: usize = 64;
 /// Beyond this much of one allocation, the processor sees the pattern by itself.
 const MOST_BYTES: usize = 1024;
+
+/// Where in a large collection a command will probably work.
+#[derive(Clone, Copy, Debug)]
+pub enum Likely<'a> {
+    /// It will read the member that has this field.
+    Member(&'a [u8]),
+    /// It will write, or begin a scan, about here.
+    Place(&'a [u8]),
+}
+
+/// Passes on what some words of a command lead to, in a key that has this header. An empty one is not known.
+pub type FieldsOf = fn(&[u8], &HashSecret, [&[u8]; 2], &mut dyn FnMut(Likely<'_>));
+
+/// How to find the members that a command will touch. Most keys have none, so that work is put off until
+/// the header has come.
+#[derive(Clone, Copy, Debug)]
+pub struct MemberHint<'a> {
+    /// What `fields` needs of the command.
+    pub words: [&'a [u8]; 2],
+    /// Only the commands understand headers and fields.
+    pub fields: FieldsOf,
+}
 
 /// What memory is wanted for. A line that was fetched for reading has to be fetched again to be
 /// written, if another core has read or written it lately.

@@ -445,3 +445,10 @@ pub fn likely_expiry(header: &[u8]) -> Option<Expiry> {
     let expiry = Header::parse_without_name(header)?.expiry();
     expiry.filter(|it| it.deadline_ms >= it.postponed_ms.into())
 }
+
+/// A guess at whether a collection with this header has members, for prefetching. That of a key with an alias
+/// ends with a zero.
+#[inline]
+pub(super) fn may_have_members(header: &[u8]) -> bool {
+    header.last().is_none_or(|&tag| tag & SPILLED != 0 || tag == 0)
+}

@@ -2,12 +2,13 @@
 //! has spilled. A store uses them to fetch early. A wrong guess only wastes a little time.
 //! They are right for a map that is still in its first generation, as most are.
 
-use abreast_resp::parse_integer;
 use abreast_view::HashSecret;
+use abreast_view::prefetch::{FieldsOf, Likely, MemberHint};
 
 use super::Score;
 use super::field::{order_field, sort_key};
 use super::hashed::Hashed;
+use super::header::may_have_members;
 use super::long_members::is_long;
 use crate::args::{Rest, float};
 
@@ -50,31 +51,58 @@ impl Hint {
         }
     }
 
-    /// Passes on the fields, or the places where scans will start. `args` must suit the command.
-    pub(crate) fn fields(self, secret: &HashSecret, args: Rest, mut each: impl FnMut(&[u8])) {
-        let counts_from_back = || parse_integer(args[2]).is_some_and(|index| index < 0);
-        match self {
-            Self::Member(at) => each(&Hashed::default().field(secret, args[at])),
-            Self::Members => Self::Member(2).fields(secret, args, each),
-            Self::Scored => {
-                let [score, member] = args.last_chunk().expect("the arity allows no fewer");
-                each(&Hashed::default().field(secret, member));
-                // A long one would be copied twice, outside any budget.
-                if !is_long(member)
-                    && let Ok(score) = float(score)
-                {
-                    each(&order_field(0, &sort_key(Score::new(score), member)));
-                }
+    /// For a command of `argc` words, each of which is given by `word`. It must accept so many.
+    #[inline(always)]
+    pub(crate) fn of<'a>(self, argc: usize, word: impl Fn(usize) -> &'a [u8]) -> MemberHint<'a> {
+        let counts_from_back = || word(2).starts_with(b"-");
+        let at = |place| ([place, &[][..]], place_only as FieldsOf);
+        let (words, fields) = match self {
+            Self::Member(at) => ([word(at), &[]], member_only as FieldsOf),
+            Self::Members => ([word(2), &[]], member_only as FieldsOf),
+            Self::Scored => ([word(argc - 1), word(argc - 2)], member_and_rank as FieldsOf),
+            Self::Lowest => ([&[][..]; 2], lowest as FieldsOf),
+            Self::Ranked
+                if (4..argc).any(|at| word(at).eq_ignore_ascii_case(b"rev"))
+                    == counts_from_back() =>
+            {
+                ([&[][..]; 2], lowest as FieldsOf)
             }
-            Self::Lowest => each(&order_field(0, &[])),
-            Self::Highest | Self::Back => each(BACK),
-            Self::Ranked => {
-                let reversed = args[4..].iter().any(|option| option.eq_ignore_ascii_case(b"rev"));
-                let end = if reversed == counts_from_back() { Self::Lowest } else { Self::Highest };
-                end.fields(secret, args, each);
-            }
-            Self::Front => each(FRONT),
-            Self::Indexed => each(if counts_from_back() { BACK } else { FRONT }),
+            Self::Highest | Self::Back | Self::Ranked => at(BACK),
+            Self::Front => at(FRONT),
+            Self::Indexed => at(if counts_from_back() { BACK } else { FRONT }),
+        };
+        MemberHint { words, fields }
+    }
+}
+
+type Each<'a> = dyn FnMut(Likely<'_>) + 'a;
+
+fn member_only(header: &[u8], secret: &HashSecret, [member, _]: [&[u8]; 2], each: &mut Each) {
+    if may_have_members(header) {
+        each(Likely::Member(&Hashed::default().field(secret, member)));
+    }
+}
+
+fn member_and_rank(header: &[u8], secret: &HashSecret, words: [&[u8]; 2], each: &mut Each) {
+    if may_have_members(header) {
+        member_only(header, secret, words, each);
+        // A long one would be copied twice, outside any budget.
+        if !is_long(words[0])
+            && let Ok(score) = float(words[1])
+        {
+            each(Likely::Place(&order_field(0, &sort_key(Score::new(score), words[0]))));
         }
+    }
+}
+
+fn lowest(header: &[u8], _: &HashSecret, _: [&[u8]; 2], each: &mut Each) {
+    if may_have_members(header) {
+        each(Likely::Place(&order_field(0, &[])));
+    }
+}
+
+fn place_only(header: &[u8], _: &HashSecret, [place, _]: [&[u8]; 2], each: &mut Each) {
+    if may_have_members(header) {
+        each(Likely::Place(place));
     }
 }

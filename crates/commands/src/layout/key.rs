@@ -108,13 +108,16 @@ pub fn stored_key<'a>(name: &'a [u8], context: &Context) -> Cow<'a, [u8]> {
     renamed(name, context).map_or(name.into(), |renamed| renamed.stored.into())
 }
 
+/// Whether a quick look shows that a key is stored under its name.
+#[inline(always)]
+pub(crate) fn is_surely_plain(name: &[u8], context: &Context) -> bool {
+    let has_marker = matches!(name.first(), Some(&(ALIAS_MARKER | SPACE_MARKER)));
+    context.space == Space::ZERO && name.len() <= LONGEST_PLAIN_KEY && !has_marker
+}
+
 #[inline(always)]
 fn renamed(name: &[u8], context: &Context) -> Option<Box<Renamed>> {
-    let has_marker = matches!(name.first(), Some(&(ALIAS_MARKER | SPACE_MARKER)));
-    if context.space == Space::ZERO && name.len() <= LONGEST_PLAIN_KEY && !has_marker {
-        return None;
-    }
-    renamed_if_need_be(name, context)
+    if is_surely_plain(name, context) { None } else { renamed_if_need_be(name, context) }
 }
 
 #[inline(never)]

@@ -71,7 +71,7 @@ pub use header::{deadline, delete_stored, likely_expiry, stored_expiry};
 pub(crate) use hints::Hint;
 pub(crate) use join::Batch;
 pub use key::{Key, key_name, name_in_write, stored_key};
-pub(crate) use key::{alias_of, is_alias};
+pub(crate) use key::{alias_of, is_alias, is_surely_plain};
 pub(crate) use list::List;
 pub(crate) use map::Map;
 pub use rdb::export_key;

@@ -8,6 +8,7 @@ use abreast_budget::{Account, Budget, OverBudget};
 use abreast_commands::limits::Sizes;
 use abreast_commands::{Args, Command, Context, Key, deadline, stored_key};
 use abreast_resp::{Protocol, Reply};
+use abreast_view::prefetch::Likely;
 use abreast_view::{RESERVED_PREFIX, Totals, is_reserved};
 
 /// A hash, a set, a sorted set and a list, of the members `0..len`.
@@ -396,7 +397,10 @@ fn long_bounds_are_drawn_from_the_budget_and_a_long_option_is_not_quoted_whole()
     assert!(local.line(&format!("expire z 1 {long}")).len() < 200);
     let zadd = Command::find(b"zadd").unwrap();
     let args = [b"zadd", &b"z"[..], b"1", long.as_bytes()];
-    zadd.likely_members(&Args::new(&args, &Context::PUBLIC), |field| assert!(field.len() < 100));
+    let hint = zadd.member_hint(args.len(), |at| args[at]).unwrap();
+    (hint.fields)(&[], &Context::PUBLIC.secret, hint.words, &mut |likely| {
+        assert!(matches!(likely, Likely::Member(field) if field.len() < 100));
+    });
 }
 
 #[test]

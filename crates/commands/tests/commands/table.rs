@@ -1,7 +1,8 @@
 //! What is made from the table: lookup, `COMMAND` and the reference page.
 
 use crate::common::{Local, Target};
-use abreast_commands::{Args, Command, Context, Permission, reference_page};
+use abreast_commands::{Command, Context, Permission, reference_page};
+use abreast_view::prefetch::Likely;
 
 #[test]
 fn the_reference_page_is_current() {
@@ -48,8 +49,14 @@ fn a_hint_needs_no_more_arguments_than_the_arity_promises() {
     for command in Command::all() {
         for argc in (1..8).filter(|&argc| command.accepts(argc)) {
             let words = vec![&b"1"[..]; argc];
-            let args = Args::new(&words, &Context::PUBLIC);
-            command.likely_members(&args, |field| assert!(!field.is_empty()));
+            let Some(hint) = command.member_hint(argc, |at| words[at]) else { continue };
+            let mut count = 0;
+            (hint.fields)(&[], &Context::PUBLIC.secret, hint.words, &mut |likely| {
+                let (Likely::Member(field) | Likely::Place(field)) = likely;
+                assert!(!field.is_empty());
+                count += 1;
+            });
+            assert!(count > 0, "{}", command.name);
         }
     }
 }

@@ -10,7 +10,7 @@ use abreast_resp::{Limits, Parser, ProtocolError};
 
 use crate::REQUEST_LIMITS;
 use crate::client::memory::{KEEP_BYTES, footprint, trim};
-use crate::client::plan::{Plan, Step};
+use crate::client::plan::{Plan, Shape, Step};
 use crate::client::request::{ARG_BYTES, Request, command_of, needs_no_list};
 
 /// A read asks for at least this much.
@@ -81,13 +81,16 @@ impl Input {
 
     /// Adds the next request to the group, if all of it has arrived, and says whether it did.
     pub(crate) fn parse_next(&mut self) -> bool {
-        self.parse_and_plan(|_, _| {})
+        self.parse_and_plan(|_, _, _| {})
     }
 
     /// The same, and it shows the request to `plan`, which may add the hashes of its keys to a list.
     /// They come with the request from then on.
     #[inline(always)]
-    pub(crate) fn parse_and_plan(&mut self, plan: impl FnOnce(Request<'_>, &mut Vec<u64>)) -> bool {
+    pub(crate) fn parse_and_plan(
+        &mut self,
+        plan: impl FnOnce(Request<'_>, Shape, &mut Vec<u64>),
+    ) -> bool {
         if self.error.is_some() {
             return false;
         }
@@ -104,10 +107,11 @@ impl Input {
             self.bytes.shrink_to(self.bytes.len() + READ_BYTES);
         }
         let (bytes, first_hash) = (&self.bytes[start..][..len], self.hashes.len());
-
-        plan(Request { command, bytes, places, unlisted, hashes: &[] }, &mut self.hashes);
+        let shape = Shape::of(command, places.len() + unlisted);
+        plan(Request { command, bytes, places, unlisted, hashes: &[] }, shape, &mut self.hashes);
         self.group.push(Step {
             command,
+            shape,
             len: len as u32,
             unlisted: unlisted as u32,
             places: first_place..first_place + places.len() as u32,

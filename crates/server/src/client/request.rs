@@ -64,7 +64,7 @@ impl<'a> Iterator for Words<'a> {
 impl ExactSizeIterator for Words<'_> {}
 
 /// The row of the table for a request whose words lie at `places`.
-#[inline]
+#[inline(always)]
 pub(super) fn command_of(bytes: &[u8], places: &[Range<usize>]) -> Option<&'static Command> {
     Command::of(places.iter().map(|place| &bytes[place.clone()]))
 }
@@ -201,9 +201,23 @@ impl<'a> Request<'a> {
     }
 
     /// What is left of it without `AT` and `ONCE`.
-    #[inline]
     pub(crate) fn innermost(&self) -> Self {
         let request = self.inside(ServerCommand::At).unwrap_or(*self);
         request.inside(ServerCommand::Once).unwrap_or(request)
+    }
+
+    /// The command of that.
+    #[inline]
+    pub(crate) fn innermost_command(&self) -> Option<&'static Command> {
+        match self.command?.server() {
+            Some(ServerCommand::At | ServerCommand::Once) => self.innermost().command,
+            _ => self.command,
+        }
+    }
+
+    /// One of the words that have places.
+    #[inline(always)]
+    pub(crate) fn word(&self, place: usize) -> &'a [u8] {
+        &self.bytes[self.places[place].clone()]
     }
 }

@@ -82,6 +82,12 @@ impl Client {
         })
     }
 
+    /// What it may do with the data.
+    #[inline]
+    pub(crate) fn permission_for_data(&self) -> Permission {
+        if self.port == Port::Sentinel { Permission::SignIn } else { self.permission() }
+    }
+
     fn is_on_wrong_port(&self, command: &Command) -> bool {
         self.port == Port::Sentinel
             && (command.uses_data() || command.server() == Some(ServerCommand::Monitor))

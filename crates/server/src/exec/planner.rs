@@ -4,11 +4,13 @@
 //! The store fetches all that together. One at a time, waiting for memory would be most of what the
 //! requests cost, and much of it with a hot key locked.
 
-use abreast_commands::{Access, Context, Flags, Key, ServerCommand, likely_expiry};
+use abreast_commands::{Access, Command, Context, Flags, Key, ServerCommand, likely_expiry};
 use abreast_store::GroupPrefetch;
+use abreast_view::HashedKey;
 
 use crate::client::Client;
 use crate::client::input::Input;
+use crate::client::plan::Shape;
 use crate::client::request::Request;
 use crate::exec::jobs::Queue;
 
@@ -25,14 +27,22 @@ pub(crate) fn plan_group(
     prefetch: &mut GroupPrefetch<'_>,
     mut open_block: Option<&Queue>,
 ) {
-    let context = client.context();
+    let (context, permission) = (client.context(), client.permission_for_data());
     let mut in_block = open_block.is_some();
     for _ in 0..MAX_GROUP {
         let mut edge = None;
-        let plan = |request: Request<'_>, hashes: &mut Vec<u64>| {
-            edge = add(prefetch, (client, &context), request, hashes);
-        };
-        if !input.parse_and_plan(plan) {
+        let is_parsed = input.parse_and_plan(
+            #[inline(always)]
+            |request, shape, hashes| match shape {
+                Shape::Multi => edge = Some(Edge::Opens),
+                Shape::Exec => edge = Some(Edge::Ends),
+                Shape::Read | Shape::Write if permission >= shape.permission() => {
+                    add_data_command(prefetch, &context, &request, hashes);
+                }
+                _ => edge = add(prefetch, (client, &context), request, hashes),
+            },
+        );
+        if !is_parsed {
             break;
         }
         match edge {
@@ -79,7 +89,7 @@ enum Edge {
 }
 
 /// Adds what a request will touch. The hashes of its keys go to `hashes`.
-#[inline(always)]
+#[inline(never)]
 fn add(
     prefetch: &mut GroupPrefetch<'_>,
     (client, context): (&Client, &Context),
@@ -101,22 +111,54 @@ fn add(
             }
         }
     }
-    let (command, count) = (request.command?, request.count());
-    if count > MAX_ARGS || !client.may_touch_data(&request) {
-        return None;
+    if client.may_touch_data(&request) {
+        add_data_command(prefetch, context, &request, hashes);
     }
-    request.in_context(context, |args| {
-        let mut is_first = true;
-        let add_key = |key: &Key<'_>| {
-            match command.likely_sets_deadline(count) {
-                true => prefetch.add_with_expiry(key.hashed(), likely_expiry),
-                false => prefetch.add(key.hashed(), command.access == Access::Write),
-            }
-            if std::mem::take(&mut is_first) {
-                command.likely_members(args, |field| prefetch.add_member(key.hashed(), field));
-            }
-        };
-        command.hash_keys(args, hashes, add_key);
-    });
     None
+}
+
+/// The same for a data command that the client may give.
+#[inline(always)]
+fn add_data_command(
+    prefetch: &mut GroupPrefetch<'_>,
+    context: &Context,
+    request: &Request<'_>,
+    hashes: &mut Vec<u64>,
+) {
+    let Some(command) = request.command.filter(|_| request.count() <= MAX_ARGS) else { return };
+    let name = (request.places.len() > 1).then(|| request.word(1));
+    match name.and_then(|name| command.hash_only_key((name, context), hashes)) {
+        Some(key) => add_first_key(prefetch, command, request, key),
+        None => add_keys(prefetch, (command, context), *request, hashes),
+    }
+}
+
+#[inline(never)]
+fn add_keys(
+    prefetch: &mut GroupPrefetch<'_>,
+    (command, context): (&Command, &Context),
+    request: Request<'_>,
+    hashes: &mut Vec<u64>,
+) {
+    let mut is_first = true;
+    let add_key = |key: &Key<'_>| match std::mem::take(&mut is_first) {
+        true => add_first_key(prefetch, command, &request, key.hashed()),
+        false => prefetch.add(key.hashed(), command.access == Access::Write),
+    };
+    request.in_context(context, |args| command.hash_keys(args, hashes, add_key));
+}
+
+#[inline(always)]
+fn add_first_key(
+    prefetch: &mut GroupPrefetch<'_>,
+    command: &Command,
+    request: &Request<'_>,
+    key: HashedKey<'_>,
+) {
+    let (count, is_written) = (request.places.len(), command.access == Access::Write);
+    match command.member_hint(count, |place| request.word(place)) {
+        Some(hint) => prefetch.add_with_members(key, is_written, hint),
+        None if command.likely_sets_deadline(count) => prefetch.add_with_expiry(key, likely_expiry),
+        None => prefetch.add(key, is_written),
+    }
 }

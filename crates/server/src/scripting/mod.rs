@@ -47,7 +47,7 @@ pub(crate) struct Scripting {
 }
 
 /// What a request needs to know of the service that it runs on.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct NodeState {
     pub(crate) is_primary: bool,
     /// A disk is nearly full, so it refuses most writes.

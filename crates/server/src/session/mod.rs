@@ -254,7 +254,7 @@ impl Session {
                 self.parse_group(input, flags.late);
             }
             let mut plan = input.plan();
-            let Some(request) = plan.next() else {
+            let Some((step, request)) = plan.steps.first().zip(plan.next()) else {
                 let Some(error) = input.error() else { return Pause::Input };
                 self.reply().error(format!("ERR {error}"));
                 count_error("ERR");
@@ -262,7 +262,7 @@ impl Session {
             };
             self.output.make_room();
             flags.outlasts_service = !self.used_primary;
-            let block = self.whole_block(&request, plan);
+            let block = self.whole_block(step, &plan);
             let len = block.as_ref().map_or(request.bytes.len(), |block| block.len);
             if self.arrived.0 < len {
                 flags.arrival = Moment::now();

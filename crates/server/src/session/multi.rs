@@ -2,17 +2,18 @@
 
 use abreast_budget::FREE_BYTES;
 use abreast_commands::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
-use abreast_commands::{Access, Command, Flags, ServerCommand};
+use abreast_commands::{Command, Permission, ServerCommand};
 
 use super::dispatch::{Rest, load_of};
 use super::{Answer, Handled, QUICK_BLOCK_BYTES, ReplyMode, Session};
-use crate::client::plan::Plan;
+use crate::client::plan::{Plan, Shape, Step};
 use crate::client::request::Request;
 use crate::commands::sentinel::Port;
 use crate::errors;
 use crate::exec::jobs::{Block, Seen, Watch, Watched};
 use crate::exec::runner::{Done, Load, RequestFlags};
 use crate::once::Ticket;
+use crate::scripting::NodeState;
 
 /// Whether the connection is inside `MULTI`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,43 +41,39 @@ impl Session {
     /// The block that `first` opens, if the `rest` of the plan has all of it, and it is nothing but
     /// data commands that would be queued without an error or a wait.
     #[inline]
-    pub(super) fn whole_block<'a>(
-        &self,
-        first: &Request<'_>,
-        rest: Plan<'a>,
-    ) -> Option<WholeBlock<'a>> {
-        let is = |request: &Request<'_>, id| {
-            let is_it =
-                |command: &Command| command.server() == Some(id) && self.client.may(command);
-            request.count() == 1 && request.command.is_some_and(is_it)
-        };
+    pub(super) fn whole_block<'a>(&self, first: &Step, rest: &Plan<'a>) -> Option<WholeBlock<'a>> {
         // On the cluster port any request may have to be redirected.
-        if !is(first, ServerCommand::Multi)
+        if first.shape != Shape::Multi
             || self.multi != Multi::No
             || self.reply_mode != ReplyMode::On
             || self.client.port == Port::Cluster
         {
             return None;
         }
-        let (mut len, mut size, mut writes) = (first.bytes.len(), self.block_size(), false);
-        for (count, request) in rest.clone().enumerate() {
-            let command = request.command?;
-            len += request.bytes.len();
-            if !self.client.may_touch_data(&request)
-                || command.has(Flags::UNQUEUED.union(Flags::NO_MULTI))
-            {
-                let (last, ticket) = match request.inside(ServerCommand::Once) {
-                    Some(inner) => (inner, self.ticket_of(&request).ok()?),
-                    None => (request, None),
-                };
-                let (commands, exec) = (rest.first(count), last.command?);
-                let block = WholeBlock { commands, len, exec, writes, ticket };
-                return (is(&last, ServerCommand::Exec) && size <= FREE_BYTES).then_some(block);
-            }
-            size += request.size();
-            writes |= command.access == Access::Write;
+        let (mut len, mut size, mut writes) = (first.len as usize, self.block_size(), false);
+        let count = rest.steps.iter().position(|step| {
+            len += step.len as usize;
+            let is_command = matches!(step.shape, Shape::Read | Shape::Write);
+            size += if is_command { step.size() } else { 0 };
+            writes |= step.shape == Shape::Write;
+            !is_command
+        })?;
+        let needed = if writes { Permission::Write } else { Permission::Read };
+        if size > FREE_BYTES || self.client.permission_for_data() < needed {
+            return None;
         }
-        None
+        let (exec, ticket) = match &rest.steps[count] {
+            Step { shape: Shape::Exec, command, .. } => ((*command)?, None),
+            _ => self.once_exec(&rest.clone().nth(count)?)?,
+        };
+        Some(WholeBlock { commands: rest.first(count), len, exec, writes, ticket })
+    }
+
+    /// The command and the ticket of `request`, if it is `ONCE client number EXEC`.
+    fn once_exec(&self, request: &Request<'_>) -> Option<(&'static Command, Option<Ticket>)> {
+        let exec = request.inside(ServerCommand::Once)?;
+        let is_exec = Shape::of(exec.command, exec.count()) == Shape::Exec;
+        Some((exec.command.filter(|_| is_exec)?, self.ticket_of(request).ok()?))
     }
 
     /// Answers all of a block's requests. If its `EXEC` has to wait, the others have been answered,
@@ -88,7 +85,8 @@ impl Session {
         flags: RequestFlags,
     ) -> Handled {
         self.begin_block()?;
-        block.commands.steps.iter().for_each(|_| self.reply().queued());
+        let mut reply = self.reply();
+        block.commands.steps.iter().for_each(|_| reply.queued());
         self.output.make_room();
         self.last_command = Some(block.exec);
         if block.writes {
@@ -157,7 +155,12 @@ impl Session {
             self.end_block();
             return Ok(self.end_data_command(Err(refusal)));
         }
-        let (bytes, node_state) = (self.block_size(), self.prepare_scripts());
+        // Only scripts ask whether the node takes writes, which takes a look at the clock.
+        let node_state = match self.queue.has_script() {
+            true => self.prepare_scripts(),
+            false => NodeState { is_primary: self.is_on_primary(), ..NodeState::default() },
+        };
+        let bytes = self.block_size();
         let load = Load { bytes, large: bytes > QUICK_BLOCK_BYTES };
         let context = &self.context();
         let (runner, Rest { client, earlier_runs, queue, watched }) = self.runner_and_rest();
@@ -203,8 +206,8 @@ impl Session {
     /// Notes whether `request` has `succeeded`, if it is a `WATCH`. It does not matter what refused it.
     #[inline]
     pub(super) fn note_if_watch(&mut self, request: &Request<'_>, succeeded: bool) {
-        let request = request.innermost();
-        if request.command.and_then(Command::server) == Some(ServerCommand::Watch)
+        if request.innermost_command().and_then(Command::server) == Some(ServerCommand::Watch)
+            && let request = request.innermost()
             && request.count() > 1
             && self.multi == Multi::No
         {

@@ -93,7 +93,7 @@ impl Session {
         handled: &Handled,
     ) {
         let (counters, took) = (counters::own(), self.stopwatch.stop(Instant::now(), handled));
-        let mut command = request.innermost().command;
+        let mut command = request.innermost_command();
         if let Some(multi) = command.filter(|_| before_exec > 0) {
             counters.count_calls(multi, 1, 0, None);
             if monitor::is_on() {

@@ -146,7 +146,7 @@ pub(crate) fn resolve(store: &Shared, objects: &[(abreast_engine::Key<'_>, &[u8]
 /// Shows `read` the engine's value of an object, or that it has none, if this thread has that answer.
 /// The caller must have found the object missing from the table before this call.
 #[inline]
-pub(super) fn with_answer<T>(
+pub(crate) fn with_answer<T>(
     store: &Shared,
     (key, field): (Key<'_>, &[u8]),
     read: impl FnOnce(Option<&[u8]>) -> T,

@@ -157,12 +157,12 @@ impl Shard {
         }
     }
 
-    /// A guess, which leaves no trace, at whether [`get`](Self::get) will miss a member. A key with no
-    /// collection here is taken to have none, since small collections are all in their headers.
+    /// A guess, which leaves no trace, at whether [`get`](Self::get) will miss a member.
     #[inline]
     pub(crate) fn is_likely_to_miss(&self, key: Key<'_>, field: &[u8]) -> bool {
-        let pages = self.collections.find(key).map(|(_, found)| &found.at(Position::MAX).pages);
-        pages.is_some_and(|pages| !pages.page(field).complete)
+        let Ok(pages) = self.members(key, Position::MAX) else { return true };
+        let page = pages.map(|pages| pages.page(field));
+        page.is_some_and(|page| !page.complete && page.rows.get(field, Position::MAX).is_none())
     }
 
     /// Whether `key` may have been written after `position`. It errs only if that is old enough

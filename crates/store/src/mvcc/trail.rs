@@ -43,7 +43,7 @@ pub(crate) struct Trails<'a> {
     /// The caller may add to it.
     pub(crate) burst: Burst,
     /// Whether some member may have to be looked up in the engine.
-    pub(crate) met_incomplete_page: bool,
+    pub(crate) may_miss: bool,
     /// Headers whose buckets have been asked for, and those whose versions have.
     buckets: SmallVec<[(&'a Shard, Tag); 64]>,
     versions: SmallVec<[(&'a Shard, Stored<'a>); 64]>,
@@ -64,7 +64,7 @@ impl<'a> Trails<'a> {
     pub(crate) fn new() -> Self {
         Self {
             burst: Burst::new(),
-            met_incomplete_page: false,
+            may_miss: false,
             buckets: SmallVec::new(),
             versions: SmallVec::new(),
             members: SmallVec::new(),
@@ -92,7 +92,7 @@ impl<'a> Trails<'a> {
 
     /// Takes every trail one step, and issues the burst.
     pub(crate) fn advance(&mut self) {
-        let Self { burst, met_incomplete_page, buckets, versions, members } = self;
+        let Self { burst, may_miss, buckets, versions, members } = self;
         versions
             .iter()
             .for_each(|(shard, it)| shard.headers.chunks().prefetch_chunk_of(*it, burst));
@@ -107,7 +107,7 @@ impl<'a> Trails<'a> {
         let (all, mut going_on) = (&mut members[..], 0);
         for at in 0..all.len() {
             let (step, head, intent) = all[at];
-            if let Some(next) = step.next((head, intent), burst, met_incomplete_page) {
+            if let Some(next) = step.next((head, intent), burst, may_miss) {
                 all[going_on] = (next, head, intent);
                 going_on += 1;
             }
@@ -131,12 +131,13 @@ impl Step<'_> {
         self,
         (head, intent): (u64, Intent),
         burst: &mut Burst,
-        met_incomplete_page: &mut bool,
+        may_miss: &mut bool,
     ) -> Option<Self> {
         let node = match self {
             Self::Bucket(Shard { collections, .. }, tag) => {
-                let number = collections.buckets().likely(tag)?;
-                let slot = collections.slot(number as u32);
+                let number = collections.buckets().likely(tag);
+                *may_miss |= number.is_none();
+                let slot = collections.slot(number? as u32);
                 burst.add(slot, intent);
                 return Some(Self::Collection(slot));
             }
@@ -153,7 +154,7 @@ impl Step<'_> {
         };
         match node {
             Node::Page(page) => {
-                *met_incomplete_page |= !page.complete;
+                *may_miss |= !page.complete;
                 page.rows.prefetch_for(intent, burst);
                 None
             }

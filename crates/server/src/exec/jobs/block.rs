@@ -250,7 +250,13 @@ impl Block<'_> {
                 return Ok(());
             }
             // The space stays the one that the keys were declared in, whatever `SELECT` has chosen.
-            let context = &Context { database: draft.database, ..*self.context };
+            let selected;
+            let context = if draft.database == self.context.database {
+                self.context
+            } else {
+                selected = Context { database: draft.database, ..*self.context };
+                &selected
+            };
             request.in_context(context, |args| match command.access {
                 Access::Server if command.script().is_some() => {
                     let caller = (self.client, self.earlier_runs);

@@ -7,7 +7,7 @@ use abreast_commands::{Access, Command};
 use abreast_log::varint;
 
 use crate::client::memory::{KEEP_BYTES, trim};
-use crate::client::plan::{Plan, Step};
+use crate::client::plan::{Plan, Shape, Step};
 use crate::client::request::{ARG_BYTES, Request};
 
 /// Once a block takes this much memory, its further commands are packed.
@@ -185,6 +185,7 @@ impl Queue {
         self.bytes.extend_from_slice(request.bytes);
         self.commands.push(Step {
             command: Some(command),
+            shape: Shape::of(Some(command), request.count()),
             len: request.bytes.len() as u32,
             unlisted: 0,
             places: append(&mut self.places, request.places),
@@ -223,6 +224,10 @@ impl Queue {
 
     pub(crate) fn writes(&self) -> bool {
         self.writes.get()
+    }
+
+    pub(crate) fn has_script(&self) -> bool {
+        self.has_script
     }
 
     pub(crate) fn may_write(&self) -> bool {
