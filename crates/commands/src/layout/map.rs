@@ -273,7 +273,19 @@ impl<'k> Map<'k> {
             abreast_budget::admit(2 * member.len())?;
             match &old {
                 Some(old) if is_no_change(old, new.as_ref()) => return Ok(false),
-                Some(old) => self.remove_from_order(view, member, old)?,
+                Some(old) if kind == Kind::SortedSet => {
+                    let key = self.collection.entry.key.hashed();
+                    put_row(view, key, &field, (member, new.as_ref()));
+                    let (old, new) = (Score::decode(old), Score::decode(new.as_ref()));
+                    self.order.replace(
+                        view,
+                        key,
+                        (&sort_key(old, member), &sort_key(new, member)),
+                    )?;
+                    self.collection.changed = true;
+                    return Ok(false);
+                }
+                Some(_) => {}
                 None => self.collection.add_one(),
             }
             self.put_field(view, &field, member, new.as_ref())?;

@@ -130,7 +130,7 @@ fn the_usual_commands_cost_the_same_at_any_size() {
             ("scard s", cost(1, 0, 0, 0)),
             ("hset h 1 other", cost(2, 0, 1, 0)),
             ("zadd z 1e6 new", cost(2, 0, 3, 0)),
-            ("zadd z 2e6 new", cost(2, 0, 3, 1)),
+            ("zadd z 2e6 new", cost(2, 0, 2, 1)),
             ("zrevrange z 0 19", cost(2, 20, 0, 0)),
             ("lpush l new", cost(1, 0, 2, 0)),
             ("rpop l", cost(2, 1, 1, 1)),

@@ -106,6 +106,19 @@ fn a_late_arrival_takes_one_node_in_a_set_of_any_size() {
 }
 
 #[test]
+fn a_small_change_of_score_seldom_writes_a_count() {
+    let (mut local, mut puts) = (Local::default(), 0);
+    repeat(&mut local, "zadd z #000 #", 0..10_000);
+    for member in (0..10_000).step_by(10) {
+        local.line(&format!("zincrby z 1 {member}"));
+        puts += local.cost.puts;
+    }
+    // Each writes its score and its place in the order.
+    assert!((2050..2250).contains(&puts), "{puts}");
+    local.audit();
+}
+
+#[test]
 fn the_ends_of_a_queue_do_not_step_over_what_was_popped() {
     let mut local = Local::default();
     repeat(&mut local, "zadd z # #", 0..50_000);

@@ -12,6 +12,8 @@ use crate::limits::{MOST_MOVED_BYTES, sizes};
 
 /// A chunk is moved when it has this many tombstones for each member.
 const DEAD_A_MEMBER: usize = 4;
+/// Of the members that move within a chunk, one in this many counts its tombstone, for them all.
+const SHIFTS_A_SAMPLE: usize = 8;
 /// A move may log this many bytes of members for each deletion that led to it.
 const MOVED_BYTES_A_DELETION: usize = 512;
 /// The longest start of a chunk. It is as long as what two neighbouring members have in common.
@@ -81,6 +83,23 @@ impl Editor<'_> {
         let Some(start) = start.get(..=shared) else { return Ok(None) };
         tree.count -= count;
         Ok(Some(Subtree { id: tree.id, count, dead: tree.dead, ..Subtree::gap(start, 0) }))
+    }
+
+    /// Replaces a sort key by another of the same chunk. Its count stays, so mostly nothing else is
+    /// written: the tombstone is only sampled, by a hash that no client can foresee.
+    pub(super) fn shift_in_chunk(
+        &mut self,
+        tree: &mut Subtree,
+        end: &[u8],
+        (old, new): (&[u8], &[u8]),
+    ) -> Outcome {
+        self.view.erase(self.key, &order_field(tree.id, old));
+        self.view.write(self.key, &order_field(tree.id, new), &[&[]]);
+        if !(self.view.hash_secret().hash_member(old) as usize).is_multiple_of(SHIFTS_A_SAMPLE) {
+            return Ok(());
+        }
+        tree.dead += SHIFTS_A_SAMPLE;
+        self.clean_chunk(tree, end)
     }
 
     /// Moves a chunk's members to a new generation, if it has too many tombstones.

@@ -29,7 +29,8 @@
 //! Invariants:
 //!
 //! - A subtree covers the sort keys from its `start` up to the next one's. Its `count` is exact.
-//! - A chunk's range never grows, so its `dead` bounds the tombstones in it. Only gaps are merged.
+//! - A chunk's range never grows, so its `dead` counts all the tombstones in it. Only gaps are merged.
+//!   Those that members leave as they move within the chunk are counted by a sample.
 //! - A gap has no objects, and no gap follows another in a node.
 //!
 //! Left out: nodes are freed when they are empty, and never merged, so the height follows the
@@ -114,6 +115,28 @@ impl Order {
             self.root = Subtree::default();
         }
         Ok(())
+    }
+
+    /// Puts a sort key that is absent in the place of one that is present.
+    pub(super) fn replace(
+        &mut self,
+        view: &mut dyn View,
+        key: HashedKey<'_>,
+        (old, new): (&[u8], &[u8]),
+    ) -> Outcome {
+        let Self { root, recent, tail, last_id } = self;
+        let (part, end) = if compare(old, &tail.start).is_ge() {
+            (tail, END)
+        } else if !recent.start.is_empty() && compare(old, &recent.start).is_ge() {
+            (recent, &tail.start[..])
+        } else {
+            (root, end_of_root(recent, tail))
+        };
+        if (Editor { view, key, last_id }).try_to_shift(part, end, (old, new))? {
+            return Ok(());
+        }
+        self.remove(view, key, old)?;
+        self.insert(view, key, new)
     }
 
     /// Writes the nodes that have changed.
@@ -254,6 +277,32 @@ impl Editor<'_> {
             *root = Subtree::above(self.new_id(), [std::mem::take(root), upper])?;
         }
         Ok(())
+    }
+
+    /// Replaces a sort key if the new one belongs in the same chunk, and says whether it does.
+    fn try_to_shift(
+        &mut self,
+        tree: &mut Subtree,
+        end: &[u8],
+        (old, new): (&[u8], &[u8]),
+    ) -> Outcome<bool> {
+        if compare(new, &tree.start).is_lt() || compare(new, end).is_ge() {
+            return Ok(false);
+        }
+        if tree.height == 0 {
+            return self.shift_in_chunk(tree, end, (old, new)).map(|()| true);
+        }
+        let node = tree.node_mut(self.view, self.key)?;
+        let place = node.place_of(old);
+        let mut child = node.take(place);
+        let before = (child.id, child.dead);
+        let is_done = self.try_to_shift(&mut child, node.end_of(place, end), (old, new))?;
+        if (child.id, child.dead) == before {
+            node.put_unchanged(child);
+        } else {
+            node.put(place, child);
+        }
+        Ok(is_done)
     }
 
     fn remove(&mut self, tree: &mut Subtree, end: &[u8], sort_key: &[u8]) -> Outcome {

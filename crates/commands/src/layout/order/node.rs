@@ -44,7 +44,7 @@ pub(in crate::layout) struct Subtree {
     /// A chunk's generation, or a node's number. It means nothing in a gap.
     pub(in crate::layout) id: u64,
     pub(in crate::layout) count: usize,
-    /// The most tombstones that a chunk may have.
+    /// About the most tombstones that a chunk may have.
     pub(in crate::layout) dead: usize,
     pub(super) node: Opened,
 }

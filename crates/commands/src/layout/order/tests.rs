@@ -104,6 +104,12 @@ fn it_matches_an_ordered_set_and_leaves_no_stray_objects() {
                 } else if !adds && model.remove(&sort_key) {
                     order.remove(&mut view, key(), &sort_key).unwrap();
                 }
+                let reach = *[3, 5000].choose(rng).unwrap();
+                let near = numbered(seed, (first + nth * step + rng.random_range(0..reach)) % 5000);
+                if model.contains(&sort_key) && rng.random_bool(0.3) && model.insert(near.clone()) {
+                    model.remove(&sort_key);
+                    order.replace(&mut view, key(), (&sort_key, &near)).unwrap();
+                }
                 if rng.random_bool(0.2) {
                     order = reopened(order, &mut view);
                 }
