@@ -320,7 +320,7 @@ impl<'k> Map<'k> {
         }
         let value = self.get(view, member, |value| value.map(|value| self.needed_of(value)))?;
         let Some(value) = value else { return Ok(false) };
-        self.remove_present(view, member, &value)?;
+        self.remove_spilled(view, std::iter::once((member, &value[..])))?;
         Ok(true)
     }
 
@@ -329,7 +329,11 @@ impl<'k> Map<'k> {
         if rows.len() == self.len() {
             return self.delete(view);
         }
-        rows.iter().try_for_each(|(member, value)| self.remove_present(view, member, value))?;
+        if self.collection.entry.spilled {
+            self.remove_spilled(view, rows.iter())?;
+        } else {
+            assert!(rows.iter().all(|(member, _)| self.remove_packed(member)), "they are present");
+        }
         self.save(view)
     }
 
@@ -371,20 +375,23 @@ impl<'k> Map<'k> {
         self.put_member(view, member, value)
     }
 
-    fn remove_present(&mut self, view: &mut dyn View, member: &[u8], value: &[u8]) -> Outcome {
-        if !self.collection.entry.spilled {
-            assert!(self.remove_packed(member), "the member is present");
+    /// Removes distinct members that are present, which come with what is [needed](Self::needed_of) of their values.
+    #[inline]
+    fn remove_spilled<'a>(
+        &mut self,
+        view: &mut dyn View,
+        rows: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
+    ) -> Outcome {
+        let Collection { entry, len, changed, .. } = &mut self.collection;
+        for (member, _) in rows.clone() {
+            (*len, *changed) = (*len - 1, true);
+            self.hashed.delete(view, entry.key.hashed(), member, *len)?;
+        }
+        if entry.kind != Kind::SortedSet {
             return Ok(());
         }
-        self.collection.len -= 1;
-        self.collection.changed = true;
-        self.hashed.delete(
-            view,
-            self.collection.entry.key.hashed(),
-            member,
-            self.collection.len,
-        )?;
-        self.remove_from_order(view, member, value)
+        let sort_keys = rows.map(|(member, score)| sort_key(Score::decode(score), member));
+        self.order.remove(view, entry.key.hashed(), sort_keys)
     }
 
     /// Adds a row instead of the bytes at `place`, or in a sorted set where it belongs. It spills if it must.
@@ -441,14 +448,5 @@ impl<'k> Map<'k> {
             return Ok(());
         }
         self.order.insert(view, key, &sort_key(Score::decode(value), member))
-    }
-
-    fn remove_from_order(&mut self, view: &mut dyn View, member: &[u8], value: &[u8]) -> Outcome {
-        let (key, kind) = (self.collection.entry.key.hashed(), self.collection.entry.kind);
-        if kind != Kind::SortedSet {
-            return Ok(());
-        }
-        self.collection.changed = true;
-        self.order.remove(view, key, &sort_key(Score::decode(value), member))
     }
 }

@@ -43,6 +43,8 @@ mod node;
 mod tests;
 mod walk;
 
+use std::iter::Peekable;
+
 use abreast_view::{FormatLevel, HashedKey, View};
 
 pub(super) use self::node::Subtree;
@@ -94,27 +96,37 @@ impl Order {
         upper.map_or(Ok(()), |upper| editor.add_to_root(root, std::mem::replace(recent, upper)))
     }
 
-    /// Removes a sort key that is present.
+    /// Removes distinct sort keys that are present. Neighbours share one descent of the tree.
     #[inline]
     pub(super) fn remove(
         &mut self,
         view: &mut dyn View,
         key: HashedKey<'_>,
-        sort_key: &[u8],
+        sort_keys: impl IntoIterator<Item: AsRef<[u8]>>,
     ) -> Outcome {
-        let editor = &mut Editor { view, key, last_id: &mut self.last_id };
-        let Self { root, recent, tail, .. } = self;
-        if compare(sort_key, &tail.start).is_ge() {
-            return editor.remove(tail, END, sort_key);
-        }
-        if !recent.start.is_empty() && compare(sort_key, &recent.start).is_ge() {
-            return editor.remove(recent, &tail.start, sort_key);
-        }
-        editor.remove(root, end_of_root(recent, tail), sort_key)?;
-        if self.root.count == 0 {
-            self.root = Subtree::default();
+        let mut sort_keys = sort_keys.into_iter().peekable();
+        while let Some(first) = sort_keys.peek() {
+            let (part, end, last_id) = self.part_of(first.as_ref());
+            Editor { view, key, last_id }.remove(part, end, &mut sort_keys)?;
+            // An emptied root starts again as a chunk.
+            if part.count == 0 && part.start.is_empty() && end != END {
+                *part = Subtree::default();
+            }
         }
         Ok(())
+    }
+
+    /// The one of its [`parts`](Self::parts) that covers `sort_key`, and `last_id`.
+    #[inline]
+    fn part_of(&mut self, sort_key: &[u8]) -> (&mut Subtree, &[u8], &mut u64) {
+        let Self { root, recent, tail, last_id } = self;
+        if compare(sort_key, &tail.start).is_ge() {
+            (tail, END, last_id)
+        } else if !recent.start.is_empty() && compare(sort_key, &recent.start).is_ge() {
+            (recent, &tail.start, last_id)
+        } else {
+            (root, end_of_root(recent, tail), last_id)
+        }
     }
 
     /// Puts a sort key that is absent in the place of one that is present.
@@ -124,18 +136,11 @@ impl Order {
         key: HashedKey<'_>,
         (old, new): (&[u8], &[u8]),
     ) -> Outcome {
-        let Self { root, recent, tail, last_id } = self;
-        let (part, end) = if compare(old, &tail.start).is_ge() {
-            (tail, END)
-        } else if !recent.start.is_empty() && compare(old, &recent.start).is_ge() {
-            (recent, &tail.start[..])
-        } else {
-            (root, end_of_root(recent, tail))
-        };
+        let (part, end, last_id) = self.part_of(old);
         if (Editor { view, key, last_id }).try_to_shift(part, end, (old, new))? {
             return Ok(());
         }
-        self.remove(view, key, old)?;
+        self.remove(view, key, [old])?;
         self.insert(view, key, new)
     }
 
@@ -157,6 +162,11 @@ impl Order {
 #[inline]
 fn end_of_root<'a>(recent: &'a Subtree, tail: &'a Subtree) -> &'a [u8] {
     if recent.start.is_empty() { &tail.start } else { &recent.start }
+}
+
+#[inline]
+fn covers(tree: &Subtree, end: &[u8], sort_key: &[u8]) -> bool {
+    compare(sort_key, &tree.start).is_ge() && compare(sort_key, end).is_lt()
 }
 
 /// Compares sort keys. Most differ in their scores, and this then spares a call.
@@ -286,7 +296,7 @@ impl Editor<'_> {
         end: &[u8],
         (old, new): (&[u8], &[u8]),
     ) -> Outcome<bool> {
-        if compare(new, &tree.start).is_lt() || compare(new, end).is_ge() {
+        if !covers(tree, end, new) {
             return Ok(false);
         }
         if tree.height == 0 {
@@ -305,22 +315,39 @@ impl Editor<'_> {
         Ok(is_done)
     }
 
-    fn remove(&mut self, tree: &mut Subtree, end: &[u8], sort_key: &[u8]) -> Outcome {
+    /// Removes the next sort key, which it covers, and those after that for as long as it covers them.
+    fn remove(
+        &mut self,
+        tree: &mut Subtree,
+        end: &[u8],
+        sort_keys: &mut Peekable<impl Iterator<Item: AsRef<[u8]>>>,
+    ) -> Outcome {
+        loop {
+            let sort_key = sort_keys.peek().expect("there is a next").as_ref();
+            if tree.height == 0 {
+                self.view.erase(self.key, &order_field(tree.id, sort_key));
+                (tree.count, tree.dead) = (tree.count - 1, tree.dead + 1);
+                sort_keys.next();
+            } else {
+                let node = tree.node_mut(self.view, self.key)?;
+                let place = node.place_of(sort_key);
+                let mut child = node.take(place);
+                let before = child.count;
+                self.remove(&mut child, node.end_of(place, end), sort_keys)?;
+                let after = child.count;
+                node.put(place, child);
+                if after == 0 {
+                    node.merge_gaps_at(place);
+                }
+                tree.count -= before - after;
+            }
+            if !sort_keys.peek().is_some_and(|next| covers(tree, end, next.as_ref())) {
+                break;
+            }
+        }
         if tree.height == 0 {
-            self.view.erase(self.key, &order_field(tree.id, sort_key));
-            (tree.count, tree.dead) = (tree.count - 1, tree.dead + 1);
             return self.clean_chunk(tree, end);
         }
-        let node = tree.node_mut(self.view, self.key)?;
-        let place = node.place_of(sort_key);
-        let mut child = node.take(place);
-        self.remove(&mut child, node.end_of(place, end), sort_key)?;
-        let is_gap = child.count == 0;
-        node.put(place, child);
-        if is_gap {
-            node.merge_gaps_at(place);
-        }
-        tree.count -= 1;
         if tree.count == 0 {
             tree.delete_node(self.view, self.key);
         }

@@ -297,8 +297,13 @@ impl Node {
                     return other < head;
                 }
             }
-            super::compare(self.link_at(offset as usize).0, sort_key).is_le()
+            self.starts_by(offset as usize, sort_key)
         })
+    }
+
+    #[inline(never)]
+    fn starts_by(&self, offset: usize, sort_key: &[u8]) -> bool {
+        self.link_at(offset).0 <= sort_key
     }
 
     /// Where the child at `place` ends, given where the node does.

@@ -96,17 +96,21 @@ fn it_matches_an_ordered_set_and_leaves_no_stray_objects() {
             }
             // A run of neighbours, up or down, or a scattering, is added or removed.
             let (first, step) = (rng.random_range(0..5000), *[1, 4999, 37].choose(rng).unwrap());
-            let adds = rng.random_bool(0.4);
+            let (adds, mut doomed) = (rng.random_bool(0.4), Vec::new());
             for nth in 0..rng.random_range(1..if adds { 300 } else { 3000 }) {
                 let sort_key = numbered(seed, (first + nth * step) % 5000);
                 if adds && model.insert(sort_key.clone()) {
                     order.insert(&mut view, key(), &sort_key).unwrap();
                 } else if !adds && model.remove(&sort_key) {
-                    order.remove(&mut view, key(), &sort_key).unwrap();
+                    doomed.push(sort_key.clone());
+                }
+                if rng.random_bool(if seed % 5 < 2 { 1.0 } else { 0.05 }) {
+                    order.remove(&mut view, key(), doomed.drain(..)).unwrap();
                 }
                 let reach = *[3, 5000].choose(rng).unwrap();
                 let near = numbered(seed, (first + nth * step + rng.random_range(0..reach)) % 5000);
-                if model.contains(&sort_key) && rng.random_bool(0.3) && model.insert(near.clone()) {
+                let moves = model.contains(&sort_key) && doomed.is_empty() && rng.random_bool(0.3);
+                if moves && model.insert(near.clone()) {
                     model.remove(&sort_key);
                     order.replace(&mut view, key(), (&sort_key, &near)).unwrap();
                 }
@@ -114,6 +118,7 @@ fn it_matches_an_ordered_set_and_leaves_no_stray_objects() {
                     order = reopened(order, &mut view);
                 }
             }
+            order.remove(&mut view, key(), doomed).unwrap();
             (0..4).for_each(|_| check_a_walk((&order, seed), &model, &mut view, rng));
             order = reopened(order, &mut view);
             let mut fields = BTreeSet::new();
