@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
-use crate::mvcc::history::{Class, Family};
+use crate::mvcc::history::{Class, Families, Family};
 
 /// More would evict more exactly, for more CPU. See journal/decisions/hit-density.md.
 const WORK_A_FREED_BYTE: f32 = 0.6;
@@ -114,6 +114,7 @@ pub(crate) struct Object {
 /// One thread's use of the [`Densities`].
 pub(crate) struct Appraiser<'a> {
     densities: &'a Densities,
+    pub(crate) families: Families,
     /// What it has seen since it last adjusted the threshold.
     seen: [Bin; BINS],
     seen_bytes: u64,
@@ -126,7 +127,15 @@ pub(crate) struct Appraiser<'a> {
 impl<'a> Appraiser<'a> {
     pub(crate) fn new(densities: &'a Densities) -> Self {
         let (seen, last_seen) = ([Bin::default(); BINS], vec![0; Class::COUNT].into());
-        Self { densities, seen, seen_bytes: 0, outcomes: 0, period: 0, last_seen }
+        Self {
+            densities,
+            families: Families::new(),
+            seen,
+            seen_bytes: 0,
+            outcomes: 0,
+            period: 0,
+            last_seen,
+        }
     }
 
     #[inline]

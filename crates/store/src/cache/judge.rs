@@ -75,11 +75,12 @@ impl Judge for HeaderJudge<'_, '_> {
                 self.appraiser.learn(last, hits);
                 Class::new(last.family(), last.history().next(was_read))
             }
-            None if is_kept => {
-                Class::new(Family::of(key.bytes), History::WANTED_TWICE.next(was_read))
-            }
+            None if is_kept => Class::new(
+                self.appraiser.families.of(key.bytes),
+                History::WANTED_TWICE.next(was_read),
+            ),
             None => {
-                let family = Family::of(key.bytes);
+                let family = self.appraiser.families.of(key.bytes);
                 self.appraiser.learn_of_family(family, hits);
                 Class::new(
                     family,

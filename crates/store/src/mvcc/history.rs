@@ -36,6 +36,40 @@ impl Family {
     }
 }
 
+/// Remembers the families of the last few *shapes* of key. A key's shape is all of it but the values of
+/// its digits, which can be hashed eight bytes at a time, and so in a fifth of the time of its family.
+pub(crate) struct Families(Box<[(u32, Family); 1 << Self::BITS]>);
+
+impl Families {
+    const BITS: u32 = 10;
+
+    pub(crate) fn new() -> Self {
+        Self(Box::new([(0, Family(0)); _]))
+    }
+
+    /// As [`Family::of`], unless two shapes have the same hash.
+    #[inline]
+    pub(crate) fn of(&mut self, key: &[u8]) -> Family {
+        const ONES: u64 = u64::MAX / 0xff;
+        let Some(last) = key.len().min(PATTERN_BYTES).checked_sub(8) else {
+            return Family::of(key);
+        };
+        let mix = |hash: u64, at: usize| {
+            let word = *key[at.min(last)..].first_chunk().expect("it is long enough");
+            let values = u64::from_le_bytes(word) ^ (ONES * u64::from(b'0'));
+            let others = (((values & (ONES * 0x7f)) + ONES * (0x80 - 10)) | values) & (ONES << 7);
+            let shape = values & ((others >> 7) * 0xff);
+            (hash.rotate_left(29) ^ shape).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        };
+        let hash = [0, 8, 16, 24, 32, 40].into_iter().fold(last as u64, mix);
+        let (slot, mark) = ((hash >> (u64::BITS - Self::BITS)) as usize, (hash >> 22) as u32);
+        if self.0[slot].0 != mark {
+            self.0[slot] = (mark, Family::of(key));
+        }
+        self.0[slot].1
+    }
+}
+
 /// What the evictor's visits have found. The counts stop at their limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct History(u8);
@@ -143,6 +177,22 @@ mod tests {
         assert_eq!(family("/page/1"), family("/page/20000"));
         assert_ne!(family("user:17:likes"), family("user:17:posts"));
         assert_ne!(family("app:user:17"), family("app:post:17"));
+    }
+
+    #[test]
+    fn a_remembered_family_is_the_one_that_would_be_worked_out() {
+        use rand::prelude::*;
+        let (rng, mut families) = (&mut SmallRng::seed_from_u64(1), Families::new());
+        let mut key = Vec::new();
+        for _ in 0..100_000 {
+            // Each differs from the last in its length and a byte, or less.
+            key.resize(
+                if rng.random_ratio(1, 8) { rng.random_range(1..60) } else { key.len().max(1) },
+                b'1',
+            );
+            *key.choose_mut(rng).unwrap() = *b"09/:aZ\xb0\xb9".choose(rng).unwrap();
+            assert_eq!(families.of(&key), Family::of(&key), "{key:?}");
+        }
     }
 
     #[test]
