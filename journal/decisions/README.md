@@ -83,6 +83,7 @@
 - [The main job and its target](main-job.md)
 - [One memory budget for requests, write sets and replies](memory-budget.md)
 - [How objects lie in memory](memory-layer.md)
+- [Merges in stages, and less work for a lone header](merge-in-stages.md)
 - [Fewer misses, on data ten times the memory](misses.md)
 - [Watching a node without slowing it](monitor.md)
 - [Host names must not stop a failover](name-lookups.md)
@@ -102,6 +103,7 @@
 - [Positions jump ahead after a restore or an accepted loss](positions-never-repeat.md)
 - [An import exits with 0 only on proof that it has the last write](proof-of-the-last-write.md)
 - [Messages through the log, a cursor and a mailbox](pubsub.md)
+- [NH and AES for the digest of changes](quick-digests.md)
 - [A CI that is strict, and runs many tests at once](quick-strict-ci.md)
 - [The rate of a rebuild](rebuild-rate.md)
 - [A record for each key, and text by words](records-and-words.md)

@@ -22,6 +22,8 @@ impl FormatLevel {
     pub const WATCHES: Self = Self(9);
     /// The header of a large sorted set may describe its last node.
     pub const RECENT_NODES: Self = Self(9);
+    /// Checkpoints digest their changes with a quicker function.
+    pub const QUICK_DIGESTS: Self = Self(9);
     /// The last that this build knows.
     pub const NEWEST: Self = Self(9);
 }

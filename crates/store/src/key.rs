@@ -7,6 +7,7 @@
 use std::ops::Range;
 use std::sync::LazyLock;
 
+pub(crate) use abreast_engine::are_equal;
 use abreast_engine::{MAX_PARTITIONS, RESERVED_HASH};
 use abreast_view::{HashSecret, HashedKey, RESERVED_PREFIX, is_reserved};
 
@@ -79,18 +80,6 @@ impl IndexShard {
         let [high, low] = (self.0 as u16).to_be_bytes();
         [RESERVED_PREFIX, high, low]
     }
-}
-
-/// Compares keys. For those of the usual lengths it makes no call and takes no branch on their bytes.
-#[inline(always)]
-pub(crate) fn are_equal(a: &[u8], b: &[u8]) -> bool {
-    if a.len() != b.len() || !(8..=32).contains(&a.len()) {
-        return a == b;
-    }
-    let word = |bytes: &[u8], at: usize| {
-        u64::from_ne_bytes(*bytes[at.min(a.len() - 8)..].first_chunk().expect("it is long enough"))
-    };
-    [0, 8, 16, 24].into_iter().fold(0, |bits, at| bits | (word(a, at) ^ word(b, at))) == 0
 }
 
 /// How a store with `secret` hashes keys, for opening its engine.

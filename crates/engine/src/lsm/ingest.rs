@@ -89,6 +89,10 @@ impl Writer for PartitionWriter<'_, '_> {
         self.writer.put(key, field, value.map(Value::Plain))
     }
 
+    fn put_lone(&mut self, key: Key<'_>, value: &[u8]) -> Result<()> {
+        self.writer.put_lone(key, value)
+    }
+
     fn finish(self: Box<Self>) -> Result<()> {
         let Self { checkpoint, partition, wipe, writer } = *self;
         let run = writer.finish()?;

@@ -1,6 +1,12 @@
 //! Reads several runs in step, key by key, for compactions and for scans of a snapshot.
+//!
+//! It works in stages. Each [cursor] decodes the [keys] of a block together, and a [tournament] of their
+//! hashes picks the next. A key that has only a header is then copied as it is stored, and nothing
+//! else of it is decoded. journal/decisions/merge-in-stages.md has the figures.
 
 mod cursor;
+mod keys;
+mod tournament;
 
 use std::cell::Cell;
 use std::cmp::Ordering;
@@ -9,8 +15,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use self::cursor::{At, Cursor};
+use self::tournament::Tournament;
 use super::bulk::{Turn, settle, turn_to_merge};
 use super::codec::Compressed;
+use super::compare::{are_equal, compare};
 use super::dictionary::Part;
 use super::run::Run;
 use crate::{Hasher, Key, Result};
@@ -19,6 +27,8 @@ use crate::{Hasher, Key, Result};
 pub(super) struct Merge<'a> {
     /// Newest first.
     cursors: Vec<Cursor<'a>>,
+    /// Has the place of each cursor but the `holders`.
+    tournament: Tournament,
     /// The cursors that have the current key.
     holders: Vec<usize>,
     /// If they are all lone, as for most keys, they stay before its header. This then says whether
@@ -64,9 +74,12 @@ impl<'a> Merge<'a> {
             let first = block_of_last.filter(|_| count == runs.len());
             Cursor::new(run, hasher, Rc::clone(&bytes_read), (hash, first))
         });
-        let cursors = cursors.collect::<Result<_>>()?;
+        let cursors = cursors.collect::<Result<Vec<_>>>()?;
+        let mut tournament = Tournament::new(runs.len());
+        (0..).zip(&cursors).for_each(|(at, cursor)| tournament.place(at, next_hash(cursor)));
         Ok(Self {
             cursors,
+            tournament,
             hash,
             key,
             holders,
@@ -118,25 +131,53 @@ impl<'a> Merge<'a> {
     }
 
     /// Moves to the next key, and says whether there is one.
+    #[inline(always)]
     pub(super) fn next_key(&mut self) -> Result<bool> {
         if self.owes_lone_header.take().is_some() {
-            self.holders.iter().try_for_each(|&at| self.cursors[at].pass_lone_key())?;
+            for &at in &self.holders {
+                let cursor = &mut self.cursors[at];
+                cursor.pass_lone_key()?;
+                self.tournament.place(at, next_hash(cursor));
+            }
         } else {
-            self.advance_used()?;
-            self.holders.iter().try_for_each(|&at| self.cursors[at].skip_objects())?;
+            self.leave_key()?;
         }
-        let all = 0..self.cursors.len();
-        find_least((&self.cursors, all), At::Key, Cursor::key, &mut self.holders);
-        let Some(&first) = self.holders.first() else { return Ok(false) };
-        self.hash = self.cursors[first].hash;
-        if self.holders.iter().all(|&at| self.cursors[at].is_lone) {
+        self.tournament.winners(&mut self.holders);
+        let Some((&first, others)) = self.holders.split_first() else { return Ok(false) };
+        let newest = &self.cursors[first];
+        let is_alike = |at: &usize| {
+            self.cursors[*at].is_lone
+                && are_equal(self.cursors[*at].key().bytes, newest.key().bytes)
+        };
+        self.hash = newest.hash();
+        if newest.is_lone && others.iter().all(is_alike) {
             (self.owes_lone_header, self.clearer) = (Some(true), None);
             return Ok(true);
         }
-        self.cursors[first].key().bytes.clone_into(&mut self.key);
-        self.clearer = self.holders.iter().copied().find(|&at| self.cursors[at].is_cleared);
-        self.holders.iter().try_for_each(|&at| self.cursors[at].enter_key())?;
-        Ok(true)
+        self.enter_key().map(|()| true)
+    }
+
+    /// Takes the `holders` to their key's first objects. So far they may have other keys with its hash.
+    fn enter_key(&mut self) -> Result<()> {
+        let Self { cursors, holders, key, .. } = self;
+        cursors[holders[0]].key().bytes.clone_into(key);
+        if !holders[1..].iter().all(|&at| are_equal(cursors[at].key().bytes, key)) {
+            let least = holders.iter().map(|&at| cursors[at].key()).min().expect("it has holders");
+            holders.retain(|&at| cursors[at].key() == least);
+            least.bytes.clone_into(key);
+        }
+        self.clearer = holders.iter().copied().find(|&at| cursors[at].is_cleared());
+        holders.iter().try_for_each(|&at| cursors[at].enter_key())
+    }
+
+    fn leave_key(&mut self) -> Result<()> {
+        self.advance_used()?;
+        for &at in &self.holders {
+            let cursor = &mut self.cursors[at];
+            cursor.skip_objects()?;
+            self.tournament.place(at, next_hash(cursor));
+        }
+        Ok(())
     }
 
     /// The key's newest record, if that is all that the key has. It must come before the key's objects.
@@ -178,13 +219,14 @@ impl<'a> Merge<'a> {
     /// Puts in `used` the cursors that have the key's next object, and says whether there is one.
     fn find_next_object(&mut self) -> Result<bool> {
         self.advance_used()?;
-        for &at in self.holders.iter().filter(|&&at| self.clearer.is_some_and(|by| at > by)) {
-            if !self.cursors[at].field.is_empty() {
-                self.cursors[at].skip_objects()?;
+        if let Some(clearer) = self.clearer {
+            for &at in self.holders.iter().filter(|&&at| at > clearer) {
+                if !self.cursors[at].field.is_empty() {
+                    self.cursors[at].skip_objects()?;
+                }
             }
         }
-        let holders = self.holders.iter().copied();
-        find_least((&self.cursors, holders), At::Object, |it| &it.field, &mut self.used);
+        find_least(&self.cursors, &self.holders, &mut self.used);
         let Some(&first) = self.used.first() else { return Ok(false) };
         let bytes = self.used.iter().map(|&at| self.cursors[at].bytes_elsewhere()).max();
         self.turn = bytes.and_then(turn_to_merge);
@@ -220,9 +262,12 @@ impl<'a> Merge<'a> {
         }
     }
 
+    #[inline(always)]
     fn advance_used(&mut self) -> Result<()> {
         self.let_go();
-        self.used.drain(..).try_for_each(|at| self.cursors[at].advance())
+        let outcome = self.used.iter().try_for_each(|&at| self.cursors[at].advance());
+        self.used.clear();
+        outcome
     }
 }
 
@@ -253,32 +298,33 @@ impl<'a> StoredValue<'a> {
     }
 }
 
-/// Of the cursors at `places` that stand `at` a key or an object, puts in `least` all those that come
-/// first by `order`. A pass over their ranks nearly always decides. It has no branch to mispredict, so
-/// for a partition's few dozen runs it is quicker than a heap.
+/// The hash of the key that `cursor` stands before, unless it has ended.
 #[inline(always)]
-fn find_least<'c, 'a, T: Ord>(
-    (cursors, places): (&'c [Cursor<'a>], impl Iterator<Item = usize> + Clone),
-    at: At,
-    order: impl Fn(&'c Cursor<'a>) -> T,
-    least: &mut Vec<usize>,
-) {
-    least.clear();
-    let (mut first, mut lowest, mut second_lowest, mut count) = (0, u64::MAX, u64::MAX, 0);
-    for place in places.clone() {
-        let takes_part = cursors[place].at == at;
-        let rank = select_unpredictable(takes_part, cursors[place].rank, u64::MAX);
+fn next_hash(cursor: &Cursor<'_>) -> Option<u64> {
+    (cursor.at == At::Key).then_some(cursor.hash())
+}
+
+/// Of the cursors at `places` that stand at an object, puts in `least` all those whose field comes first.
+/// A pass over their ranks nearly always decides. It has no branch to mispredict, so for a key's few
+/// holders it is quicker than a heap.
+#[inline(always)]
+fn find_least(cursors: &[Cursor<'_>], places: &[usize], least: &mut Vec<usize>) {
+    if let [only] = *places {
+        return least.extend((cursors[only].at == At::Object).then_some(only));
+    }
+    let (mut first, mut lowest, mut second_lowest) = (0, u64::MAX, u64::MAX);
+    for &place in places {
+        let cursor = &cursors[place];
+        let rank = select_unpredictable(cursor.at == At::Object, cursor.rank, u64::MAX);
         first = select_unpredictable(rank < lowest, place, first);
         (lowest, second_lowest) = (lowest.min(rank), second_lowest.min(lowest.max(rank)));
-        count += usize::from(takes_part);
     }
     if lowest < second_lowest {
         return least.push(first);
-    } else if count == 0 {
-        return;
     }
-    for place in places.filter(|&it| (cursors[it].rank == lowest) & (cursors[it].at == at)) {
-        let compare = |first: &usize| order(&cursors[place]).cmp(&order(&cursors[*first]));
+    let is_tied = |at: &&usize| (cursors[**at].rank == lowest) & (cursors[**at].at == At::Object);
+    for &place in places.iter().filter(is_tied) {
+        let compare = |first: &usize| compare(&cursors[place].field, &cursors[*first].field).1;
         match least.first().map_or(Ordering::Equal, compare) {
             Ordering::Greater => continue,
             Ordering::Less => least.clear(),

@@ -38,7 +38,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::tally::Tally;
 use super::timer::Timer;
-use super::writeback::Throttle;
+use super::writeback::{self, Throttle};
 use crate::{CallTimes, Error, Result};
 
 pub(super) const FILE: &str = "pool";
@@ -508,6 +508,13 @@ impl RunFile {
         let start = list.len() as u64 * size;
         list.extend((0..(bytes.len() as u64).div_ceil(size)).map(|_| free.allocate(may_reuse)));
         drop(free);
+        let mut pieces =
+            (start..).step_by(writeback::MOST_BYTES).zip(bytes.chunks(writeback::MOST_BYTES));
+        pieces.try_for_each(|(start, bytes)| self.write(bytes, start))
+    }
+
+    /// Returns once the disk has taken them.
+    fn write(&self, bytes: &[u8], start: u64) -> Result<()> {
         let (mut done, mut written) = (0, Vec::new());
         while done < bytes.len() {
             let (place, len) = self.locate(start + done as u64, bytes.len() - done);

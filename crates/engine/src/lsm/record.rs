@@ -32,7 +32,7 @@ use super::table::Table;
 use crate::{Error, Result};
 
 const KEY: u64 = 0;
-const CLEARED_KEY: u64 = 1;
+pub(super) const CLEARED_KEY: u64 = 1;
 const OBJECT: u64 = 2;
 /// If this changes, so does the format.
 pub(super) const LONG_VALUE_BYTES: usize = 64;

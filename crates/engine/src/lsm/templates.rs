@@ -22,7 +22,9 @@ mod training;
 
 use std::hint::select_unpredictable;
 
+use bytemuck::cast;
 use serde::{Deserialize, Serialize};
+use wide::{i16x8, u8x16, u16x8};
 
 use super::symbols::MOST_BYTES;
 
@@ -34,6 +36,8 @@ const LEAST_MATCH: usize = 3;
 const MOST_IN_TAIL: usize = 15;
 /// The most that a step takes when it is stored. Decoding any step reads that much.
 const STEP_READS: usize = 2 + MOST_IN_TAIL + MOST_IN_TAIL.div_ceil(2);
+/// Decoding a step writes this much.
+const STEP_WRITES: usize = 3 * WINDOW;
 const CODES: usize = 1 << u8::BITS;
 const BUCKET_BITS: u32 = 12;
 /// Ends a bucket's list, and is also the place of the empty fragment.
@@ -96,8 +100,13 @@ impl Default for Padded {
 
 impl Padded {
     #[inline(always)]
+    fn window(&self, at: usize) -> [u8; WINDOW] {
+        *self.0[at % ROOM..].first_chunk().expect("it is padded")
+    }
+
+    #[inline(always)]
     fn get(&self, at: usize) -> u128 {
-        u128::from_le_bytes(*self.0[at % ROOM..].first_chunk().expect("it is padded"))
+        u128::from_le_bytes(self.window(at))
     }
 
     #[inline(always)]
@@ -151,24 +160,18 @@ fn leading_digits(window: u128) -> usize {
 
 /// The low halves of the first `count` bytes.
 #[inline(always)]
-fn pack_digits(window: u128, count: usize) -> u64 {
-    let [low, high] = [window as u64, (window >> 64) as u64].map(|mut half| {
-        half &= 0x0f0f_0f0f_0f0f_0f0f;
-        half = (half | half >> 4) & 0x00ff_00ff_00ff_00ff;
-        half = (half | half >> 8) & 0x0000_ffff_0000_ffff;
-        (half | half >> 16) & 0xffff_ffff
-    });
-    (low | high << 32) & ((1 << (4 * count)) - 1)
+fn pack_digits(window: [u8; WINDOW], count: usize) -> u64 {
+    let pairs: u16x8 = cast(u8x16::from(window) & u8x16::splat(15));
+    let joined: i16x8 = cast((pairs | pairs >> 4) & u16x8::splat(0xff));
+    let [packed, _]: [[u8; 8]; 2] = cast(u8x16::narrow_i16x8(joined, joined));
+    u64::from_le_bytes(packed) & ((1 << (4 * count)) - 1)
 }
 
 #[inline(always)]
-fn unpack_digits(packed: u64) -> u128 {
-    let [low, high] = [packed & 0xffff_ffff, packed >> 32].map(|mut half| {
-        half = (half | half << 16) & 0x0000_ffff_0000_ffff;
-        half = (half | half << 8) & 0x00ff_00ff_00ff_00ff;
-        (half | half << 4) & 0x0f0f_0f0f_0f0f_0f0f
-    });
-    u128::from(high) << 64 | u128::from(low) | ZEROS
+fn unpack_digits(packed: [u8; 8]) -> [u8; WINDOW] {
+    let low: u16x8 = cast([packed, [0; 8]]);
+    let halves = u8x16::unpack_low(cast(low), cast(low >> 4));
+    (halves & u8x16::splat(15) | u8x16::splat(b'0')).to_array()
 }
 
 impl Matcher {
@@ -280,8 +283,8 @@ impl TemplateTable {
                 let code = self.codes[fragment][usize::from(tail.0)];
                 output.set(end, [code, tail.0]);
                 end += 1 + usize::from(usize::from(code) == fragment);
-                output.set(end, input.get(tail_start).to_le_bytes());
-                let digits = pack_digits(input.get(tail_start + tail.literals()), tail.digits());
+                output.set(end, input.window(tail_start));
+                let digits = pack_digits(input.window(tail_start + tail.literals()), tail.digits());
                 output.set(end + tail.literals(), digits.to_le_bytes());
                 end += tail.stored_bytes();
             },
@@ -310,31 +313,51 @@ impl TemplateTable {
                 });
                 padded[at - *start..].first_chunk().expect("it is padded")
             });
-            at += self.decode_step(step, out);
+            let start = out.len();
+            out.extend_from_slice(&[0; STEP_WRITES]);
+            let room = out[start..].first_chunk_mut().expect("it has just been added");
+            let (size, decoded) = self.decode_step(step, room);
+            out.truncate(start + decoded);
+            at += size;
             if is_enough(out) {
                 break;
             }
         }
     }
 
-    /// Appends the step that `step` starts with, and returns its stored size.
+    /// Decodes the step that `readable` starts with into `out` from `start` on, and writes over some of what
+    /// follows. Returns its stored and its decoded size, unless too little follows it in `readable`.
     #[inline(always)]
-    fn decode_step(&self, step: &[u8; STEP_READS], out: &mut Vec<u8>) -> usize {
+    pub(super) fn step(
+        &self,
+        readable: &[u8],
+        out: &mut Vec<u8>,
+        start: usize,
+    ) -> Option<(usize, usize)> {
+        if out.len() < start + STEP_WRITES {
+            lengthen(out, 2 * start + STEP_WRITES);
+        }
+        Some(self.decode_step(readable.first_chunk()?, out.get_mut(start..)?.first_chunk_mut()?))
+    }
+
+    /// Returns the stored and the decoded size of the step that `step` starts with.
+    #[inline(always)]
+    fn decode_step(&self, step: &[u8; STEP_READS], out: &mut [u8; STEP_WRITES]) -> (usize, usize) {
         let Template { fragment, tail } = &self.templates[usize::from(step[0])];
         let head = 1 + usize::from(tail.is_none());
         let tail = select_unpredictable(head == 1, tail.unwrap_or(Tail(0)), Tail(step[1]));
         let packed = step[head + tail.literals()..].first_chunk().expect("that is what it reads");
-        let digits = unpack_digits(u64::from_le_bytes(*packed)).to_le_bytes();
-
-        let (start, len) = (out.len(), usize::from(fragment.len).min(WINDOW));
-        out.extend_from_slice(&[0; 3 * WINDOW]);
-        let room = &mut out[start..][..3 * WINDOW];
-        room[..WINDOW].copy_from_slice(&fragment.bytes);
-        room[len..][..WINDOW].copy_from_slice(&step[head..][..WINDOW]);
-        room[len + tail.literals()..][..WINDOW].copy_from_slice(&digits);
-        out.truncate(start + len + tail.literals() + tail.digits());
-        head + tail.stored_bytes()
+        let len = usize::from(fragment.len).min(WINDOW);
+        out[..WINDOW].copy_from_slice(&fragment.bytes);
+        out[len..][..WINDOW].copy_from_slice(&step[head..][..WINDOW]);
+        out[len + tail.literals()..][..WINDOW].copy_from_slice(&unpack_digits(*packed));
+        (head + tail.stored_bytes(), len + tail.literals() + tail.digits())
     }
+}
+
+#[cold]
+fn lengthen(bytes: &mut Vec<u8>, len: usize) {
+    bytes.resize(len, 0);
 }
 
 #[cfg(test)]

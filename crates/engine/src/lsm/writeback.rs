@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
+/// No write is larger. The filter of a large run has tens of megabytes, and a value may have hundreds.
+pub(super) const MOST_BYTES: usize = 1 << 20;
 const QUEUE_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Default)]

@@ -53,6 +53,12 @@ impl Change {
         let key = borrowed(&self.key);
         if self.clears {
             writer.clear_members(key)?;
+        } else if let [(field, Some(value))] = &self.objects[..]
+            && field.is_empty()
+            // A caller need not say that a header is lone.
+            && value.len() % 4 > 0
+        {
+            return writer.put_lone(key, value);
         }
         self.objects.iter().try_for_each(|(field, value)| writer.put(key, field, value.as_deref()))
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
-use abreast_log::{Batch, Mark, Point, Position, RecordBuilder, Write};
+use abreast_log::{Batch, FormatLevel, Mark, Point, Position, RecordBuilder, Write};
 use abreast_replay::{Hook, Options, Replay, Strategy};
 use abreast_store::{Digest, Event, Store};
 use abreast_view::{ByName, Direction, HEADER, Interrupted, MapView, View};
@@ -61,7 +61,8 @@ impl Backup {
 
 /// A batch of `records` that follows position `after`.
 fn batch(after: Position, records: &[RecordBuilder], point: Point) -> Batch {
-    let end = Mark { position: after + records.len() as u64, ..Mark::default() };
+    let (position, level) = (after + records.len() as u64, FormatLevel::NEWEST);
+    let end = Mark { position, level, ..Mark::default() };
     Batch::new(records.iter().map(RecordBuilder::record), end, point)
 }
 

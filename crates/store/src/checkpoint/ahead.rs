@@ -19,7 +19,7 @@ use super::changes::{self, Changes, Span};
 use super::metadata::Metadata;
 use super::output::Output;
 use crate::key::shards_of;
-use crate::{Digest, Error, Shared};
+use crate::{Error, Shared};
 
 /// The names that one step saves take about this much, and so do those of bulky data.
 pub(super) const STEP_BYTES: usize = 1 << 20;
@@ -56,7 +56,7 @@ pub(super) fn save_deletions(
             store.check_open()?;
             changes.copy(store, shard, Span { saved, from: saved, to, wiped, urgent: true });
             let mut output = Output::new(&mut sieve, 1);
-            changes.drain_into(&mut output, &mut Digest::default(), &store.queue)?;
+            changes.drain_into(&mut output, None, &store.queue)?;
             store.queue.note_other_work();
         }
         left = sieve.left;

@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use abreast_log::{Position, varint};
+use abreast_log::Position;
 use abreast_view::prefetch::Intent;
 use abreast_view::{HEADER, HashSecret};
 
 use crate::checkpoint::output::{Edit, Output};
 use crate::checkpoint::queue::Queue;
-use crate::integrity::digest::Digest;
+use crate::integrity::changes::ChangeDigester;
 use crate::key::{Key, SHARDS};
 use crate::mvcc::burst::Burst;
 use crate::mvcc::chunks::Chunk;
@@ -52,13 +52,25 @@ impl Span {
     }
 }
 
-/// Some of the changes to one key: a clear, its header, or some of its members in order.
+/// Some of the changes to one key.
 #[derive(Clone)]
 struct Run {
     hash: u64,
-    is_clear: bool,
-    /// Where in [`Changes::bytes`] its key lies, followed by a [`pair`] for each object.
+    kind: Kind,
+    key_len: u32,
+    /// Where in [`Changes::bytes`] its key lies, and what follows that.
     place: Range<usize>,
+}
+
+/// In the order in which the engine wants them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Clear,
+    DeletedHeader,
+    /// The value follows the key.
+    Header,
+    /// A [`pair`] follows for each, in order.
+    Members,
 }
 
 pub(crate) struct Changes {
@@ -115,8 +127,9 @@ impl Changes {
         for version in chunk.versions() {
             let position = version.position();
             if span.saves(position, version.links().replaced) && position >= span.wiped {
-                self.begin_run(version.hashed_key(&self.secret), false);
-                self.push(HEADER, version.value());
+                let value = version.value();
+                let kind = if value.is_some() { Kind::Header } else { Kind::DeletedHeader };
+                self.begin_run(version.hashed_key(&self.secret), kind, value.unwrap_or_default());
             }
         }
     }
@@ -161,7 +174,7 @@ impl Changes {
         prefix: &Prefix,
     ) -> bool {
         let from = visit.resume.take().unwrap_or_else(|| {
-            self.begin_run(Key::new(&self.secret, &collection.key), false);
+            self.begin_run(Key::new(&self.secret, &collection.key), Kind::Members, &[]);
             Vec::new()
         });
         let pages = &mut collection.at_mut(span.to).pages;
@@ -169,7 +182,7 @@ impl Changes {
         if visit.resume.is_none() {
             let dirty = pages.root.is_untidy();
             if collection.at(span.to).since > span.from.max(span.wiped) {
-                self.begin_run(Key::new(&self.secret, &collection.key), true);
+                self.begin_run(Key::new(&self.secret, &collection.key), Kind::Clear, &[]);
             }
             visit.unread.extend(collection.take_unread(prefix));
             collection.listed =
@@ -202,12 +215,15 @@ impl Changes {
         page.dirty = page.newest > span.to || !page.rows.is_plain();
     }
 
-    fn begin_run(&mut self, Key { bytes, hash }: Key<'_>, is_clear: bool) {
-        let start = self.bytes.len();
-        varint::put_bytes(&mut self.bytes, bytes);
-        self.runs.push(Run { hash, is_clear, place: start..self.bytes.len() });
+    #[inline(always)]
+    fn begin_run(&mut self, Key { bytes, hash }: Key<'_>, kind: Kind, rest: &[u8]) {
+        let (start, key_len) = (self.bytes.len(), bytes.len() as u32);
+        self.bytes.extend_from_slice(bytes);
+        self.bytes.extend_from_slice(rest);
+        self.runs.push(Run { hash, kind, key_len, place: start..self.bytes.len() });
     }
 
+    #[inline(always)]
     fn push(&mut self, field: &[u8], value: Option<&[u8]>) {
         pair::put(&mut self.bytes, (field, value));
         self.runs.last_mut().expect("a run has begun").place.end = self.bytes.len();
@@ -216,34 +232,46 @@ impl Changes {
     pub(crate) fn drain_into(
         &mut self,
         output: &mut Output<'_>,
-        digest: &mut Digest,
+        mut digester: Option<&mut ChangeDigester>,
         queue: &Queue,
     ) -> Result<(), Error> {
         let split = |run: &Run| {
-            let mut rest = &self.bytes[run.place.clone()];
-            let bytes = varint::take_bytes(&mut rest).expect("a run has a key");
-            (abreast_engine::Key { hash: run.hash, bytes }, rest)
+            let (bytes, rest) = self.bytes[run.place.clone()].split_at(run.key_len as usize);
+            (abreast_engine::Key { hash: run.hash, bytes }, run.kind, rest)
         };
-        // A clear has no pairs, and a header's pair starts with a zero, so they sort in that order.
-        let order = in_order(&self.runs, split);
+        let (order, mut last_hash) = (in_order(&self.runs, split), None);
         for (at, run) in order.iter().enumerate() {
             if let Some(later) = order.get(at + RUNS_AHEAD) {
                 Intent::Read.prefetch(&self.bytes[later.place.clone()]);
             }
-            let (key, mut pairs) = split(run);
-            if run.is_clear {
-                digest.add_clear(&self.secret, key);
-                output.add(key, [Edit::ClearMembers].into_iter())?;
-            }
-            let objects = (1..).map_while(|count: usize| {
-                if count.is_multiple_of(OBJECTS_A_NOTE) {
-                    queue.note_other_work();
+            let (key, kind, mut rest) = split(run);
+            let is_lone = last_hash.replace(key.hash) != Some(key.hash)
+                && order.get(at + 1).is_none_or(|next| next.hash != key.hash);
+            match kind {
+                Kind::Clear => {
+                    digester.iter_mut().for_each(|it| it.add_clear(key));
+                    output.add(key, [Edit::ClearMembers].into_iter())?;
                 }
-                pair::take(&mut pairs)
-            });
-            let objects = objects
-                .inspect(|&(field, value)| digest.add_object(&self.secret, key, field, value));
-            output.add(key, objects.map(|(field, value)| Edit::Object(field, value)))?;
+                Kind::Header | Kind::DeletedHeader => {
+                    let value = (kind == Kind::Header).then_some(rest);
+                    digester.iter_mut().for_each(|it| it.add_object(key, HEADER, value));
+                    match value.filter(|_| is_lone) {
+                        Some(value) => output.add_lone(key, value)?,
+                        None => output.add(key, [Edit::Object(HEADER, value)].into_iter())?,
+                    }
+                }
+                Kind::Members => {
+                    let members = (1..).map_while(|count: usize| {
+                        if count.is_multiple_of(OBJECTS_A_NOTE) {
+                            queue.note_other_work();
+                        }
+                        let (field, value) = pair::take(&mut rest)?;
+                        digester.iter_mut().for_each(|it| it.add_object(key, field, value));
+                        Some(Edit::Object(field, value))
+                    });
+                    output.add(key, members)?;
+                }
+            }
         }
         self.runs.clear();
         self.bytes.clear();
@@ -327,8 +355,7 @@ mod tests {
         while visit.resume.is_some() {
             changes.copy_collection(&mut collection, &mut visit, span, &prefix);
         }
-        let mut run = &changes.bytes[..];
-        varint::take_bytes(&mut run);
+        let mut run = &changes.bytes[b"key".len()..];
         let copied = std::iter::from_fn(|| pair::take(&mut run)).map(|(field, _)| field[0]);
         assert!(copied.eq((1..200).step_by(2)));
     }

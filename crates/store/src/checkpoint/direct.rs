@@ -18,6 +18,7 @@ use abreast_view::HashSecret;
 use super::changes::{self, Changes, Span};
 use super::metadata::Metadata;
 use super::output::Output;
+use crate::integrity::changes::ChangeDigester;
 use crate::key::{SHARDS, shard_of, shards_of};
 use crate::{Change, Digest, Error, Event, Shared, Store};
 
@@ -103,26 +104,27 @@ fn write(
     let wiped = store.memory.take_turn(0, true, |shard| shard.wiped_at(to));
     let wipes = last_wipe.is_some() || wiped > saved;
     let mut writes = lasting(in_order(batch, secret), last_wipe.unwrap_or_default()).peekable();
-    let (mut digest, mut changes) = (Digest::default(), Changes::new(*secret));
+    let mut digester = ChangeDigester::new(secret, batch.end().level);
+    let mut changes = Changes::new(*secret);
     for partition in 0..engine.partitions() {
         let writer = ingest.writer(partition, wipes)?;
-        let mut overlay = Overlay { writer, writes: &mut writes, cleared: None, secret, digest };
+        let mut overlay =
+            Overlay { writer, writes: &mut writes, cleared: None, digester: &mut digester };
         for shard in shards_of(partition, engine.partitions()) {
             store.check_open()?;
             if wipes {
-                overlay.digest.add_wipe(secret);
+                overlay.digester.add_wipe();
             }
             if last_wipe.is_none() {
                 changes.copy(store, shard, Span { saved, from: saved, to, wiped, urgent: true });
                 let mut output = Output::new(&mut overlay, 1);
-                changes.drain_into(&mut output, &mut Digest::default(), &store.queue)?;
+                changes.drain_into(&mut output, None, &store.queue)?;
             }
             overlay.write_while(|next| shard_of(next.0) <= shard)?;
         }
-        digest = overlay.digest;
         overlay.writer.finish()?;
     }
-    Ok(digest)
+    Ok(digester.take())
 }
 
 /// Sorts as the engine wants its changes. A clear has no field.
@@ -193,17 +195,16 @@ struct Overlay<'a, 'b, I: Iterator> {
     writes: &'a mut Peekable<I>,
     /// The last key that the batch has cleared.
     cleared: Option<&'b [u8]>,
-    secret: &'a HashSecret,
     /// Of all that has been written.
-    digest: Digest,
+    digester: &'a mut ChangeDigester,
 }
 
 impl<'b, I: Iterator<Item = Change<'b>>> Overlay<'_, 'b, I> {
     fn write(&mut self, place: Place<'_>, value: Option<&[u8]>) -> abreast_engine::Result<()> {
         let key = Key { hash: place.0, bytes: place.2 };
         match place.3 {
-            None => self.digest.add_clear(self.secret, key),
-            Some(field) => self.digest.add_object(self.secret, key, field, value),
+            None => self.digester.add_clear(key),
+            Some(field) => self.digester.add_object(key, field, value),
         }
         match place.3 {
             None => self.writer.clear_members(key),

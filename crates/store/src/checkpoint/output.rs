@@ -42,6 +42,16 @@ impl<'a> Output<'a> {
         self.held.iter_mut().for_each(BTreeMap::clear);
     }
 
+    /// Adds a header that is all that this checkpoint has of its key.
+    #[inline]
+    pub(crate) fn add_lone(&mut self, key: Key<'_>, value: &[u8]) -> Result<(), Error> {
+        match self.held {
+            None => Ok(self.writer.put_lone(key, value)?),
+            Some(_) => self.add(key, [Edit::Object(&[], Some(value))].into_iter()),
+        }
+    }
+
+    #[inline]
     pub(crate) fn add<'e>(
         &mut self,
         key: Key<'_>,
@@ -73,6 +83,7 @@ impl<'a> Output<'a> {
     }
 }
 
+#[inline]
 fn write<'e>(
     writer: &mut dyn Writer,
     key: Key<'_>,

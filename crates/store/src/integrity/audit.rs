@@ -6,10 +6,11 @@
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
-use abreast_log::{Batch, Position, Write};
+use abreast_log::{Batch, FormatLevel, Position, Write};
 use abreast_view::{HEADER, HashSecret};
 
 use crate::Digest;
+use crate::integrity::changes::ChangeDigester;
 use crate::key::{Key, SHARDS};
 
 /// What one object takes in the map, at most.
@@ -25,14 +26,19 @@ pub fn audit(
     mut read: impl FnMut(Position) -> Option<Vec<Batch>>,
 ) -> Option<Digest> {
     let max_objects = (memory / OBJECT_BYTES).max(1) as usize;
-    let (mut digest, mut first_name) = (Digest::default(), 0);
-    loop {
-        let mut pass = Pass::new(secret, first_name, max_objects);
+    let (mut digest, mut first_name, mut level) = (Digest::default(), 0, FormatLevel::FIRST);
+    'passes: loop {
+        let mut pass = Pass::new((secret, level), first_name, max_objects);
         let mut next = *span.start();
         while next <= *span.end() {
             let batches = read(Position(next.0 - 1))?;
             next = batches.last()?.end().position.next();
             for batch in batches.iter().filter(|batch| span.contains(&batch.end().position)) {
+                // The level at the span's end counts for all of it. The first pass comes to that.
+                if batch.end().level > level {
+                    level = batch.end().level;
+                    continue 'passes;
+                }
                 for (position, record) in batch.records() {
                     record.writes().for_each(|write| pass.note(position, write));
                 }
@@ -50,6 +56,7 @@ pub fn audit(
 /// One reading of the log, which looks at the objects whose names are in one range.
 struct Pass<'a> {
     secret: &'a HashSecret,
+    digester: ChangeDigester,
     /// A name is a hash of key and field. The range is halved whenever it has too many objects.
     names: RangeInclusive<u128>,
     max_objects: usize,
@@ -68,26 +75,32 @@ struct LastWrite {
 }
 
 impl<'a> Pass<'a> {
-    fn new(secret: &'a HashSecret, first_name: u128, max_objects: usize) -> Self {
+    fn new(
+        (secret, level): (&'a HashSecret, FormatLevel),
+        first_name: u128,
+        max_objects: usize,
+    ) -> Self {
         let (objects, clears, wiped) = Default::default();
-        Self { secret, names: first_name..=u128::MAX, max_objects, objects, clears, wiped }
+        let (digester, names) = (ChangeDigester::new(secret, level), first_name..=u128::MAX);
+        Self { secret, digester, names, max_objects, objects, clears, wiped }
     }
 
     fn note(&mut self, position: Position, write: Write<'_>) {
         let key = Key::new(self.secret, write.key().unwrap_or_default());
-        let (mut name, mut digest) = (Digest::default(), Digest::default());
+        let mut name = Digest::default();
         match write {
             Write::Object { field, value, .. } => {
                 name.add_object(self.secret, key.into(), field, None);
                 if self.names.contains(&name.0) {
-                    digest.add_object(self.secret, key.into(), field, value);
+                    self.digester.add_object(key.into(), field, value);
+                    let digest = self.digester.take();
                     let collection = (field != HEADER).then_some(key.hash);
                     self.objects.insert(name.0, LastWrite { position, collection, digest });
                 }
             }
             Write::ClearMembers { .. } => {
-                digest.add_clear(self.secret, key.into());
-                self.clears.insert(key.hash, (position, digest));
+                self.digester.add_clear(key.into());
+                self.clears.insert(key.hash, (position, self.digester.take()));
             }
             Write::ClearAll => self.wiped = position,
         }
@@ -107,12 +120,11 @@ impl<'a> Pass<'a> {
     }
 
     /// A checkpoint counts a wipe once for each shard.
-    fn digest_of_clears(&self) -> Digest {
-        let clears = self.clears.values().filter(|(position, _)| *position > self.wiped);
-        let mut digest: Digest = clears.map(|(_, digest)| *digest).sum();
+    fn digest_of_clears(&mut self) -> Digest {
         if self.wiped > Position::ZERO {
-            (0..SHARDS).for_each(|_| digest.add_wipe(self.secret));
+            (0..SHARDS).for_each(|_| self.digester.add_wipe());
         }
-        digest
+        let clears = self.clears.values().filter(|(position, _)| *position > self.wiped);
+        clears.map(|(_, digest)| *digest).chain([self.digester.take()]).sum()
     }
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod audit;
 pub(crate) mod cached;
+pub(crate) mod changes;
 pub(crate) mod digest;
 pub(crate) mod scrub;
 pub(crate) mod state;

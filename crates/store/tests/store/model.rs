@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 
 use abreast_engine::InMemory;
-use abreast_log::{Batch, Draft, Epoch, Point, Sequencer};
+use abreast_log::{Batch, Draft, Epoch, FormatLevel, Point, Sequencer};
 use abreast_store::{Backend, Digest, Event, IoMode, Options, Store, audit, default_backend};
 use abreast_view::{ByName, Direction, HEADER, HashSecret, MapView, View};
 use rand::prelude::*;
@@ -153,6 +153,10 @@ fn lead(store: &Store, model: &mut MapView, point: Point, rng: &mut StdRng) -> V
     let sequencer = Sequencer::new(store.readable(), Epoch(1));
     let (mut batches, mut held) = (Vec::new(), Vec::new());
     for _ in 0..rng.random_range(1..8) {
+        // Most seeds come to it between two checkpoints.
+        if sequencer.end().position.0 >= 150 {
+            sequencer.raise_level(FormatLevel::NEWEST);
+        }
         let mut before = model.clone();
         (0..rng.random_range(1..8)).for_each(|_| transact(store, &sequencer, model, rng));
         compare(&mut store.snapshot(IoMode::Blocking), &mut before, 3, rng);

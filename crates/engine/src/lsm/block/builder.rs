@@ -16,6 +16,8 @@ pub(in crate::lsm) struct BlockBuilder {
     copied: Vec<u8>,
     /// Where the last record starts in `copied`, if that is where it is.
     last_copied: Option<usize>,
+    /// The `size` before the last record.
+    last_start: usize,
     /// A buffer.
     ends: Vec<usize>,
 }
@@ -44,19 +46,18 @@ impl BlockBuilder {
     /// The size of its last record.
     #[inline]
     pub(in crate::lsm) fn last_record_bytes(&self) -> usize {
-        let Draft { entries, long_values } = &self.draft;
-        let since =
-            |start: &Start| entries.len() - start.entries + long_values.len() - start.long_values;
-        match self.last_copied {
-            Some(start) => self.copied.len() - start,
-            None => self.starts.last().map_or(0, since),
-        }
+        self.size() - self.last_start
+    }
+
+    #[inline]
+    fn size(&self) -> usize {
+        self.draft.entries.len() + self.draft.long_values.len() + self.copied.len()
     }
 
     /// Adds a compact record as another run with the same dictionary has stored it.
     #[inline]
     pub(in crate::lsm) fn copy_compact(&mut self, stored: &[u8]) {
-        self.last_copied = Some(self.copied.len());
+        (self.last_copied, self.last_start) = (Some(self.copied.len()), self.size());
         self.copied.extend_from_slice(stored);
     }
 
@@ -64,16 +65,16 @@ impl BlockBuilder {
     #[inline]
     pub(in crate::lsm) fn put_compact(&mut self, key: &[u8], header: Compressed) {
         let start = self.next_start();
+        (self.last_copied, self.last_start) = (None, self.size());
         let shape = self.draft.put_compact(key, header);
         self.starts.push(Start { shape, ..start });
-        self.last_copied = None;
     }
 
     /// Begins a record that is a list of entries.
     pub(in crate::lsm) fn put_key(&mut self, key: &[u8], is_cleared: bool) {
         self.starts.push(self.next_start());
+        (self.last_copied, self.last_start) = (None, self.size());
         self.draft.put_key(key, is_cleared);
-        self.last_copied = None;
     }
 
     /// Adds to the last record, which must be a list of entries. See [`Draft::put_object`].
@@ -89,7 +90,7 @@ impl BlockBuilder {
 
     /// Makes the last record a list of entries, if it is compact, since its key turns out to have members.
     pub(in crate::lsm) fn reopen(&mut self, table: Option<&Table>) -> Result<()> {
-        let mut record = Record::default();
+        let mut record = Record::with_room();
         if let Some(start) = self.last_copied {
             record.load(StoredRecord::take(&mut &self.copied[start..])?, table)?;
             self.copied.truncate(start);
@@ -150,6 +151,6 @@ impl BlockBuilder {
         draft.long_values.clear();
         starts.clear();
         copied.clear();
-        self.last_copied = None;
+        (self.last_copied, self.last_start) = (None, 0);
     }
 }

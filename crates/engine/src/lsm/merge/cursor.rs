@@ -7,8 +7,9 @@ use std::rc::Rc;
 
 use abreast_log::varint;
 
+use super::keys::Keys;
 use super::{LoneRecord, StoredValue};
-use crate::lsm::block::{Shape, StoredRecord};
+use crate::lsm::block::StoredRecord;
 use crate::lsm::codec::Frame;
 use crate::lsm::dictionary::Part;
 use crate::lsm::pool::OnMiss;
@@ -40,24 +41,24 @@ pub(super) struct Cursor<'a> {
     stored_from: u64,
     ahead: Range<usize>,
     readahead_bytes: u64,
-    /// Where `record` lies in `stored`, unless it was read by itself, and where its block ends there.
+    /// Where its record lies in `stored`, unless that was read by itself, and where its block ends there.
     place: Range<usize>,
     block_end: usize,
+    /// The hash that the next block starts with, if there is one.
+    next_fence: Option<u64>,
+    has_value_out_of_line: bool,
     record: Record,
+    /// Otherwise it stands at a key of which nothing else has been decoded, and `record` is stale.
+    is_loaded: bool,
     /// Where in `record` the next entry starts.
     next: Offsets,
     pub(super) at: At,
-    /// Orders the cursors that are at a key, or those at an object, but for ties. It is the key's hash,
-    /// or the start of the field.
+    /// Orders the cursors that are at an object, but for ties. It is the start of the field.
     pub(super) rank: u64,
-    pub(super) hash: u64,
-    /// Its record is compact, and the block goes on with another key. So the run has only this key's header.
-    /// Only the key has been decoded then, and `record` is stale.
+    /// Its record is compact, and another key follows. So the run has only this key's header.
     pub(super) is_lone: bool,
-    /// Ends with its key, which may go on in the next block.
-    key: Vec<u8>,
-    key_start: usize,
-    pub(super) is_cleared: bool,
+    /// The current one may go on in the next block.
+    keys: Keys,
     /// Only the start of a [long](super::bulk) one, which has `long_field_bytes`. That is 0 for others.
     pub(super) field: Vec<u8>,
     pub(super) long_field_bytes: usize,
@@ -73,7 +74,7 @@ impl<'a> Cursor<'a> {
         (hash, first): (u64, Option<usize>),
     ) -> Result<Self> {
         let first = first.unwrap_or_else(|| run.index.blocks_of(hash).start);
-        let (stored, record, key, field) = Default::default();
+        let (stored, record, keys, field) = Default::default();
         let mut cursor = Self {
             run,
             hasher,
@@ -85,21 +86,21 @@ impl<'a> Cursor<'a> {
             readahead_bytes: READ_BYTES.start,
             place: 0..0,
             block_end: 0,
+            next_fence: None,
+            has_value_out_of_line: false,
             record,
+            is_loaded: true,
             next: Offsets::default(),
             at: At::End,
             rank: 0,
-            hash: 0,
             is_lone: false,
-            key,
-            key_start: 0,
-            is_cleared: false,
+            keys,
             field,
             long_field_bytes: 0,
             value: None,
         };
         cursor.advance()?;
-        while cursor.at == At::Object || cursor.at == At::Key && cursor.hash < hash {
+        while cursor.at == At::Object || cursor.at == At::Key && cursor.hash() < hash {
             cursor.enter_key()?;
         }
         Ok(cursor)
@@ -114,19 +115,37 @@ impl<'a> Cursor<'a> {
     /// It must be lone. Returns its key, and that key's header.
     #[inline]
     pub(super) fn lone_header(&mut self) -> Result<(Key<'_>, StoredValue<'_>)> {
-        self.load_lone_record()?;
+        self.load()?;
         let (_, compressed) = self.record.as_compact().ok_or_else(malformed)?;
         let LoneRecord { key, stored, run } = self.lone_record();
         Ok((key, StoredValue { compressed, record: Some(stored), run }))
     }
 
-    fn load_lone_record(&mut self) -> Result<()> {
-        self.record.load(StoredRecord::take(&mut &self.stored[self.place.start..])?, self.table)
+    /// Decodes the record of the key that it stands at, and goes to the end of that key's entry.
+    #[inline]
+    fn load(&mut self) -> Result<()> {
+        if !std::mem::replace(&mut self.is_loaded, true) {
+            let stored = StoredRecord::take(&mut &self.stored[self.place.start..])?;
+            self.record.load(stored, self.table)?;
+            self.next = Offsets::default();
+            self.record.take(&mut self.next)?;
+        }
+        Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
+    pub(super) fn hash(&self) -> u64 {
+        self.keys.current.hash
+    }
+
+    #[inline(always)]
     pub(super) fn key(&self) -> Key<'_> {
-        Key { hash: self.hash, bytes: &self.key[self.key_start..] }
+        Key { hash: self.hash(), bytes: self.keys.current_key() }
+    }
+
+    #[inline(always)]
+    pub(super) fn is_cleared(&self) -> bool {
+        self.keys.current.is_cleared
     }
 
     /// Its object's value, unless that is deleted. One that is out of line is read into `large_value`.
@@ -136,7 +155,7 @@ impl<'a> Cursor<'a> {
         large_value: &'v mut Vec<u8>,
     ) -> Result<Option<StoredValue<'v>>> {
         let (run, number) = (self.run, self.ahead.start - 1);
-        let value = if run.index.has_value_out_of_line(number) {
+        let value = if self.has_value_out_of_line {
             self.bytes_read.update(|bytes| bytes + run.index.bytes_in(number..number + 1));
             Some(run.read_compressed_value(number, large_value)?)
         } else {
@@ -152,16 +171,25 @@ impl<'a> Cursor<'a> {
         self.run.index.bytes_in(self.ahead.start..self.run.index.len())
     }
 
-    /// Loads the next record of the same block, if there is one.
-    #[inline]
+    /// Moves to the key of the next record of the same block, if there is one.
+    #[inline(always)]
     fn next_record(&mut self) -> Result<bool> {
-        let mut rest = &self.stored[self.place.end..self.block_end];
-        if rest.is_empty() {
-            return Ok(false);
+        while !self.keys.advance() {
+            if self.place.end == self.block_end {
+                return Ok(false);
+            }
+            let rest = (&self.stored[..], self.place.end..self.block_end);
+            self.keys.decode(rest, self.table, self.hasher)?;
         }
-        self.record.load(StoredRecord::take(&mut rest)?, self.table)?;
-        (self.next, self.place) = (Offsets::default(), self.place.end..self.block_end - rest.len());
+        self.place = self.place.end..self.keys.current.end as usize;
+        (self.at, self.is_loaded) = (At::Key, false);
+        self.is_lone = self.keys.current.is_compact & self.is_last_record_of_key();
         Ok(true)
+    }
+
+    #[inline(always)]
+    fn is_last_record_of_key(&self) -> bool {
+        self.place.end < self.block_end || self.next_fence != Some(self.hash())
     }
 
     /// Loads the first record of the next block, if there is one.
@@ -171,9 +199,11 @@ impl<'a> Cursor<'a> {
             return Ok(false);
         }
         (self.next, self.ahead.start) = (Offsets::default(), number + 1);
+        self.next_fence = (number + 1 < index.len()).then(|| index.fence(number + 1));
+        self.has_value_out_of_line = index.has_value_out_of_line(number);
         let (offset, size) = (index.offset(number), index.bytes_in(number..number + 1));
         // Such a block has only one object.
-        if index.has_value_out_of_line(number) || size > READ_BYTES.end {
+        if self.has_value_out_of_line || size > READ_BYTES.end {
             self.run.read_first(number, OnMiss::Wait, &mut self.record)?;
             (self.place, self.block_end) = (0..0, 0);
             self.bytes_read.update(|bytes| bytes + self.record.bytes.len() as u64);
@@ -216,9 +246,9 @@ impl<'a> Cursor<'a> {
     }
 
     /// What its block leaves out of its object: a long field, and a value that is out of line.
+    #[inline(always)]
     pub(super) fn bytes_elsewhere(&self) -> usize {
-        let size =
-            self.value.filter(|_| self.run.index.has_value_out_of_line(self.ahead.start - 1));
+        let size = self.value.filter(|_| self.has_value_out_of_line);
         let size = size.and_then(|place| varint::take(&mut self.record.value(place).data));
         self.long_field_bytes + size.unwrap_or(0) as usize
     }
@@ -226,21 +256,17 @@ impl<'a> Cursor<'a> {
     /// Moves from a key to its first object, or else to the next key.
     #[inline]
     pub(super) fn enter_key(&mut self) -> Result<()> {
-        if std::mem::take(&mut self.is_lone) {
-            self.load_lone_record()?;
-            self.next = Offsets::default();
-            self.record.take(&mut self.next)?;
-        }
+        self.is_lone = false;
+        self.load()?;
         self.advance()
     }
 
-    /// It must not be lone. Moves to the next object of its key, or else to the next key.
+    /// Its record must be loaded. Moves to the next object of its key, or else to the next key.
     pub(super) fn advance(&mut self) -> Result<()> {
         let mut starts_block = false;
         loop {
             match self.record.take(&mut self.next)? {
-                None if self.next_lone_key()? => {}
-                None if self.next_record()? => continue,
+                None if self.next_record()? => {}
                 None if self.next_block()? => {
                     starts_block = true;
                     continue;
@@ -254,55 +280,28 @@ impl<'a> Cursor<'a> {
                     (self.at, self.rank, self.value) = (At::Object, rank_of(&self.field), value);
                 }
                 Some(Entry::Key { bytes, is_cleared }) => {
-                    let is_same = || self.record.bytes[bytes.clone()] == *self.key().bytes;
-                    if starts_block && self.at != At::End && is_same() {
+                    let key = &self.record.bytes[bytes];
+                    if starts_block && self.at != At::End && key == self.keys.current_key() {
                         continue;
                     }
-                    self.stand_at_key(bytes, is_cleared);
+                    self.keys.stand_at(key, is_cleared, self.hasher);
+                    let is_stored_whole = self.record.is_compact() && !self.place.is_empty();
+                    self.is_lone = is_stored_whole && self.is_last_record_of_key();
+                    self.at = At::Key;
                 }
             }
             return Ok(());
         }
     }
 
-    /// The key lies at `place` in the record.
-    #[inline(always)]
-    fn stand_at_key(&mut self, place: Range<usize>, is_cleared: bool) {
-        self.record.bytes[place].clone_into(&mut self.key);
-        self.is_lone = self.record.is_compact() && self.place.end < self.block_end;
-        self.note_key(0, is_cleared);
-    }
-
-    #[inline(always)]
-    fn note_key(&mut self, start: usize, is_cleared: bool) {
-        (self.key_start, self.hash) = (start, (self.hasher)(&self.key[start..]));
-        (self.at, self.rank, self.is_cleared) = (At::Key, self.hash, is_cleared);
-    }
-
-    /// Moves to the next record of the same block, if there is one and it is lone.
-    #[inline(always)]
-    fn next_lone_key(&mut self) -> Result<bool> {
-        let mut rest = &self.stored[self.place.end..self.block_end];
-        if rest.is_empty() {
-            return Ok(false);
-        }
-        let record = StoredRecord::take(&mut rest)?;
-        if record.shape == Shape::Entries || rest.is_empty() {
-            return Ok(false);
-        }
-        let start = record.decode_key(self.table, &mut self.key)?;
-        (self.is_lone, self.place) = (true, self.place.end..self.block_end - rest.len());
-        self.note_key(start, false);
-        Ok(true)
-    }
-
     /// Moves from a lone key to the next key.
-    #[inline]
+    #[inline(always)]
     pub(super) fn pass_lone_key(&mut self) -> Result<()> {
-        if self.next_lone_key()? {
+        if self.next_record()? {
             return Ok(());
         }
-        self.next_record()?;
+        self.record.clear();
+        (self.next, self.is_loaded, self.is_lone) = (Offsets::default(), true, false);
         self.advance()
     }
 
@@ -311,9 +310,9 @@ impl<'a> Cursor<'a> {
         let index = &self.run.index;
         if self.at == At::Object {
             // Where the index cannot tell, it starts too early.
-            let blocks = index.blocks_of(self.hash);
+            let blocks = index.blocks_of(self.hash());
             let Ok(block) =
-                index.locate(blocks, (self.hash, field), |_| Ok::<_, Infallible>(false));
+                index.locate(blocks, (self.hash(), field), |_| Ok::<_, Infallible>(false));
             self.jump_to(block);
         }
         while self.at == At::Object && *self.field < *field {
@@ -326,16 +325,18 @@ impl<'a> Cursor<'a> {
     fn jump_to(&mut self, block: usize) {
         if block > self.ahead.start {
             self.record.clear();
+            self.keys.forget_those_ahead();
             (self.place, self.block_end) = (0..0, 0);
             (self.ahead, self.next) = (block..block, Offsets::default());
         }
     }
 
     /// Moves past its key's objects, and reads none of the blocks that they fill.
+    #[inline]
     pub(super) fn skip_objects(&mut self) -> Result<()> {
-        let index = &self.run.index;
-        if self.at == At::Object && !index.has_collision(self.hash) {
-            self.jump_to(index.blocks_of(self.hash).end - 1);
+        let (index, hash) = (&self.run.index, self.hash());
+        if self.at == At::Object && self.next_fence == Some(hash) && !index.has_collision(hash) {
+            self.jump_to(index.blocks_of(hash).end - 1);
         }
         while self.at == At::Object {
             self.advance()?;
