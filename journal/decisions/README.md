@@ -146,6 +146,7 @@
 - [Three workers at one claim](three-workers-at-one-claim.md)
 - [The receiver of a copy checks it against the operator's verdict](verdicts.md)
 - [A request is judged by what it does](what-a-request-does.md)
+- [Whoever has a backlog gives way](who-gives-way.md)
 - [A third record before each acknowledgement](witness.md)
 - [The primary's write path](write-path.md)
 - [Surviving the loss of a zone](zones.md)

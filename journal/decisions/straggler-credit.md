@@ -3,6 +3,7 @@
 **Decision, in force: every backup's pressure closes the primary's gate, out of a credit that the backup earns by keeping up.** The median backup needs none.
 [The rule](../../crates/cluster/src/primary/admission/straggler.rs) replaces the probed allowance of [the first controller](admission.md). It is `9a447c6`.
 Its share is 15% again since [B508](../bugs/508-slow-backup-costs-a-quarter.md), and only a store gets the burst. The figures below are of the first form.
+It is now [forfeited when it makes writers late](who-gives-way.md).
 
 ## The problem
 

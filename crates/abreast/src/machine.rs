@@ -1,6 +1,7 @@
 //! What this machine has, and how it says to stop.
 
 use std::net::ToSocketAddrs;
+use std::os::fd::RawFd;
 
 use anyhow::Context;
 use rustix::fs::Mode;
@@ -50,6 +51,14 @@ pub(crate) fn raise_file_limit() {
     limit.current = limit.maximum;
     // If it cannot be raised, fewer clients are let in.
     let _ = setrlimit(Resource::Nofile, limit);
+}
+
+/// Has the kernel make room for `clients`' descriptors now. Once there are threads, each doubling of its
+/// table stops the accepting thread for tens of milliseconds, and a storm of callers overflows the listener.
+pub(crate) fn grow_descriptor_table(clients: usize) {
+    let lowest = clients.min(descriptors_for_clients()).try_into().unwrap_or(RawFd::MAX);
+    // Without this the table still grows, when it has to.
+    _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), lowest);
 }
 
 /// How many file descriptors clients may take. The rest are for the store's files, the peers and the
@@ -125,4 +134,18 @@ pub(crate) fn stop_with_parent() -> anyhow::Result<()> {
 /// Runs a command's main loop on the calling thread.
 pub(crate) fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_table_of_descriptors_is_grown_for_as_many_clients_as_may_come() {
+        grow_descriptor_table(50_000);
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+        let size: usize = size.trim().parse().unwrap();
+        assert!(size > descriptors_for_clients().min(50_000), "{size}");
+    }
 }

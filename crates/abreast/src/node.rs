@@ -142,6 +142,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     machine::ignore_reload_signals();
     machine::stop_with_parent()?;
+    machine::grow_descriptor_table(args.max_clients);
     let memory = args.memory.unwrap_or(ByteSize(machine::memory() / 5));
     allocator::tune(memory.as_u64())?;
     args.logging.start()?;

@@ -85,7 +85,9 @@ pub use link::{PeerTls, Secret};
 pub use node::Node;
 pub use options::{Options, Storage, Tuning};
 pub use peers::holdings::Holding;
-pub use primary::admission::{Cause, advice, bottleneck_label};
+pub use primary::admission::{
+    Cause, Gate, LASTING_BACKLOG, LATE, Lane, Place, advice, bottleneck_label,
+};
 pub use service::{Progress, Service, Unavailable};
 pub use space::in_flight::LogClaim;
 pub use wal::cursor::{LogCursor, LogGap};

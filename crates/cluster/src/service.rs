@@ -17,7 +17,7 @@ use crate::clock::jumps::Jumps;
 use crate::space::ballast::Ballast;
 use crate::space::in_flight::{InFlight, LogClaim};
 use crate::space::room::{Effect, Room, SharedRoom, TRICKLE_BYTES};
-use crate::{ClockTrust, ClusterClock, Moment, clock};
+use crate::{ClockTrust, ClusterClock, Gate, Lane, Moment, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
 pub(crate) const MAX_LAG: Duration = Duration::from_millis(1950);
@@ -84,6 +84,8 @@ pub struct Service {
     pub began_at: Position,
     /// Where writes go, on the primary.
     pub sequencer: Option<Arc<Sequencer>>,
+    /// What holds them back.
+    pub gate: Gate,
     /// When the lease or the freshness runs out, in nanoseconds of [`clock::now`].
     valid_until: AtomicU64,
     /// The machine may have been paused since `valid_until` was set, so it cannot be trusted.
@@ -93,8 +95,6 @@ pub struct Service {
     ended: AtomicBool,
     read_only: AtomicBool,
     lacks_witness: AtomicBool,
-    /// The gate of admission control: it is open while [`Sequencer::filled_bytes`] is below this.
-    admit_below: AtomicU64,
     /// What is left of the [allowance](crate::space::accounting::DiskSpace::allowance) on a nearly full disk.
     allowance: SharedRoom,
     room_to_wipe: AtomicU64,
@@ -197,7 +197,7 @@ impl Service {
         let takes_writes = || {
             !self.read_only.load(SeqCst)
                 && !self.is_full()
-                && self.is_gate_open()
+                && self.is_open_to(Lane::Prompt)
                 && !self.store.is_congested()
         };
         !(self.has_ended() || self.is_void.load(SeqCst) || self.is_outvoted.load(SeqCst))
@@ -279,15 +279,26 @@ impl Service {
             Err(_) => Err(Unavailable::NoReplicas),
             _ if self.lacks_witness() => Err(Unavailable::NoReplicas),
             Ok(()) => {
-                let is_overloaded = !self.is_gate_open() || self.store.is_congested();
+                let is_overloaded = !self.is_open_to(Lane::Prompt) || self.store.is_congested();
                 self.allowance.get().admit(effect, is_overloaded, || self.store.holdups())
             }
         }
     }
 
-    fn is_gate_open(&self) -> bool {
-        let limit = self.admit_below.load(SeqCst);
+    /// Whether the gate is open. Every write needs that of [`Lane::Prompt`], which [`Self::may_write`] checks.
+    #[inline]
+    pub fn is_open_to(&self, lane: Lane) -> bool {
+        let limit = self.gate.limit(lane);
         self.sequencer.as_ref().is_some_and(|sequencer| sequencer.filled_bytes() < limit)
+    }
+
+    /// Wakes the writers that there is room for, or all if they are now to be refused.
+    pub(crate) fn wake_writers(&self) {
+        self.gate.wake(|lane| match (self.may_write(), &self.sequencer) {
+            (Err(Unavailable::Overloaded), _) => 0,
+            (Ok(()), Some(log)) => self.gate.limit(lane).saturating_sub(log.filled_bytes()),
+            _ => u64::MAX,
+        });
     }
 
     /// Whether the node has moved on to another service, or to none.
@@ -316,10 +327,6 @@ impl Service {
 
     pub(crate) fn refuse_writes(&self) {
         self.read_only.store(true, SeqCst);
-    }
-
-    pub(crate) fn admit_below(&self, filled_bytes: u64) {
-        self.admit_below.store(filled_bytes, SeqCst);
     }
 
     /// Whether to delete what no client can see any more. A restored cluster keeps its archive's digest
@@ -492,7 +499,7 @@ impl Services {
             jumps: Mutex::default(),
             is_outvoted: Arc::clone(&self.is_outvoted),
             ended: false.into(),
-            admit_below: u64::MAX.into(),
+            gate: Gate::default(),
             allowance: SharedRoom::new(allowance),
             room_to_wipe: 0.into(),
             trickle_repaid_at: Mutex::default(),

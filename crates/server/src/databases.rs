@@ -19,6 +19,7 @@ use abreast_view::{Catalog, Database, Interrupted, Keyspace, Space, View};
 use self::standstill::Standstill;
 use crate::Server;
 use crate::exec::expiry::{commit_deletions, wait_for_admission};
+use crate::exec::sweep_pace::SweepPace;
 
 const PAUSE: Duration = Duration::from_millis(100);
 /// How often the spaces are counted. That keeps the counts in the cache, where writers need them.
@@ -69,7 +70,7 @@ impl SpaceGuesses {
 /// Runs on every node, for as long as the process.
 pub(crate) fn run(server: &Arc<Server>) {
     let (mut next_count, mut flushed, mut cursor) = (Instant::now(), Vec::new(), 0);
-    let (mut first_catalog, mut standstill) = (None, None);
+    let (mut first_catalog, mut standstill, mut pace) = (None, None, SweepPace::default());
     loop {
         if let Some(service) = server.node.service() {
             server.spaces.refresh(&service, &mut first_catalog);
@@ -81,13 +82,13 @@ pub(crate) fn run(server: &Arc<Server>) {
                 .then(|| Standstill::follow(standstill, server, &service))
                 .flatten();
             if !flushed.is_empty() && service.may_tidy_up() && wait_for_admission(&service) {
-                match sweep(&service, &flushed, cursor) {
+                match sweep(&service, &flushed, cursor, &pace) {
                     Ok(next @ 1..) => {
                         cursor = next;
                         continue;
                     }
                     // What this pass has missed is still counted, and the next finds it.
-                    Ok(0) => (flushed, cursor) = (Vec::new(), 0),
+                    Ok(0) => (flushed, cursor, pace) = (Vec::new(), 0, SweepPace::default()),
                     Err(_) => {}
                 }
             }
@@ -115,17 +116,26 @@ fn flushed_spaces(service: &Service) -> Result<Vec<Space>, Interrupted> {
 }
 
 /// Deletes some keys of the `flushed` spaces, which are in order. Returns the next cursor, or 0 at the end.
-fn sweep(service: &Service, flushed: &[Space], cursor: u64) -> Result<u64, Interrupted> {
+fn sweep(
+    service: &Service,
+    flushed: &[Space],
+    cursor: u64,
+    pace: &SweepPace,
+) -> Result<u64, Interrupted> {
     let (mut snapshot, mut keys) = (service.store.snapshot(IoMode::Blocking), Vec::new());
     let Some(cursor) = snapshot.skip_to_spaces(flushed, cursor)? else { return Ok(0) };
-    let next = snapshot.keys(cursor, KEYS_A_STEP, &mut keys)?;
-    drop(snapshot);
+    let next = pace.step(service, || {
+        // It is dropped before any rest, since checkpoints wait for snapshots.
+        let mut snapshot = snapshot;
+        snapshot.keys(cursor, KEYS_A_STEP, &mut keys)
+    })?;
     let secret = service.store.hash_secret();
     keys.retain(|key| flushed.binary_search(&Space::of(secret, key).0).is_ok());
     for keys in keys.chunks(KEYS_A_RECORD) {
-        if delete(service, keys, IoMode::NonBlocking).is_err() {
-            delete(service, keys, IoMode::Blocking)?;
-        }
+        pace.step(service, || {
+            delete(service, keys, IoMode::NonBlocking)
+                .or_else(|_| delete(service, keys, IoMode::Blocking))
+        })?;
     }
     Ok(next)
 }

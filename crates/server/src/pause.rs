@@ -2,14 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use abreast_cluster::Moment;
+use abreast_cluster::{Lane, Moment};
 use abreast_log::Position;
 use abreast_store::Misses;
 
 use crate::commands::admin::AdminTask;
 use crate::key_changes::feed::Feed;
 
-/// How soon to look again whether there is memory, or whether a hold has ended. Nothing announces it.
+/// How soon to look again whether there is memory, or whether a lease or a clock is good again. Nothing announces it.
 pub(crate) const MEMORY_POLL: Duration = Duration::from_millis(25);
 pub(crate) const HOLD_POLL: Duration = Duration::from_millis(5);
 
@@ -92,6 +92,8 @@ pub(crate) enum WakesOn {
     Room,
     /// It gets a [seat](crate::exec::backoff).
     Seat,
+    /// The gate has room in this lane, for a write that has been held since then.
+    Gate(Lane, Instant),
     /// A peer has checked the clock since this moment.
     ClockCheck(Moment),
     /// The service is current for a read that had come by this moment.
@@ -129,6 +131,11 @@ impl Pause {
     /// For a [hold](Reason::is_hold) whose end nothing announces.
     pub(crate) fn for_hold(reason: Reason) -> Self {
         Self::until(reason, Instant::now() + HOLD_POLL)
+    }
+
+    /// For a write that has been held back `since` then, and is looked at again when that has lasted `limit`.
+    pub(crate) fn for_gate(lane: Lane, since: Instant, limit: Duration) -> Self {
+        Self::wait(Reason::Overload, WakesOn::Gate(lane, since), Some(since + limit))
     }
 
     pub(crate) fn for_memory() -> Self {

@@ -11,7 +11,7 @@ use abreast_log::{
 use abreast_replication::Time;
 use abreast_store::Bottleneck;
 
-use crate::primary::admission::{Admission, Backup, Throttle};
+use crate::primary::admission::{Admission, Backup, Lane, Queue, Readings, Throttle};
 use crate::space::room::Room;
 use crate::{ClusterClock, Service, Tuning, clock};
 
@@ -327,7 +327,13 @@ impl Leadership {
         let Some(service) = &self.service else { return };
         let unsealed = self.sequencer.filled_bytes().saturating_sub(self.filled_at_seal);
         service.in_flight.set_uncommitted(self.uncommitted_bytes as u64 + unsealed);
-        self.admission.tick(self.queued_bytes(), service.store.backpressure());
+        self.admission.tick(Readings {
+            queue: self.queue(),
+            commit_delay: self.commit_delay(clock::now()),
+            store: service.store.backpressure(),
+            writers: service.gate.take_reports(),
+        });
+        service.gate.set_sweep_share(self.admission.sweep_share());
         self.update_overload();
     }
 
@@ -356,15 +362,19 @@ impl Leadership {
         self.admission.throttle().or_else(stall)
     }
 
-    /// The uncommitted log behind its first batch. One large record is no overload.
-    fn queued_bytes(&self) -> usize {
-        self.uncommitted_bytes - self.uncommitted.front().map_or(0, |(first, _)| first.batch_size())
+    fn queue(&self) -> Queue {
+        let first_bytes = self.uncommitted.front().map_or(0, |(first, _)| first.batch_size());
+        Queue { first_bytes, later_bytes: self.uncommitted_bytes - first_bytes }
     }
 
     /// The bounds on the queues cannot wait for a tick. The service asks the store about its own.
     fn update_overload(&self) {
-        let room = self.admission.room(self.queued_bytes());
-        self.service.iter().for_each(|service| service.admit_below(self.filled_at_seal + room));
+        let Some(service) = &self.service else { return };
+        for lane in [Lane::Prompt, Lane::Backlogged] {
+            let room = self.admission.room(lane, self.queue());
+            service.gate.set_limit(lane, self.filled_at_seal + room);
+        }
+        service.wake_writers();
     }
 }
 

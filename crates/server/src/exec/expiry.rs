@@ -12,6 +12,7 @@ use abreast_commands::{ImportHolds, notify_expired, stored_expiry};
 use abreast_store::{IndexShard, IoMode, Overdue, SweepHooks, Transaction};
 use abreast_view::{IMPORT_HOLDS, Interrupted, Space};
 
+use crate::exec::sweep_pace::SweepPace;
 use crate::stats::counters::Event;
 use crate::{Server, key_changes};
 
@@ -32,13 +33,14 @@ pub(super) const HOOKS: SweepHooks =
     SweepHooks { expiry_of: stored_expiry, announce: notify_expired };
 
 pub(crate) fn run(server: &Arc<Server>) {
+    let mut pace = SweepPace::default();
     loop {
         let service = server.node.service().filter(|service| wait_for_admission(service));
-        std::thread::sleep(service.map_or(PAUSE, |service| {
-            let pause = lap(&service);
-            key_changes::pass_on(server, &service, &mut Default::default());
-            pause.unwrap_or(PAUSE)
-        }));
+        let pause = service.and_then(|service| lap(server, &service, &pace)).unwrap_or(PAUSE);
+        if !pause.is_zero() {
+            pace = SweepPace::default();
+            std::thread::sleep(pause);
+        }
     }
 }
 
@@ -73,7 +75,7 @@ fn has_only_tidying_to_put_off(service: &Service) -> bool {
 }
 
 /// Sweeps each shard that is due, and returns how long to pause. It is `None` if there was nothing to sweep.
-fn lap(service: &Service) -> Option<Duration> {
+fn lap(server: &Server, service: &Service, pace: &SweepPace) -> Option<Duration> {
     let due = service.store.shards_due(service.clock.now_ms());
     if due.is_empty() || import_holds(service) == ImportHolds::InForce {
         return None;
@@ -81,9 +83,16 @@ fn lap(service: &Service) -> Option<Duration> {
     if has_only_tidying_to_put_off(service) {
         return Some(PAUSE_IF_PUT_OFF);
     }
+    let step = |shard, io_mode| {
+        pace.step(service, || {
+            let swept = sweep(service, shard, io_mode);
+            key_changes::pass_on(server, service, &mut Default::default());
+            swept
+        })
+    };
     let (mut blocked, mut has_more) = (Vec::new(), false);
     for &shard in &due {
-        match sweep(service, shard, IoMode::NonBlocking) {
+        match step(shard, IoMode::NonBlocking) {
             Ok(more) => has_more |= more,
             Err(_) => blocked.push(shard),
         }
@@ -91,7 +100,7 @@ fn lap(service: &Service) -> Option<Duration> {
     std::thread::scope(|scope| {
         // A shard that is interrupted again is still due in the next lap.
         let sweep_all = |shards: &[IndexShard]| {
-            let outcomes = shards.iter().map(|shard| sweep(service, *shard, IoMode::Blocking));
+            let outcomes = shards.iter().map(|shard| step(*shard, IoMode::Blocking));
             outcomes.fold(false, |has_more, outcome| has_more | (outcome == Ok(true)))
         };
         let shares = blocked.chunks(blocked.len().div_ceil(BLOCKING_THREADS).max(1));

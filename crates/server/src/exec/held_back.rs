@@ -4,8 +4,9 @@
 
 use std::time::{Duration, Instant};
 
-use abreast_cluster::{Moment, Service};
+use abreast_cluster::{Lane, Moment, Service};
 
+use crate::exec::standing::Standing;
 use crate::exec::tries::Tries;
 use crate::pause::{Pause, Reason, WakesOn};
 use crate::refusal::Refusal;
@@ -29,6 +30,7 @@ pub(crate) struct HeldBack {
     idle_since: Option<Instant>,
     /// The arrival of the last requests that have had to wait for a check of the clock.
     check: Option<Moment>,
+    pub(crate) standing: Standing,
 }
 
 impl HeldBack {
@@ -55,9 +57,13 @@ impl HeldBack {
     /// Has a write wait for an overloaded primary, or refuses it if it has waited long enough.
     pub(super) fn for_overload(&mut self, tries: &mut Tries) -> Result<Refusal, Pause> {
         tries.was_write = true;
+        self.standing.note_write();
         match may_wait(&mut self.overload, tries) {
-            true => Err(Pause::for_hold(Reason::Overload)),
-            false => Ok(Refusal::Overloaded),
+            Some(since) => {
+                let limit = if self.is_overload_lasting() { MAX_HOLD } else { USUAL_HOLD };
+                Err(Pause::for_gate(Lane::Prompt, since, limit))
+            }
+            None => Ok(Refusal::Overloaded),
         }
     }
 
@@ -67,7 +73,7 @@ impl HeldBack {
         tries: &Tries,
         service: Option<&Service>,
     ) -> Result<Refusal, Pause> {
-        if may_wait(&mut self.clock, tries) {
+        if may_wait(&mut self.clock, tries).is_some() {
             return Err(Pause::for_hold(Reason::Clock));
         }
         let is_stopped = service.is_some_and(|it| it.clock.is_log_stopped());
@@ -105,10 +111,11 @@ impl HeldBack {
     }
 }
 
-/// Notes that a request is held back, and says whether it may be any longer. What its `tries` have spent in
+/// Notes that a request is held back, and says since when, if it may be any longer. What its `tries` have spent in
 /// being held for other reasons counts too.
-fn may_wait(since: &mut Option<Instant>, tries: &Tries) -> bool {
-    since.get_or_insert_with(|| Instant::now() - tries.held_for).elapsed() < MAX_HOLD
+fn may_wait(since: &mut Option<Instant>, tries: &Tries) -> Option<Instant> {
+    Some(*since.get_or_insert_with(|| Instant::now() - tries.held_for))
+        .filter(|since| since.elapsed() < MAX_HOLD)
 }
 
 fn may_await_check(arrival: Moment) -> bool {
@@ -139,7 +146,7 @@ mod tests {
             tries.pause(pause, || now);
             tries.resume(now + MAX_HOLD / 2);
         }
-        may_wait(&mut None, &tries)
+        may_wait(&mut None, &tries).is_some()
     }
 
     #[test]

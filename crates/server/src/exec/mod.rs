@@ -21,6 +21,8 @@ mod quick;
 mod reading;
 pub(crate) mod runner;
 mod slow;
+pub(crate) mod standing;
+pub(crate) mod sweep_pace;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tries;

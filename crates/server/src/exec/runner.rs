@@ -174,6 +174,10 @@ impl Runner<'_> {
             if let Some(refusal) = self.refusal(writes, how)? {
                 return Ok(Err(refusal));
             }
+            if writes {
+                let is_free = how.patience == IoMode::NonBlocking && !how.is_turn_in_queue;
+                self.held_back.standing.give_way(self.service.filter(|_| is_free))?;
+            }
             let has_awaited_check = self.held_back.has_awaited_check(self.service, how.arrival)?;
             let (position, effect, tentative) = match self.try_job(job, load, how)? {
                 Outcome::Read(position, effect) => (position, effect, false),

@@ -79,6 +79,10 @@ impl Connection {
         &mut self.link.stream
     }
 
+    pub(super) fn is_backlogged(&self) -> bool {
+        self.link.is_backlogged
+    }
+
     /// Gives it the means to ask its new worker for visits. That worker must pay it the first.
     pub(super) fn set_waker(&mut self, waker: Waker) {
         self.link.entry.mailbox.set_waker(waker.clone());
@@ -158,11 +162,13 @@ impl Connection {
             return Ok(Next::Wait(None, earlier(next, link.note_hang_up(visit.now))));
         };
         link.note_progress(state, visit.now);
+        link.is_backlogged = state.session.is_backlogged()
+            && (state.input.backlog() > 0 || link.stream.is_readable());
         // Whoever has seen a reply must find its command in `CLIENT LIST`.
         let blocked = state.pause.shows_as_blocked();
         state.session.publish_activity(state.input.backlog(), blocked);
         let sent = link.send(state).or_else(|error| link.put_off(error, state).map(|()| 0))?;
-        (link.reading, link.event) = (Reading::Nothing, None);
+        (link.reading, link.event, link.place) = (Reading::Nothing, None, None);
         if sent > 0 && matches!(state.pause, Pause::Output) {
             state.pause = Pause::Turn;
         } else if state.pause.is_for_thread() {

@@ -6,8 +6,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use abreast_budget::{EvictionTimer, FREE_BYTES};
-use abreast_cluster::Service;
-use abreast_cluster::Unavailable;
+use abreast_cluster::{Place, Service, Unavailable};
 use abreast_log::Position;
 
 use crate::client::Client;
@@ -58,9 +57,13 @@ pub(super) struct Link {
     /// Another thread has just done this visit's work. It may have missed whatever woke the connection
     /// meanwhile, so another visit must follow.
     pub(super) has_run: bool,
+    /// It has more requests to answer, and [gives way](crate::exec::standing) to other connections.
+    pub(super) is_backlogged: bool,
     unsent_turns: u8,
     /// What the paused request waits for. It holds the waker.
     pub(super) event: Option<BoxFuture<()>>,
+    /// Where it waits, if that is at the gate.
+    pub(super) place: Option<Place>,
     /// How the socket failed, while a request was waiting for a check of the clock.
     failure: Option<io::Error>,
     /// When the client last took a reply, if replies have been piled up since.
@@ -98,8 +101,10 @@ impl Link {
             is_deposed: false,
             closing: false,
             has_run: false,
+            is_backlogged: false,
             unsent_turns: 0,
             event: None,
+            place: None,
             failure: None,
             unread_since: None,
             patience: None,
@@ -269,7 +274,7 @@ impl Link {
     }
 
     /// What the paused request waits for.
-    fn await_pause(&mut self, State { session, pause, .. }: &mut State, now: Instant) -> Next {
+    fn await_pause(&mut self, State { input, session, pause }: &mut State, now: Instant) -> Next {
         match *pause {
             Pause::Input => self.closing = self.takes_no_input() || session.has_lost_primary(),
             Pause::Close => {
@@ -277,7 +282,7 @@ impl Link {
                 session.tries().leave_seat_during(pause);
             }
             Pause::Output => return Next::Wait(None, Some(now + MEMORY_POLL)),
-            Pause::Wait(wait) => return self.await_event(session, wait),
+            Pause::Wait(wait) => return self.await_event(session, wait, input.backlog()),
             Pause::AdminTask(_) => {}
             Pause::Turn | Pause::Thread | Pause::WriteThread | Pause::Disk(_) => {
                 unreachable!("these are no waits")
@@ -287,7 +292,7 @@ impl Link {
     }
 
     /// Has what ends `wait` wake the connection, unless that has come already.
-    fn await_event(&mut self, session: &mut Session, wait: Wait) -> Next {
+    fn await_event(&mut self, session: &mut Session, wait: Wait, backlog: usize) -> Next {
         let has_come = match wait.wakes_on {
             WakesOn::Mailbox | WakesOn::NextService => false,
             WakesOn::Position(position) => return Next::Wait(Some(position), wait.deadline),
@@ -295,6 +300,11 @@ impl Link {
                 session.account.poll_room(&Context::from_waker(&self.waker)).is_ready()
             }
             WakesOn::Seat => session.tries().gets_seat(&self.waker),
+            WakesOn::Gate(lane, since) => {
+                let gate = session.service.as_ref().map(|service| &service.gate);
+                self.place = gate.map(|gate| gate.join(lane, since, backlog, &self.waker));
+                self.place.is_none()
+            }
             WakesOn::ClockCheck(arrival) => {
                 let server = session.client.server.clone();
                 self.has_come(Box::pin(async move { server.node.check_clock(arrival).await }))

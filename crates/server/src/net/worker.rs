@@ -34,6 +34,8 @@ use crate::net::{coalesce, watchdog};
 const MEMORY_A_PATIENT_THREAD: u64 = 48 << 20;
 /// A group has no more connections than the thread has spare input buffers to lend.
 const MAX_GROUP: usize = MAX_SPARES;
+/// Each takes a whole turn, which all other connections wait for. So however many there are, rounds stay short.
+const BACKLOGGED_A_ROUND: usize = 2;
 /// How many sockets' events one round takes. The rest wait for the next.
 const MAX_EVENTS: usize = 1024;
 /// Connections that wait for a position get a visit for each such time in which nothing commits. So
@@ -141,7 +143,7 @@ impl Worker {
             inbox.count_step();
             let began = Instant::now();
             self.take_events(&events, began);
-            std::mem::swap(&mut round, &mut self.slots.ready);
+            self.slots.take_round(&mut round);
             let (mut due, mut now) = (round.drain(..), began);
             while due.len() > 0 {
                 self.visit_group(&mut due, now);
@@ -289,6 +291,16 @@ impl Slots {
         if self.all.get_mut(number).is_some_and(|it| !std::mem::replace(&mut it.is_ready, true)) {
             self.ready.push(number);
         }
+    }
+
+    /// Moves the ready connections to `round`, but for backlogged ones beyond the first few.
+    fn take_round(&mut self, round: &mut Vec<usize>) {
+        let mut backlogged = 0;
+        round.extend(self.ready.extract_if(.., |number| {
+            let is_backlogged = self.all[*number].connection.is_backlogged();
+            backlogged += usize::from(is_backlogged);
+            !is_backlogged || backlogged <= BACKLOGGED_A_ROUND
+        }));
     }
 
     fn wake_through(&mut self, position: Position) {

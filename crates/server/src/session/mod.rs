@@ -198,8 +198,9 @@ impl Session {
         if let Some(began) = self.excused_since.take() {
             input.excuse(now - began);
         }
-        let late =
-            self.client.settings().max_delay.is_some_and(|limit| input.behind_for(now) > limit);
+        let behind_for = input.behind_for(now);
+        let late = self.client.settings().max_delay.is_some_and(|limit| behind_for > limit);
+        self.held_back.standing.begin_turn(behind_for, self.output.write_bytes(), now);
         // A thread is given only for a request that needs one.
         let (slow, may_park) = (patience == IoMode::Blocking, self.request.parks < MAX_PARKS);
         let (misplaced, outlasts_service) = (self.is_misplaced(), false);
@@ -219,6 +220,8 @@ impl Session {
         let pause = self.take_turn(input, flags, now + turn);
         self.end_group();
         self.held_back.pause(&pause);
+        let gate = self.service.as_ref().map(|it| &it.gate);
+        self.held_back.standing.end_turn(gate, backlog.saturating_sub(input.backlog()), now);
         self.request.tries.pause(&pause, Instant::now);
         let is_excused = pause.is_for_round_trip() || pause.may_be_long();
         self.excused_since = is_excused.then(Instant::now);
@@ -396,6 +399,11 @@ impl Session {
             output_bytes: self.output.backlog(),
             overruns: self.overruns,
         };
+    }
+
+    /// Whether it [gives way](crate::exec::standing) to other connections.
+    pub(crate) fn is_backlogged(&self) -> bool {
+        self.held_back.standing.is_backlogged()
     }
 
     pub(crate) fn tries(&mut self) -> &mut Tries {

@@ -19,10 +19,16 @@
 //! [straggler], and counts for as long as its credit lasts. So equal backups are all waited for, while
 //! one that is far slower, stopped or being rebuilt falls behind alone.
 //!
+//! Not all writers are held alike. One whose requests have piled up is *backlogged*, and gives way to the
+//! *prompt* ones: they may borrow from later ticks' quotas, and it pays that back. It also has to keep the
+//! log's queue short for them, as sweeps do. That is [precedence]. Writers wait at the [gate].
+//!
 //! The controller has no clock and does no I/O, so its tests run in simulated time.
 
 mod cause;
 mod commit_rate;
+mod gate;
+mod precedence;
 mod replay_lag;
 mod straggler;
 #[cfg(test)]
@@ -38,12 +44,20 @@ use abreast_store::{Backpressure, Bottleneck};
 pub(crate) use self::cause::Throttle;
 pub use self::cause::{Cause, advice, bottleneck_label};
 use self::commit_rate::CommitRate;
+pub use self::gate::{Gate, Lane, Place};
+use self::precedence::Precedence;
+pub(crate) use self::precedence::Writers;
+pub use self::precedence::{LASTING_BACKLOG, LATE};
 use self::replay_lag::{Lag, ReplayHistory};
 use self::straggler::{Need, Stragglers};
 
 /// Replay's pressure rises between these lags, which leave room below the 2 s that are promised.
 const EASY_LAG: Duration = Duration::from_millis(300);
 const MAX_LAG: Duration = Duration::from_millis(800);
+/// The share of the log's window by which prompt writers may run ahead of the quota.
+const LOAN: f64 = 0.5;
+/// Sweeps give way once the median backup lags by this much.
+const FRESH_LAG: Duration = Duration::from_millis(100);
 
 /// What the primary knows of a backup that is in touch, and has a store to replay into.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +69,29 @@ pub(crate) struct Backup {
     pub(crate) store: Backpressure,
     /// It could take over if the primary's whole zone were lost.
     pub(crate) is_standby: bool,
+}
+
+/// The log that is waiting for its commit.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Queue {
+    /// Its first batch, which does not count against the window. One large record is no overload.
+    pub(crate) first_bytes: usize,
+    pub(crate) later_bytes: usize,
+}
+
+impl Queue {
+    fn bytes(self) -> f64 {
+        (self.first_bytes + self.later_bytes) as f64
+    }
+}
+
+/// What the primary finds at a tick.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Readings {
+    pub(crate) queue: Queue,
+    pub(crate) commit_delay: Duration,
+    pub(crate) store: Backpressure,
+    pub(crate) writers: Writers,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -111,7 +148,10 @@ pub(crate) struct Admission {
     history: ReplayHistory,
     /// The median backup's, as of the last review.
     majority: Pressure,
+    /// Whether its lag is over [`FRESH_LAG`].
+    is_majority_stale: bool,
     stragglers: Stragglers,
+    precedence: Precedence,
     /// What the last tick went by.
     pressure: Pressure,
     /// The part of a closed tick that is carried over, below 1.
@@ -147,6 +187,8 @@ impl Admission {
             needs.push((backup.name, Need { store, replay, serves_reads: lag.serves_reads() }));
         }
         self.stragglers.review(needs.into_iter());
+        let stale = lags.iter().filter(|lag| lag.present > FRESH_LAG && !lag.is_stopped()).count();
+        self.is_majority_stale = 2 * stale > pressures.len();
         pressures.sort_by(|a, b| a.level.total_cmp(&b.level));
         let median = pressures.get(pressures.len().saturating_sub(1) / 2);
         let standby = standbys.iter().min_by(|a, b| a.level.total_cmp(&b.level));
@@ -170,14 +212,14 @@ impl Admission {
     }
 
     /// Opens or closes the gate until the next [tick](abreast_replication::Timing::TICK).
-    /// `queued_bytes` of log are waiting for their commit.
-    pub(crate) fn tick(&mut self, queued_bytes: usize, store: Backpressure) {
+    pub(crate) fn tick(&mut self, Readings { queue, commit_delay, store, writers }: Readings) {
+        self.precedence.observe(writers);
         let window = self.rate.window_bytes();
         let needed =
-            Pressure::between(queued_bytes as f64, window * 2.0 / 3.0, window, Throttle::Log)
+            Pressure::between(queue.later_bytes as f64, window * 2.0 / 3.0, window, Throttle::Log)
                 .max(Pressure::of_store(store, None))
                 .max(self.majority);
-        let straggler = self.stragglers.tick(needed.level);
+        let straggler = self.stragglers.tick(needed.level, self.precedence.are_late());
         self.pressure = needed.max(straggler);
         // What is given up for a straggler must not lower the rate, or its share would compound.
         self.rate.tick(straggler::sets_the_rate(straggler.level, needed.level));
@@ -187,12 +229,27 @@ impl Admission {
         self.spent = self.quota.map_or(0.0, |quota| (self.spent - quota).clamp(0.0, window));
         let quota = if is_closed { 0.0 } else { self.rate.quota_bytes(self.pressure.level) };
         self.quota = (self.pressure.level > 0.0).then_some(quota);
+        let is_strained = self.pressure.level > 0.0 || self.is_majority_stale;
+        self.precedence.tick(commit_delay, queue.bytes(), window, is_strained);
     }
 
-    /// How many more bytes of log to admit in this tick. With none, the gate is closed.
-    pub(crate) fn room(&self, queued_bytes: usize) -> u64 {
-        let in_window = self.rate.window_bytes() - queued_bytes as f64;
-        self.quota.map_or(in_window, |quota| in_window.min(quota - self.spent)).max(0.0) as u64
+    /// How many more bytes of log to admit from `lane` in this tick. With none, it is closed.
+    pub(crate) fn room(&self, lane: Lane, queue: Queue) -> u64 {
+        let window = self.rate.window_bytes();
+        let (limit, loan) = match lane {
+            Lane::Prompt if self.precedence.has_backlogged() => (None, window * LOAN),
+            Lane::Prompt => (None, 0.0),
+            Lane::Backlogged => (self.precedence.queue_limit(), 0.0),
+        };
+        let in_quota = self.quota.map(|quota| quota + loan - self.spent);
+        let in_limit = limit.map(|limit| limit - queue.bytes());
+        let rooms = in_quota.into_iter().chain(in_limit);
+        rooms.fold(window - queue.later_bytes as f64, f64::min).max(0.0) as u64
+    }
+
+    /// See [`Gate::sweep_share`].
+    pub(crate) fn sweep_share(&self) -> f64 {
+        self.precedence.sweep_share
     }
 
     /// How much log may wait for its commit.
@@ -202,6 +259,9 @@ impl Admission {
 
     /// Why some writes are held back at present, if they are.
     pub(crate) fn throttle(&self) -> Option<Throttle> {
-        (self.pressure.level > 0.0).then_some(self.pressure.throttle)
+        let limits_bulk =
+            self.precedence.queue_limit().is_some_and(|it| it < self.rate.window_bytes());
+        let throttle = (self.pressure.level > 0.0).then_some(self.pressure.throttle);
+        throttle.or(limits_bulk.then_some(Throttle::Log))
     }
 }

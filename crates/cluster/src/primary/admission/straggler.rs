@@ -11,8 +11,10 @@
 //!   with the present load, or has just come back, slows nobody.
 //! - It **pays** for the writes that are lost while it straggles: the share by which the rate is below
 //!   the *pace*, which is the rate while no backup alone held it down.
+//! - It **forfeits** everything as soon as it makes writers late that were not. Their arrivals do not slow
+//!   down, so each lost write would only wait in a queue, and delay all that follow it.
 //!
-//! So a store that can do 85% of the pace is carried. A slower one is waited for until it has cost
+//! So only a load that adapts to the cluster's pace ever pays in rate. Under that, a store that can do 85% of the pace is carried. A slower one is waited for until it has cost
 //! [`BURST`] seconds of writes, and then falls behind alone. Replay has no merges to get over, so credit
 //! never buys it more than [`REPLAY_SHARE`], which evens out machines that are nearly equal.
 //!
@@ -46,6 +48,8 @@ const PROBE_SECONDS: f64 = 2.0;
 const RATE_SECONDS: f64 = 0.5;
 /// The pace is averaged over longer, since stores absorb far more than they can sustain for a while.
 const PACE_SECONDS: f64 = 10.0;
+/// Writers' lateness is averaged over this many seconds, so that a hiccup is not taken for an overload.
+const LATE_SECONDS: f64 = 2.0;
 /// Credit keeps its worth up to twice the pace of about this many past seconds.
 const PROVEN_SECONDS: f64 = 30.0;
 
@@ -121,6 +125,8 @@ pub(super) struct Stragglers {
     pace: f64,
     /// The level that the others need while no backup is granted more.
     usual: f64,
+    /// The share of the recent time in which writers were late without a straggler.
+    lateness: f64,
     /// The highest rate that the backups' credit is good for.
     proven: f64,
 }
@@ -138,8 +144,8 @@ impl Stragglers {
     }
 
     /// The highest pressure that a backup is granted in the next tick, in which the primary and the
-    /// median backup need the level `needed`.
-    pub(super) fn tick(&mut self, needed: f64) -> Pressure {
+    /// median backup need the level `needed`. Writers `are_late` or not.
+    pub(super) fn tick(&mut self, needed: f64, are_late: bool) -> Pressure {
         let ceiling = self.usual + REPLAY_SHARE * (1.0 - self.usual);
         let granted = self.accounts.values().map(|account| account.granted(ceiling));
         let granted = granted.fold(Pressure::default(), Pressure::max);
@@ -158,7 +164,14 @@ impl Stragglers {
         let proven = (self.proven + drift).max(LEAST_RATE);
         self.proven = proven.max(self.rate);
         let lost = if self.rate < self.pace { 1.0 - self.rate / self.pace } else { 0.0 };
+        let is_to_blame = are_late && sets_the_rate(granted.level, needed);
+        if !is_to_blame {
+            self.lateness += (f64::from(are_late) - self.lateness) * TICK_SECONDS / LATE_SECONDS;
+        }
         for account in self.accounts.values_mut() {
+            if is_to_blame && self.lateness < 0.5 && account.granted(ceiling).level > needed {
+                (account.credit, account.may_spend) = (0.0, false);
+            }
             account.devalue(proven / self.proven);
             account.tick(needed, ceiling, lost);
         }

@@ -1,6 +1,7 @@
 //! The controller against a [model] of three backups, in simulated time.
 
 mod model;
+mod precedence;
 mod stragglers;
 
 use abreast_replication::Timing;
@@ -126,8 +127,8 @@ fn closed_share(
     let ticks = seconds.start * TICKS_A_SECOND as u32..seconds.end * TICKS_A_SECOND as u32;
     let closed = ticks.clone().map(|tick| Timing::TICK * tick).filter(|now| {
         admission.review(*now, Position::ZERO, &backups);
-        admission.tick(0, store(own));
-        admission.room(0) == 0
+        admission.tick(Readings { store: store(own), ..Readings::default() });
+        admission.room(Lane::Prompt, Queue::default()) == 0
     });
     closed.count() as f64 / ticks.len() as f64
 }
@@ -163,8 +164,9 @@ fn flood_the_log(speed: f64) -> (Duration, f64) {
     let (mut admission, mut longest, mut committed) = (Admission::default(), Duration::ZERO, 0);
     let (mut queued, mut syncing, mut synced_at) = (0, 0, Duration::ZERO);
     for now in (0..60 * TICKS_A_SECOND as u32).map(|tick| Timing::TICK * tick) {
-        admission.tick(queued, store(0.0));
-        let admitted = admission.room(queued) as usize;
+        let queue = Queue { first_bytes: 0, later_bytes: queued };
+        admission.tick(Readings { queue, ..Readings::default() });
+        let admitted = admission.room(Lane::Prompt, queue) as usize;
         admission.note_seal(admitted);
         queued += admitted;
         if now >= synced_at {
@@ -190,7 +192,8 @@ fn a_disk_of_any_speed_is_kept_busy_and_no_sync_takes_a_second() {
 #[test]
 fn a_moment_of_pressure_does_not_let_a_slow_backup_hold_back_a_load_that_rises_later() {
     let mut model = Model::new(0.1, 3.0, [1.0, 1.0, 0.3]);
-    (0..3).for_each(|_| model.admission.tick(0, store(0.5)));
+    (0..3)
+        .for_each(|_| model.admission.tick(Readings { store: store(0.5), ..Readings::default() }));
     model.run(5);
     model.offered = 0.8;
     let outcome = model.run(10);

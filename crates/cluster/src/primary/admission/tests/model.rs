@@ -24,12 +24,19 @@ pub(super) fn store(level: f64) -> Backpressure {
     Backpressure { level, bottleneck, slows_replay: false }
 }
 
+pub(super) fn percentile(mut delays: Vec<Duration>, percent: usize) -> Duration {
+    delays.sort_unstable();
+    delays[(delays.len() - 1) * percent / 100]
+}
+
 pub(super) struct Model {
     pub(super) admission: Admission,
     pub(super) rng: StdRng,
     /// Records a second: what clients offer, the most that the primary can do, and each backup's replay.
     pub(super) offered: f64,
     primary: f64,
+    /// Clients stop sending while this many seconds of what they offer are waiting.
+    pub(super) in_flight: f64,
     pub(super) speeds: [f64; 3],
     /// The same for each backup's store.
     pub(super) store_speeds: [f64; 3],
@@ -57,6 +64,8 @@ pub(super) struct Outcome {
     pub(super) rates: Vec<f64>,
     pub(super) closed_ticks: usize,
     pub(super) worst_lags: [f64; 3],
+    /// What a write that came at the end of each tick had to wait for admission.
+    pub(super) delays: Vec<Duration>,
 }
 
 impl Outcome {
@@ -67,6 +76,11 @@ impl Outcome {
     /// How many seconds' worth of writes it fell short of `rate`.
     pub(super) fn lost(&self, rate: f64) -> f64 {
         self.rates.iter().map(|got| (1.0 - got / rate).max(0.0)).sum()
+    }
+
+    /// The delay that so many `percent` of the writes stayed within.
+    pub(super) fn delay(&self, percent: usize) -> Duration {
+        percentile(self.delays.clone(), percent)
     }
 
     pub(super) fn refusing(&self) -> [bool; 3] {
@@ -82,6 +96,7 @@ impl Model {
             rng: StdRng::seed_from_u64(1),
             offered,
             primary,
+            in_flight: f64::INFINITY,
             speeds,
             store_speeds: [f64::INFINITY; 3],
             silent: None,
@@ -103,6 +118,11 @@ impl Model {
 
     fn end(&self) -> f64 {
         self.committed[self.committed.len() - 1]
+    }
+
+    /// How long the oldest write that has yet to be admitted has waited.
+    fn delay(&self) -> Duration {
+        Duration::from_secs_f64(self.waiting / (self.offered * SPEED).max(1.0))
     }
 
     fn lag(&self, backup: usize) -> Duration {
@@ -144,9 +164,12 @@ impl Model {
             self.reports = (0..3).filter_map(|backup| self.next_report(backup)).collect();
         }
         self.silent_ticks = self.silent.map_or(0, |_| self.silent_ticks + 1);
-        self.admission.tick(0, store(0.0));
-        self.waiting += self.offered * a_tick;
-        let room = self.admission.room(0) as f64 / RECORD_BYTES;
+        let writers =
+            Writers { has_prompt: true, has_late: self.delay() >= LATE, ..Writers::default() };
+        self.admission.tick(Readings { writers, ..Readings::default() });
+        self.waiting = (self.waiting + self.offered * a_tick)
+            .min((self.in_flight + 0.01) * self.offered * SPEED);
+        let room = self.admission.room(Lane::Prompt, Queue::default()) as f64 / RECORD_BYTES;
         let admitted = self.waiting.min(self.primary * a_tick).min(room);
         self.admission.note_seal((admitted * RECORD_BYTES) as usize);
         self.admission.note_commit((admitted * RECORD_BYTES) as usize);
@@ -169,6 +192,7 @@ impl Model {
             let before = self.end();
             for _ in 0..TICKS_A_SECOND {
                 outcome.closed_ticks += usize::from(!self.tick());
+                outcome.delays.push(self.delay());
                 for (backup, worst) in outcome.worst_lags.iter_mut().enumerate() {
                     *worst = worst.max(self.lag(backup).as_secs_f64());
                 }

@@ -40,6 +40,7 @@ fn equal_backups_whose_stores_slow_down_in_turns_refuse_no_read_at_any_load() {
 #[test]
 fn a_backlog_is_acted_on_and_named_before_the_lag_grows() {
     let mut model = settled(0.9, 3.0);
+    model.in_flight = 0.01;
     model.store_speeds[1] = 0.3;
     let outcome = model.run(14);
     assert!(outcome.closed_ticks > 0 && outcome.worst_lags[1] < 0.1, "{outcome:?}");
@@ -123,5 +124,21 @@ fn a_backup_that_keeps_failing_and_recovering_takes_at_most_15_percent() {
         }
         let rate = rates.iter().sum::<f64>() / rates.len() as f64;
         assert!(rate > 0.85, "{good_seconds}, {bad_seconds}: {rate}");
+    }
+}
+
+#[test]
+fn a_slow_backup_delays_no_writer_that_was_on_time_by_much() {
+    for (offered, primary) in [(0.7, 1.0), (0.7, 3.0), (0.9, 1.0)] {
+        for (replay, store) in [(0.6, 1.0), (0.3, 1.0), (3.0, 0.6), (3.0, 0.3), (3.0, 0.0)] {
+            let mut model = settled(offered, primary);
+            (model.speeds[2], model.store_speeds[2]) = (replay, store);
+            let outcome = model.run(300);
+            let (p99, worst) = (outcome.delay(99).as_millis(), outcome.delay(100).as_millis());
+            let case = format!("{offered}, {primary}, {replay}, {store}: {p99} and {worst} ms");
+            println!("{case}");
+            assert!(p99 <= 20 && worst <= 80, "{case}");
+            assert_eq!(outcome.refusing(), [false, false, true], "{case}");
+        }
     }
 }
