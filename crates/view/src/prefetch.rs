@@ -2,7 +2,8 @@
 
 use crate::HashSecret;
 
-const CACHE_LINE: usize = 64;
+/// The bytes that the processor fetches at a time.
+pub const CACHE_LINE: usize = 64;
 /// Beyond this much of one allocation, the processor sees the pattern by itself.
 const MOST_BYTES: usize = 1024;
 
@@ -78,8 +79,9 @@ pub fn prefetch_for_writing<T>(start: *const T, bytes: usize) {
     lines(start.cast(), bytes).for_each(hint::write);
 }
 
+/// The cache lines that are worth asking for, of so many `bytes` from `start`.
 #[inline]
-fn lines(start: *const u8, bytes: usize) -> impl Iterator<Item = *const u8> {
+pub fn lines(start: *const u8, bytes: usize) -> impl Iterator<Item = *const u8> {
     let skew = start.addr() % CACHE_LINE;
     let count = (skew + bytes.min(MOST_BYTES)).div_ceil(CACHE_LINE);
     (0..count).map(move |line| start.wrapping_sub(skew).wrapping_add(line * CACHE_LINE))

@@ -14,8 +14,10 @@ use crate::client::plan::Shape;
 use crate::client::request::Request;
 use crate::exec::jobs::Queue;
 
-/// A group ends here even inside a block, so that a connection's list of them stays small.
-const MAX_GROUP: usize = 64;
+/// A group ends with the request or the block that brings it to this many. One that is cut in two has to be queued.
+const USUAL_GROUP: usize = 112;
+/// It ends here even inside a block, so that a connection's list of them stays small.
+const MAX_GROUP: usize = 128;
 /// Of a request with more arguments, the first keys would leave the cache before they were used.
 const MAX_ARGS: usize = 1024;
 
@@ -29,7 +31,7 @@ pub(crate) fn plan_group(
 ) {
     let (context, permission) = (client.context(), client.permission_for_data());
     let mut in_block = open_block.is_some();
-    for _ in 0..MAX_GROUP {
+    for count in 1..=MAX_GROUP {
         let mut edge = None;
         let is_parsed = input.parse_and_plan(
             #[inline(always)]
@@ -56,7 +58,7 @@ pub(crate) fn plan_group(
             Some(Edge::ChangesContext) => break,
             None => {}
         }
-        if !in_block && prefetch.is_nearly_full() {
+        if !in_block && (count >= USUAL_GROUP || prefetch.is_nearly_full()) {
             break;
         }
     }

@@ -5,15 +5,15 @@
 //! instruction window. We measured about 100 ns for a prefetch among other work, and 14 ns for one of
 //! 32 in a row. More lines of the same page then cost 1 ns each.
 
-use abreast_view::prefetch::Intent;
+use abreast_view::prefetch::{CACHE_LINE, Intent, lines};
 use arrayvec::ArrayVec;
 
-const CAPACITY: usize = 128;
+const CAPACITY: usize = 256;
 
 /// Memory that will soon be wanted. Nothing here changes a result.
 pub(crate) struct Burst {
-    /// For each [`Intent`], the starts and the sizes.
-    wanted: [ArrayVec<(*const u8, usize), CAPACITY>; 2],
+    /// For each [`Intent`], an address in each cache line.
+    wanted: [ArrayVec<*const u8, CAPACITY>; 2],
 }
 
 impl Burst {
@@ -30,27 +30,31 @@ impl Burst {
     /// The address need not be valid.
     #[inline(always)]
     pub(crate) fn add_bytes<T>(&mut self, start: *const T, bytes: usize, intent: Intent) {
-        if self.wanted[intent as usize].is_full() {
+        let start = start.cast::<u8>();
+        let last = start.wrapping_add(bytes.saturating_sub(1));
+        // Up to three lines take no loop, whose end would be mispredicted. Most sizes are constants.
+        match bytes {
+            ..=1 => self.add_lines([start], intent),
+            _ if bytes <= CACHE_LINE + 1 => self.add_lines([start, last], intent),
+            _ if bytes <= 2 * CACHE_LINE + 1 => {
+                self.add_lines([start, start.wrapping_add(CACHE_LINE), last], intent);
+            }
+            _ => lines(start, bytes).for_each(|line| self.add_lines([line], intent)),
+        }
+    }
+
+    #[inline(always)]
+    fn add_lines<const N: usize>(&mut self, lines: [*const u8; N], intent: Intent) {
+        while self.wanted[intent as usize].try_extend_from_slice(&lines).is_err() {
             self.issue();
         }
-        self.wanted[intent as usize].push((start.cast(), bytes));
     }
 
     /// Asks for all that has been added since the last call.
+    #[inline(never)]
     pub(crate) fn issue(&mut self) {
         for intent in [Intent::Read, Intent::Write] {
-            self.wanted[intent as usize].iter().for_each(|(start, _)| intent.prefetch_line(*start));
-        }
-        for intent in [Intent::Read, Intent::Write] {
-            for &(start, bytes) in &self.wanted[intent as usize] {
-                // Up to three lines take no loop, whose end would be mispredicted.
-                if bytes <= 128 {
-                    intent.prefetch_line(start.wrapping_add(bytes / 2));
-                    intent.prefetch_line(start.wrapping_add(bytes.saturating_sub(1)));
-                } else {
-                    intent.prefetch_bytes(start.wrapping_add(64), bytes - 64);
-                }
-            }
+            self.wanted[intent as usize].iter().for_each(|line| intent.prefetch_line(*line));
             self.wanted[intent as usize].clear();
         }
     }

@@ -21,16 +21,16 @@ use crate::mvcc::burst::Burst;
 use crate::mvcc::lock_free::LockFree;
 use crate::mvcc::versions::Stored;
 
-/// Enough to keep memory busy, and few enough to stay in the nearest cache until they are used.
-const MOST_OBJECTS: usize = 64;
+/// Enough to share the chains of steps that lead to members, and few enough to stay in the core's own caches.
+const MOST_OBJECTS: usize = 96;
 /// About the size of a new key and its value.
 const USUAL_PAYLOAD: usize = 96;
 /// A longer key, or word of a hint, is left out.
 const LONGEST_NAME: usize = 512;
 /// Room for that many keys and hints of the usual size.
-const NAME_BYTES: usize = 96 * MOST_OBJECTS + 3 * LONGEST_NAME;
+const NAME_BYTES: usize = 64 * MOST_OBJECTS + 3 * LONGEST_NAME;
 /// A request that misses more than this is too much work for a client's thread anyway.
-const MOST_LOOKUPS: usize = 2 * MOST_OBJECTS;
+const MOST_LOOKUPS: usize = 128;
 
 /// Where some bytes lie in a list of names.
 type Name = Range<u16>;
