@@ -141,6 +141,12 @@ impl Input {
         self.plan().next()
     }
 
+    /// Its shape.
+    #[inline]
+    pub(crate) fn next_shape(&self) -> Option<Shape> {
+        self.group.get(self.answered).map(|step| step.shape)
+    }
+
     /// Why no more requests can be parsed, if that is for ever.
     pub(crate) fn error(&self) -> Option<ProtocolError> {
         self.error

@@ -31,8 +31,7 @@ impl Admission {
         service: &Service,
         arrival: Moment,
     ) -> Result<ClockTrust, Unavailable> {
-        self.was_asked.set(false);
-        if let Some(clock) = self.clock.filter(|_| service.still_admits(job.writes())) {
+        if let Some(clock) = self.still_admits(service, job.writes()) {
             return Ok(clock);
         }
         *self = Self::default();
@@ -41,6 +40,13 @@ impl Admission {
             verdict => verdict,
         }?;
         Ok(*self.clock.insert(service.clock_trust(arrival)))
+    }
+
+    /// The same for another job of a group that has been checked, if nothing has changed since.
+    #[inline]
+    pub(crate) fn still_admits(&self, service: &Service, writes: bool) -> Option<ClockTrust> {
+        self.was_asked.set(false);
+        self.clock.filter(|_| service.still_admits(writes))
     }
 
     /// The time to run at. A job that asks again, as it does for another attempt, gets a new reading.

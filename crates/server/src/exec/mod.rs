@@ -20,6 +20,7 @@ pub(crate) mod planner;
 mod quick;
 mod reading;
 pub(crate) mod runner;
+mod shared_snapshot;
 mod slow;
 pub(crate) mod standing;
 pub(crate) mod sweep_pace;
@@ -37,6 +38,7 @@ use abreast_view::Interrupted;
 
 pub(crate) use self::attempt::Attempt;
 pub(crate) use self::quick::run_quickly;
+pub(crate) use self::shared_snapshot::SharedSnapshot;
 pub(crate) use self::slow::{Queueing, run_slowly};
 #[cfg(test)]
 pub(crate) use self::{

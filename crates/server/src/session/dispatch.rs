@@ -338,8 +338,14 @@ impl Session {
         self.used_primary |= self.met_primary && (self.is_on_primary() || position.is_none());
         if position.is_some() {
             self.client.server.tracking.note_answer();
+            self.note_key_misses();
         }
-        if let Some(misses) = self.attempt.notes.take_misses().filter(|_| position.is_some()) {
+    }
+
+    /// Tells subscribers of the keys that a request, which has been answered, did not find.
+    #[inline]
+    pub(super) fn note_key_misses(&mut self) {
+        if let Some(misses) = self.attempt.notes.take_misses() {
             self.client.server.broker.add_misses(misses);
         }
     }

@@ -5,7 +5,8 @@
 //! the code that answers it, `multi` has blocks, `blocking` has commands that wait for keys,
 //! `request_state` has what a request keeps between its tries,
 //! `prefixes` has `AT` and `ONCE`, `position` has `WAIT`, `read_ahead` fetches
-//! for the coming requests, `subscribing` has subscriptions, `pushes` sends what they bring, `observe` counts and times
+//! for the coming requests, `reading_on` answers the reads that follow a read,
+//! `subscribing` has subscriptions, `pushes` sends what they bring, `observe` counts and times
 //! requests, `reply_mode` has `CLIENT REPLY`, and `accounting` keeps the connection within the memory budget.
 
 mod accounting;
@@ -19,6 +20,7 @@ mod position;
 mod prefixes;
 mod pushes;
 mod read_ahead;
+mod reading_on;
 mod redirect;
 mod reply_mode;
 mod request_state;
@@ -36,12 +38,14 @@ use abreast_resp::Reply;
 use abreast_store::IoMode;
 
 use self::multi::Multi;
+use self::reading_on::is_plain_read;
 use self::reply_mode::ReplyMode;
 use self::request_state::RequestState;
 use crate::client::Client;
 use crate::client::input::Input;
 use crate::client::memory;
 use crate::client::output::Output;
+use crate::client::plan::Shape;
 use crate::client::registry::Activity;
 use crate::commands::admin::HeldBackup;
 use crate::commands::sentinel;
@@ -274,6 +278,7 @@ impl Session {
             }
             let before_last = block.as_ref().map_or(0, |block| 1 + block.commands.steps.len());
             let (offset, command) = (self.output.end(), request.command);
+            let only_reads = is_plain_read(step, block.as_ref());
             let handled = match block {
                 Some(block) => self.run_whole_block(block, flags),
                 None => request.with_args(|args| self.handle(&request, args, flags)),
@@ -284,6 +289,7 @@ impl Session {
             flags.slow = false;
             let is_answered = !handled.as_ref().is_err_and(Pause::repeats_request);
             self.observe(&request, before_last, offset, &handled);
+            let has_read = only_reads && self.attempt.kept_as_write == Some(false);
             let notes = self.attempt.end();
             if is_answered {
                 self.note_if_watch(&request, matches!(handled, Ok(Answer::Replied)));
@@ -299,6 +305,12 @@ impl Session {
             match handled {
                 Ok(_) if self.client.tracker.is_some() => {
                     self.end_tracked_request(command, notes.into_reads(), offset, flags.patience)
+                }
+                Ok(_) if has_read && flags.patience == IoMode::NonBlocking => {
+                    if input.next_shape().is_some_and(|it| matches!(it, Shape::Read | Shape::Multi))
+                    {
+                        self.read_on(input, enough_output);
+                    }
                 }
                 Ok(_) => {}
                 Err(Pause::Disk(misses)) => return self.park(input, misses),

@@ -31,10 +31,10 @@ pub(super) struct WholeBlock<'a> {
     pub(super) commands: Plan<'a>,
     /// Its length with them.
     pub(super) len: usize,
-    exec: &'static Command,
-    writes: bool,
+    pub(super) exec: &'static Command,
+    pub(super) writes: bool,
     /// If it ends with `ONCE client number EXEC`.
-    ticket: Option<Ticket>,
+    pub(super) ticket: Option<Ticket>,
 }
 
 impl Session {

@@ -124,3 +124,35 @@ fn a_parked_request_does_not_look_up_a_great_many_watched_keys() {
     let fills = store.stats().fills - fills;
     assert!((1..=3 * KEYS as u64).contains(&fills), "{fills}");
 }
+
+/// Reads that follow each other share a snapshot, until one has to be parked, or needs its connection's state.
+#[test]
+fn a_run_of_reads_is_answered_in_order_whatever_interrupts_it() {
+    let (dir, free) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(1 << 40)));
+    let engine = Arc::new(InMemory::new(abreast_vfs::real()));
+    let (nodes, mut client) =
+        start(dir.path(), &free, 0, &Storage { engine, ..Storage::default() });
+    for key in 0..KEYS {
+        client.ask_until(&format!("SET a{key} {}", "x".repeat(key + 1)), "+OK");
+        client.ask_until(&format!("HSET b{key} field {}", "x".repeat(key + 2)), ":");
+    }
+    evict(&nodes[0].service().unwrap().store, &mut client, 2 * KEYS);
+    wait_until_checkpointed(&nodes);
+    assert_eq!(client.ask(&["WATCH watched", "SET watched 1"]), "+OK");
+
+    let mut requests = "EXISTS watched\r\nMULTI\r\nEXISTS watched\r\nEXEC\r\n".to_owned();
+    let mut replies = Vec::from([":1", "+OK", "+QUEUED", "*-1"].map(String::from));
+    for key in 0..KEYS {
+        requests +=
+            &format!("EXISTS watched\r\nMULTI\r\nEXISTS watched\r\nSTRLEN a{key}\r\nEXEC\r\n");
+        replies.extend([":1", "+OK", "+QUEUED", "+QUEUED", "*2", ":1"].map(String::from));
+        requests += &format!("LLEN watched\r\nHSTRLEN b{key} field\r\n");
+        replies.extend([format!(":{}", key + 1), "-WRONGTYPE".into(), format!(":{}", key + 2)]);
+    }
+    requests += "DEL watched\r\nEXISTS watched\r\nEXISTS watched";
+    replies.extend([":1", ":0", ":0"].map(String::from));
+    for (at, expected) in replies.iter().enumerate() {
+        let reply = client.ask(&[if at == 0 { &requests } else { "" }]);
+        assert_eq!(reply.split(' ').next(), Some(&expected[..]), "line {at}");
+    }
+}

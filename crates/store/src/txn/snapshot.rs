@@ -45,6 +45,19 @@ impl<'a> Snapshot<'a> {
         Self { clock, ..self }
     }
 
+    /// The same for a clock that has been read already.
+    #[inline]
+    pub fn count_from(&mut self, clock_ms: u64) {
+        self.clock_ms = clock_ms.into();
+    }
+
+    /// Has it serve another request at the same position, as if it were new.
+    #[inline]
+    pub fn begin_request(&mut self) {
+        self.reader.begin_request();
+        self.required_clock = ClockUse::NONE;
+    }
+
     /// Whether it has told a time to live.
     pub fn required_clock(&self) -> ClockUse {
         self.required_clock

@@ -190,8 +190,14 @@ impl Watched {
         self.size
     }
 
+    /// Whether it is as if there had been no `WATCH`.
+    #[inline]
+    pub(crate) fn is_unused(&self) -> bool {
+        self.keys.is_empty() && !self.is_incomplete()
+    }
+
     pub(crate) fn clear(&mut self) {
-        if !self.keys.is_empty() || self.is_incomplete() {
+        if !self.is_unused() {
             *self = Self::default();
         }
     }
