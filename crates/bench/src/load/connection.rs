@@ -60,6 +60,15 @@ pub(super) struct Answer<'a> {
     pub(super) position: &'a mut u64,
 }
 
+/// Takes a connection's answers, with the time at which each came.
+pub(super) trait Recipient {
+    /// Takes the answer at the front of `unscanned` if that is whole and right, and says how long it was.
+    /// So the usual answer is parsed only once.
+    fn take_if_right(&mut self, to: &Pending, unscanned: Answer<'_>, now: Nanos) -> Option<usize>;
+    /// Takes any other answer, once it is whole.
+    fn take(&mut self, to: Pending, answer: Answer<'_>, now: Nanos);
+}
+
 /// Why a connection is of no more use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Broken {
@@ -208,7 +217,7 @@ impl Connection {
         &mut self,
         scratch: &mut [u8],
         clock: &Clock,
-        mut to: impl FnMut(Pending, Answer<'_>, Nanos),
+        to: &mut impl Recipient,
     ) -> Result<(), Broken> {
         while let Some(length) = unless_blocked(self.socket.read(scratch))? {
             if length == 0 {
@@ -216,14 +225,13 @@ impl Connection {
             }
             // After each read: an answer timed before it came would make a backup look stale.
             let now = clock.now();
-            let mut to = |pending, answer: Answer<'_>| to(pending, answer, now);
             let mut inbox = std::mem::take(&mut self.inbox);
             if inbox.is_empty() {
-                let used = self.deliver(&scratch[..length], &mut to)?;
+                let used = self.deliver(&scratch[..length], to, now)?;
                 inbox.extend_from_slice(&scratch[used..length]);
             } else {
                 inbox.extend_from_slice(&scratch[..length]);
-                let used = self.deliver(&inbox, &mut to)?;
+                let used = self.deliver(&inbox, to, now)?;
                 inbox.drain(..used);
             }
             self.inbox = inbox;
@@ -239,10 +247,11 @@ impl Connection {
     fn deliver(
         &mut self,
         bytes: &[u8],
-        to: impl FnMut(Pending, Answer<'_>),
+        to: &mut impl Recipient,
+        now: Nanos,
     ) -> Result<usize, Broken> {
         let mut rest = Scanner(bytes);
-        match self.deliver_from(&mut rest, to) {
+        match self.deliver_from(&mut rest, to, now) {
             Ok(false) => Err(Broken::Closed),
             Ok(true) if rest.0.is_empty() => Ok(bytes.len()),
             Err(Stop::Incomplete) if rest.0.len() <= MAX_INBOX => Ok(bytes.len() - rest.0.len()),
@@ -254,7 +263,8 @@ impl Connection {
     fn deliver_from(
         &mut self,
         rest: &mut Scanner<'_>,
-        mut to: impl FnMut(Pending, Answer<'_>),
+        to: &mut impl Recipient,
+        now: Nanos,
     ) -> Result<bool, Stop> {
         let mut ahead = *rest;
         if self.greetings > 0 {
@@ -271,12 +281,19 @@ impl Connection {
             wait_error = ahead.replies(1)?.error;
         }
         for _ in 0..count {
+            let replies = Replies { bytes: rest.0, error: wait_error };
+            let unscanned = Answer { replies, position: &mut self.position };
+            if let Some(length) = to.take_if_right(&self.pending[0].0, unscanned, now) {
+                rest.0 = &rest.0[length..];
+                self.pending.pop_front();
+                continue;
+            }
             let mut next = *rest;
             let mut replies = next.replies(self.pending[0].1)?;
             *rest = next;
             replies.error = replies.error.or(wait_error);
             let (pending, _) = self.pending.pop_front().expect("it was counted");
-            to(pending, Answer { replies, position: &mut self.position });
+            to.take(pending, Answer { replies, position: &mut self.position }, now);
         }
         if std::mem::take(&mut self.waiting) > 0 {
             *rest = ahead;

@@ -129,13 +129,14 @@ impl<'a> Judge<'a> {
         *self.stats.misses.entry(why).or_default() += 1;
     }
 
+    /// Says how long the answer was. Calling it again after an error, with more bytes, does no harm.
     fn accept(
         &mut self,
         pool: PoolId,
         pending: &Pending,
         answer: Answer<'_>,
         now: Nanos,
-    ) -> Result<(), Wrong> {
+    ) -> Result<usize, Wrong> {
         let replies = &mut Scanner(answer.replies.bytes);
         let (node, data) = (self.nodes[pool], self.workload.data());
         let asks_role = pending.request.asks_role();
@@ -193,7 +194,7 @@ impl<'a> Judge<'a> {
                 self.note_probe(id, pool, seen, now);
             }
         }
-        Ok(())
+        Ok(answer.replies.bytes.len() - replies.0.len())
     }
 
     /// Looks for a comment that has just been acknowledged, on the primary and on the backups.
@@ -231,11 +232,25 @@ pub(super) fn is_retriable(error: &[u8]) -> bool {
 }
 
 impl Listener for Judge<'_> {
+    fn answered_if_right(
+        &mut self,
+        pool: PoolId,
+        pending: &Pending,
+        unscanned: Answer<'_>,
+        now: Nanos,
+    ) -> Option<usize> {
+        // A probe's sighting is noted even if it is wrong, so that must be judged only once.
+        if unscanned.replies.error.is_some() || matches!(pending.request, Request::Probe { .. }) {
+            return None;
+        }
+        self.accept(pool, pending, unscanned, now).ok().inspect(|_| self.in_flight -= 1)
+    }
+
     fn answered(&mut self, pool: PoolId, pending: Pending, answer: Answer<'_>, now: Nanos) {
         self.in_flight -= 1;
         let replies = answer.replies;
         let verdict = match replies.error {
-            None => self.accept(pool, &pending, answer, now),
+            None => self.accept(pool, &pending, answer, now).map(drop),
             Some(error) => match refusal(error) {
                 Some(kind) => {
                     if !matches!(pending.request, Request::Write { .. }) {

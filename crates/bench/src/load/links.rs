@@ -15,7 +15,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 
 use super::args::Args;
 use super::clock::{Clock, Nanos, SECOND};
-use super::connection::{Answer, Broken, Connection, Pending};
+use super::connection::{Answer, Broken, Connection, Pending, Recipient};
 use super::once::Client;
 use super::topology::Topology;
 use crate::workload::Dataset;
@@ -31,8 +31,26 @@ pub(super) type PoolId = usize;
 
 /// Is told how each request ends.
 pub(super) trait Listener {
+    /// As [`Recipient::take_if_right`].
+    fn answered_if_right(
+        &mut self,
+        pool: PoolId,
+        pending: &Pending,
+        unscanned: Answer<'_>,
+        now: Nanos,
+    ) -> Option<usize>;
     fn answered(&mut self, pool: PoolId, pending: Pending, answer: Answer<'_>, now: Nanos);
     fn broke(&mut self, pool: PoolId, why: Broken, lost: impl Iterator<Item = Pending>, now: Nanos);
+}
+
+impl<L: Listener> Recipient for (PoolId, &mut L) {
+    fn take_if_right(&mut self, to: &Pending, unscanned: Answer<'_>, now: Nanos) -> Option<usize> {
+        self.1.answered_if_right(self.0, to, unscanned, now)
+    }
+
+    fn take(&mut self, to: Pending, answer: Answer<'_>, now: Nanos) {
+        self.1.answered(self.0, to, answer, now);
+    }
 }
 
 /// Connections to one node, for writing or for reading. They are kept apart as in an application,
@@ -223,9 +241,7 @@ impl<'a> Links<'a> {
             let (pool, index) =
                 (event.token().0 / self.pool_size, event.token().0 % self.pool_size);
             let Some(connection) = &mut self.pools[pool].connections[index] else { continue };
-            let answered =
-                |pending, answer: Answer<'_>, now| listener.answered(pool, pending, answer, now);
-            match connection.receive(&mut self.scratch, clock, answered) {
+            match connection.receive(&mut self.scratch, clock, &mut (pool, &mut *listener)) {
                 Err(why) => broken.push((pool, index, why)),
                 Ok(()) if event.is_read_closed() => broken.push((pool, index, Broken::Closed)),
                 Ok(()) if connection.has_unsent() => self.dirty.push((pool, index)),

@@ -3,6 +3,19 @@ use std::net::TcpListener;
 use super::*;
 use crate::workload::Shape;
 
+/// Is told only when each answer came.
+struct Times<F>(F);
+
+impl<F: FnMut(Nanos)> Recipient for Times<F> {
+    fn take_if_right(&mut self, _: &Pending, _: Answer<'_>, _: Nanos) -> Option<usize> {
+        None
+    }
+
+    fn take(&mut self, _: Pending, _: Answer<'_>, now: Nanos) {
+        self.0(now);
+    }
+}
+
 /// A connection that has sent a read for each of `owed`, and the server's end of it.
 fn asking(owed: impl IntoIterator<Item = Owed>) -> (Connection, std::net::TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -39,14 +52,18 @@ fn no_answer_is_timed_before_it_came() {
     let (clock, mut came, mut times) = (Clock::start(), None, Vec::new());
     server.write_all(ANSWER).unwrap();
     // The second comes while the first is being judged.
-    let ended = connection.receive(&mut [0; ANSWER.len()], &clock, |_, _, now| {
-        times.push(now);
-        if came.is_none() {
-            came = Some(clock.now());
-            server.write_all(ANSWER).unwrap();
-            server.shutdown(std::net::Shutdown::Write).unwrap();
-        }
-    });
+    let ended = connection.receive(
+        &mut [0; ANSWER.len()],
+        &clock,
+        &mut Times(|now| {
+            times.push(now);
+            if came.is_none() {
+                came = Some(clock.now());
+                server.write_all(ANSWER).unwrap();
+                server.shutdown(std::net::Shutdown::Write).unwrap();
+            }
+        }),
+    );
     assert_eq!(ended, Err(Broken::Closed));
     assert!(times[1] >= came.unwrap());
 }
