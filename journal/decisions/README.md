@@ -130,6 +130,7 @@
 - [Passwords, peers and TLS without taxing the main job](security.md)
 - [Sentinel's answers between two primaries](sentinel-failover.md)
 - [Shipping: fewer bytes, and fewer copies](shipping.md)
+- [A short queue at the disk](short-disk-queue.md)
 - [A backup on a disk that is short of operations](slow-disk.md)
 - [A primary on a slow disk](slow-primary.md)
 - [Each thread counts for itself, and reads the clock once a request](statistics.md)

@@ -3,8 +3,9 @@
 //! Checkpoints and compactions produce blocks faster than a slow disk takes them. If all were queued
 //! at once, a checkpoint of 30 MiB would stop the log of a disk that writes 3 MiB a second for ten
 //! seconds. So the bytes that are on their way to the disk have a *window*, as in TCP: what the disk
-//! can write in [`QUEUE_TIME`], at the speed of the last write. A fast disk's window holds a write
-//! from every thread, so that no thread waits for another. A slow disk gets one write at a time.
+//! can write, at the speed of the last write, in a few times its own latency. So a distant disk is
+//! kept busy, and one that has slowed down gets one write at a time.
+//! journal/decisions/short-disk-queue.md has the measurements.
 
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,12 @@ use parking_lot::{Condvar, Mutex};
 
 /// No write is larger. The filter of a large run has tens of megabytes, and a value may have hundreds.
 pub(super) const MOST_BYTES: usize = 1 << 20;
-const QUEUE_TIME: Duration = Duration::from_millis(100);
+/// The queue may take this many times as long as the quickest recent write.
+const LATENCIES: u32 = 4;
+const SHORTEST_QUEUE: Duration = Duration::from_millis(2);
+const LONGEST_QUEUE: Duration = Duration::from_millis(100);
+/// With each slower write, the time that the queue may take grows by one such part.
+const FORGETTING: u32 = 256;
 
 #[derive(Default)]
 pub(super) struct Throttle {
@@ -35,10 +41,16 @@ impl Throttle {
 }
 
 /// It starts empty, since the disk's speed is not known.
-#[derive(Default)]
 struct Window {
     size: u64,
     in_flight: u64,
+    queue_time: Duration,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { size: 0, in_flight: 0, queue_time: LONGEST_QUEUE }
+    }
 }
 
 impl Window {
@@ -55,7 +67,9 @@ impl Window {
     /// `queued` is what [`Self::begin`] returned.
     fn end(&mut self, bytes: u64, queued: u64, took: Duration) {
         self.in_flight -= bytes;
-        self.size = (queued as f64 * QUEUE_TIME.div_duration_f64(took)) as u64;
+        let grown = self.queue_time + self.queue_time / FORGETTING;
+        self.queue_time = grown.min(took * LATENCIES).clamp(SHORTEST_QUEUE, LONGEST_QUEUE);
+        self.size = (queued as f64 * self.queue_time.div_duration_f64(took)) as u64;
     }
 }
 
@@ -67,30 +81,42 @@ mod tests {
 
     const WRITE: u64 = 500_000;
 
-    /// How many of ten threads' writes are queued at once, round after round, on a disk that takes
-    /// each round's `ms` for a write.
-    fn queue_lengths<const ROUNDS: usize>(ms: [u64; ROUNDS]) -> [usize; ROUNDS] {
-        let mut window = Window::default();
-        ms.map(|ms| {
+    /// How many of ten threads' writes are queued at once after `rounds`, on a disk that has a
+    /// `latency` and takes `each` for a write, in microseconds.
+    fn queue_length(window: &mut Window, rounds: usize, latency: u64, each: u64) -> usize {
+        let mut writes = Vec::new();
+        for _ in 0..rounds {
             let begin = || window.has_room_for(WRITE).then(|| window.begin(WRITE));
-            let writes: Vec<_> = std::iter::from_fn(begin).take(10).collect();
+            writes = std::iter::from_fn(begin).take(10).collect();
             for &queued in &writes {
-                window.end(WRITE, queued, Duration::from_millis(queued / WRITE * ms));
+                window.end(WRITE, queued, Duration::from_micros(latency + queued / WRITE * each));
             }
-            writes.len()
-        })
+        }
+        writes.len()
     }
 
     #[test]
-    fn the_queue_follows_the_speed_of_the_disk() {
-        assert_eq!(queue_lengths([150, 150, 1, 0, 30, 30, 150, 150]), [1, 1, 1, 10, 10, 3, 3, 1]);
+    fn a_quick_or_distant_disk_is_kept_busy_and_a_slow_one_gets_one_write() {
+        let disks = [(50, 150), (10_000, 500), (0, 30_000), (0, 150_000)];
+        let lengths =
+            disks.map(|(latency, each)| queue_length(&mut <_>::default(), 9, latency, each));
+        assert_eq!(lengths, [10, 10, 3, 1]);
+    }
+
+    #[test]
+    fn a_disk_that_slows_down_gets_one_write_until_that_proves_to_be_its_latency() {
+        let window = &mut Window::default();
+        assert_eq!(queue_length(window, 9, 0, 500), 4);
+        assert_eq!(queue_length(window, 9, 0, 2000), 1);
+        assert_eq!(queue_length(window, 2, 0, 500), 4);
+        assert_eq!(queue_length(window, 1000, 10_000, 500), 10);
     }
 
     #[test]
     fn a_write_that_ends_frees_only_its_own_bytes() {
         let mut window = Window::default();
         let [_, second] = [(); 2].map(|()| window.begin(WRITE));
-        window.end(WRITE, second, 2 * QUEUE_TIME);
+        window.end(WRITE, second, 2 * LONGEST_QUEUE);
         assert!(!window.has_room_for(WRITE));
     }
 
@@ -100,7 +126,7 @@ mod tests {
         for _ in 0..3 {
             let (throttle, done) = (throttle.clone(), done.clone());
             std::thread::spawn(move || {
-                throttle.run(WRITE, || std::thread::sleep(QUEUE_TIME));
+                throttle.run(WRITE, || std::thread::sleep(LONGEST_QUEUE));
                 done.send(()).unwrap();
             });
         }
