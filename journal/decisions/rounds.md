@@ -66,6 +66,22 @@ The first version lost every wake-up that came while a request ran on a thread o
 A mailbox wakes only for its first push, so a subscriber then heard nothing more until it sent another request. A task's `Notify` had kept the wake-up.
 A review found this, and a slow `EVAL` on a subscribed connection showed it. Now a visit that skips the work is always followed by another.
 
+## Longer rounds while cores are scarce
+
+A round may take a third of the time between a connection's requests, in place of an eighth, once its thread waits for a core for 8% of the time that it works. It lasts 2 ms at most, or 1 ms if the thread has writes, which meet two sleeps.
+
+Rounds of 2 ms on every busy thread were switched on and off every four seconds, in [two runs of the main job](short-disk-queue.md) at 240,000 a second, without PGO:
+
+| change, with its standard error | on the disk | in `tmpfs` |
+| --- | --- | --- |
+| the primary's client threads, % | -3.1 ± 0.9 | -7.3 ± 0.9 |
+| the backups', % | -6.1 ± 1.2 | -9.5 ± 1.0 |
+| acks' p50, ms | +2.0 ± 0.3 | +1.7 ± 0.1 |
+| acks' p99, % | +14 ± 6 | +20 ± 2 |
+
+Acknowledgements have 20 ms and a disk that stalls, so writes were not given the longer rounds. Reads have 100 ms.
+A larger part at all times was dropped on paper: a client that waits for each answer loses up to that part of its rate, and on a machine with cores to spare nobody gains.
+
 ## Limits
 
 - Bursts and huge requests gained nothing from rounds. With one backup on eight cores, threefold bursts at a mean of 70,000 had acks' p99 at 6.4 ms before, 8.3 and 5.4 after, and 6.3 and 7.8 with moves turned off.

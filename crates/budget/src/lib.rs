@@ -33,6 +33,7 @@
 
 mod account;
 mod cpu;
+mod cpu_wait;
 mod crowding;
 mod eviction;
 mod log_limit;
@@ -47,6 +48,7 @@ use parking_lot::Mutex;
 
 pub use account::Account;
 pub use cpu::{give_way_if_slow, limit_cpu, long_step, step, thread_cpu_time, with_own_cpu_limit};
+pub use cpu_wait::CpuWait;
 pub use crowding::ThreadWait;
 pub use eviction::{EvictionTimer, Verdict};
 pub use log_limit::LogLimit;

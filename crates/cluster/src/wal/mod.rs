@@ -1,6 +1,5 @@
 //! The write-ahead log's queue, its flushes, and its recent batches in memory.
 
-mod cpu_wait;
 pub(crate) mod cursor;
 pub(crate) mod flush;
 pub(crate) mod probe;

@@ -4,9 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use abreast_budget::CpuWait;
 use abreast_replication::Time;
-
-use super::cpu_wait::CpuWait;
 
 /// A client would not notice a quicker sync than this.
 const NOTICEABLE: Duration = Duration::from_millis(3);

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
+use abreast_budget::CpuWait;
 use abreast_log::Position;
 use arrayvec::ArrayVec;
 use mio::{Events, Interest, Poll, Token};
@@ -23,11 +24,12 @@ use crate::Server;
 use crate::client::input::MAX_SPARES;
 use crate::client::memory::MANY_CONNECTIONS;
 use crate::net::balance::{Balancer, PERIOD, Transfer};
+use crate::net::coalesce::{Coalescer, Traffic};
 use crate::net::commit_watch::CommitWatch;
 use crate::net::connection::{Connection, Next, Visit};
 use crate::net::inbox::Inbox;
 use crate::net::wait_list::WaitList;
-use crate::net::{coalesce, watchdog};
+use crate::net::watchdog;
 
 /// Threads that may block take several megabytes each of the allocator's memory, so a node has one
 /// for each this much of `--memory`, and between 2 and 32 for each worker.
@@ -92,6 +94,7 @@ struct Worker {
     /// When to look next whether the readable position has moved, and where it was at the last look.
     standstill: (Instant, Option<Position>),
     period: Period,
+    coalescer: Coalescer,
 }
 
 /// A worker's connections, and what each waits for.
@@ -120,6 +123,8 @@ struct Period {
     reads: u32,
     /// How many connections those reads were from.
     readers: u32,
+    /// A reply has waited for a commit.
+    has_writes: bool,
     round_length: Option<Duration>,
     transfer: Option<Transfer>,
 }
@@ -129,7 +134,16 @@ impl Worker {
         let (positions, deadlines, now) = (WaitList::new(), WaitList::new(), Instant::now());
         let slots = Slots { all: Slab::new(), ready: Vec::new(), positions, deadlines };
         let (standstill, period) = ((now, None), Period::new(1, now));
-        Self { team, number, poll, watch, slots, standstill, period }
+        Self {
+            team,
+            number,
+            poll,
+            watch,
+            slots,
+            standstill,
+            period,
+            coalescer: Coalescer::default(),
+        }
     }
 
     fn run(mut self) {
@@ -254,6 +268,7 @@ impl Worker {
                 }
                 (Ok(Next::Round), None) => slots.wake(number),
                 (Ok(Next::Wait(position, deadline)), None) => {
+                    period.has_writes |= position.is_some();
                     slots.set_waits(number, position, deadline);
                 }
             }
@@ -274,11 +289,13 @@ impl Worker {
 
     /// Reports the load of the period that ends `now`, and decides how to go about the next.
     fn begin_period(&mut self, now: Instant) {
-        let Period { number, began, busy, reads, readers, .. } = self.period;
-        let load = busy.div_duration_f32(now - began);
+        let Period { number, began, busy, reads, readers, has_writes, .. } = self.period;
+        let (period, load) = (now - began, busy.div_duration_f32(now - began));
+        let queued_in_all = CpuWait::of_this_thread().and_then(|it| it.total()).unwrap_or_default();
+        let last = Traffic { period, busy, queued_in_all, reads, connections: readers, has_writes };
         let is_asleep = |worker: usize| self.team.inboxes[worker].is_asleep.load(Relaxed);
         self.period = Period {
-            round_length: coalesce::round_length(now - began, reads, readers),
+            round_length: self.coalescer.round_length(last),
             transfer: self.team.balancer.lock().report(self.number, load, now, is_asleep),
             ..Period::new(number + 1, now)
         };
@@ -330,8 +347,8 @@ impl Slots {
 
 impl Period {
     fn new(number: u64, began: Instant) -> Self {
-        let (busy, reads, readers, round_length, transfer) = Default::default();
-        Self { number, began, busy, reads, readers, round_length, transfer }
+        let (busy, reads, readers, has_writes, round_length, transfer) = Default::default();
+        Self { number, began, busy, reads, readers, has_writes, round_length, transfer }
     }
 
     /// Counts a read, and says which worker its connection is to move to, if any. So only busy

@@ -1,4 +1,4 @@
-//! How long a thread has waited for a CPU, which must not pass for the time of its disk.
+//! How long a thread has waited for a CPU.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -7,14 +7,14 @@ use std::time::Duration;
 
 /// The kernel's figures for one thread. Any thread can read them.
 #[derive(Debug)]
-pub(super) struct CpuWait {
+pub struct CpuWait {
     schedstat: File,
     stat: File,
 }
 
 impl CpuWait {
     /// None if the kernel keeps no such figures.
-    pub(super) fn of_this_thread() -> Option<Arc<Self>> {
+    pub fn of_this_thread() -> Option<Arc<Self>> {
         thread_local!(static OWN: Option<Arc<CpuWait>> = CpuWait::open().map(Arc::new));
         OWN.with(Clone::clone)
     }
@@ -25,12 +25,12 @@ impl CpuWait {
     }
 
     /// The sum of the waits that have ended.
-    pub(super) fn total(&self) -> Option<Duration> {
+    pub fn total(&self) -> Option<Duration> {
         read(&self.schedstat, |text| text.split(' ').nth(1)?.parse().ok()).map(Duration::from_nanos)
     }
 
     /// Whether the thread is running or waiting for a CPU, and so is not waiting for a disk.
-    pub(super) fn is_runnable(&self) -> bool {
+    pub fn is_runnable(&self) -> bool {
         read(&self.stat, |text| Some(text.contains(") R "))) == Some(true)
     }
 }
