@@ -71,6 +71,7 @@
 - [Notifications come from an observing view and a table of rules](keyspace-notifications.md)
 - [A leader that does not serve is replaced, whatever the cause](lapsed-leaders.md)
 - [Reads while a lease has lapsed](lapsed-lease.md)
+- [Large writes among hot keys](large-writes-among-hot-keys.md)
 - [What was simplified for 0.3, and what was left](last-tidying.md)
 - [Showing that the coordinator's value is the latest](latest-value.md)
 - [The load generator](load-generator.md)

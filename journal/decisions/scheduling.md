@@ -1,7 +1,7 @@
 # Scheduling: reserved cores and priorities
 
 **Decision, in force: checkpoints and merges run in [the idle class](#the-idle-class) under load. All other cores and priorities are left to the kernel.** Reserving cores for the primary's client threads was built (de7e9e8) and removed.
-A request that meets a slow request's lock [backs off](../../crates/server/src/exec/backoff.rs) and takes no blocking thread, and client threads grow with the cores.
+A request that meets a slow request's lock [waits in a queue](large-writes-among-hot-keys.md) and takes no blocking thread, and client threads grow with the cores.
 
 **Problem.** A client thread that is preempted with a hot key's lock stops all the others. In a prototype, a core for each had taken p99 from 86 ms to 10, with the
 load generator kept off those cores. A real node cannot confine other programs.

@@ -127,8 +127,6 @@ struct Server {
     once_idle_before: AtomicU64,
     /// A permit for each thread that slow writes may have.
     write_threads: Arc<tokio::sync::Semaphore>,
-    /// How many of those may go to small writes that only wait for others' keys.
-    waiting_seats: Arc<tokio::sync::Semaphore>,
 }
 
 impl Server {
@@ -216,7 +214,6 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         spaces: databases::SpaceGuesses::new(),
         once_idle_before: 0.into(),
         write_threads: tokio::sync::Semaphore::new(0).into(),
-        waiting_seats: tokio::sync::Semaphore::new(0).into(),
     });
     let workers = net::worker::start(&server, options.threads.max(1))?;
     let ports = [

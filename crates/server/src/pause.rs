@@ -12,6 +12,14 @@ use crate::key_changes::feed::Feed;
 /// How soon to look again whether there is memory, or whether a lease or a clock is good again. Nothing announces it.
 pub(crate) const MEMORY_POLL: Duration = Duration::from_millis(25);
 pub(crate) const HOLD_POLL: Duration = Duration::from_millis(5);
+/// The timer keeps to no shorter pause.
+pub(crate) const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_millis(20);
+
+/// How soon to look again for what has not come in the time `waited`.
+pub(crate) fn poll_interval(waited: Duration) -> Duration {
+    (waited / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+}
 
 pub(crate) enum Pause {
     /// It needs more.
@@ -90,8 +98,8 @@ pub(crate) enum WakesOn {
     Position(Position),
     /// Its turn comes in the budget's queue.
     Room,
-    /// It gets a [seat](crate::exec::backoff).
-    Seat,
+    /// Its turn comes in the store's queue for keys.
+    Key,
     /// The gate has room in this lane, for a write that has been held since then.
     Gate(Lane, Instant),
     /// A peer has checked the clock since this moment.
@@ -143,7 +151,7 @@ impl Pause {
     }
 
     pub(crate) fn for_lock(deadline: Instant) -> Self {
-        Self::wait(Reason::Lock, WakesOn::Seat, Some(deadline))
+        Self::wait(Reason::Lock, WakesOn::Key, Some(deadline))
     }
 
     pub(crate) fn for_commit(position: Position) -> Self {

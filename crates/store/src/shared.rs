@@ -108,7 +108,7 @@ pub(crate) struct Shared {
     pub(crate) newest_space_totals: CachePadded<databases::counts::NewestSum>,
     pub(crate) count_cache: CachePadded<databases::count_cache::CountCache>,
     pub(crate) space_totals: CachePadded<databases::counts::LastSum>,
-    pub(crate) reservations: CachePadded<txn::reservations::Reservations>,
+    pub(crate) reservations: Arc<txn::reservations::Reservations>,
     pub(crate) pin_counts: txn::pins::PinCounts,
     pub(crate) key_memos: cache::reader::keys::Memos,
     pub(crate) closed: AtomicBool,

@@ -19,11 +19,10 @@ use crate::checkpoint::metadata::Metadata;
 use crate::checkpoint::queue::Queue;
 use crate::databases::catalog::Catalogs;
 use crate::integrity::state::digest_all;
-use crate::txn::obstacle::MayWait;
 use crate::{
     Answers, Backend, Checkpoint, Error, Event, Export, GroupPrefetch, IndexShard, IoMode, LockSet,
-    Misses, Options, Reservation, Shared, Snapshot, Stats, Transaction, cache, checkpoint,
-    default_backend, expiry, key, mvcc, report, txn,
+    Misses, Options, Shared, Snapshot, Stats, Transaction, cache, checkpoint, default_backend,
+    expiry, key, mvcc, report, txn,
 };
 
 /// One node's data: an MVCC table and cache in memory, over a storage engine. It owns the threads
@@ -126,7 +125,7 @@ impl Store {
             newest_space_totals: CachePadded::default(),
             count_cache: crate::databases::count_cache::CountCache::new().into(),
             space_totals: CachePadded::default(),
-            reservations: CachePadded::default(),
+            reservations: Arc::default(),
             pin_counts: txn::pins::PinCounts::default(),
             key_memos: cache::reader::keys::Memos::new(),
             closed: false.into(),
@@ -278,37 +277,6 @@ impl Store {
         io_mode: IoMode,
     ) -> Result<Transaction<'a>, Interrupted> {
         Transaction::begin(&self.shared, sequencer, None, (now_ms, io_mode))
-    }
-
-    /// Reserves the keys that `keys` shows, and first waits for the earlier reservations of them.
-    /// Other writers of those keys [give way](Transaction::check_reservations). The caller must hold
-    /// no lock and no reservation. If the keys are too many to list, all writers give way.
-    pub fn reserve<'a>(
-        &'a self,
-        sequencer: &Sequencer,
-        may_wait: MayWait<'a>,
-        keys: impl FnOnce(&mut dyn FnMut(&[u8])),
-    ) -> Result<Reservation<'a>, Interrupted> {
-        let mut hashes = Some(Vec::new());
-        keys(&mut |key| {
-            let hash = self.shared.memory.key(key).hash;
-            hashes.take_if(|hashes| !txn::reservations::Reservations::list(hashes, hash));
-        });
-        self.shared.reservations.reserve(&self.shared.memory, sequencer, hashes, false, may_wait)
-    }
-
-    /// As [`Self::reserve`], for every key.
-    pub fn reserve_everything<'a>(
-        &'a self,
-        sequencer: &Sequencer,
-        may_wait: MayWait<'a>,
-    ) -> Result<Reservation<'a>, Interrupted> {
-        self.shared.reservations.reserve(&self.shared.memory, sequencer, None, true, may_wait)
-    }
-
-    /// Waits until a reservation that [is lost](Reservation::is_lost) has its keys again.
-    pub fn regain(&self, sequencer: &Sequencer, lost: &Reservation<'_>) -> Result<(), Interrupted> {
-        lost.grant(&self.shared.memory, sequencer)
     }
 
     /// Must be called when this node becomes primary, before its first transaction. Until its sweeps

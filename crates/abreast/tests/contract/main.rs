@@ -35,6 +35,7 @@ mod refusals;
 mod released_data;
 mod rolling_upgrade;
 mod sentinel;
+mod serial_order;
 mod sizes;
 mod statistics;
 mod tracking;

@@ -3,11 +3,10 @@
 //! Nearly everything [runs quickly](quick), on the connection's own thread. What would have to wait for
 //! the disk is interrupted instead, and [parked](misses). What would work for long is [run slowly](slow)
 //! on a thread of its own, where it holds up no other client. What meets the locks of such a request
-//! [backs off](backoff). The [`runner`] chooses among these for a client's request.
+//! [queues](place). The [`runner`] chooses among these for a client's request.
 
 pub(crate) mod admission;
 mod attempt;
-pub(crate) mod backoff;
 pub(crate) mod current;
 pub(crate) mod expiry;
 mod full_disk;
@@ -16,6 +15,7 @@ pub(crate) mod jobs;
 pub(crate) mod misses;
 mod optimistic;
 mod owners_ahead;
+mod place;
 pub(crate) mod planner;
 mod quick;
 mod reading;
@@ -33,13 +33,14 @@ use abreast_budget::OverBudget;
 use abreast_cluster::{ClockDoubt, Moment};
 use abreast_log::Position;
 use abreast_resp::Reply;
-use abreast_store::{LockSet, Misses, Store, Transaction, Versioned};
+use abreast_store::{LockSet, Misses, Obstacle, Store, Transaction, Versioned};
 use abreast_view::Interrupted;
 
 pub(crate) use self::attempt::Attempt;
+pub(crate) use self::place::Queueing;
 pub(crate) use self::quick::run_quickly;
 pub(crate) use self::shared_snapshot::SharedSnapshot;
-pub(crate) use self::slow::{Queueing, run_slowly};
+pub(crate) use self::slow::run_slowly;
 #[cfg(test)]
 pub(crate) use self::{
     tests::{read, transact},
@@ -100,7 +101,11 @@ pub(crate) trait Job {
         reply: &mut Reply<'_>,
         attempt: &mut Attempt,
     ) -> Result<Self::Effect, Interrupted>;
-    /// The same, in a transaction that may have yet to lock its hot keys.
+    /// Whether it may run some of its commands before it has its hot keys, and has no script to keep those for long.
+    fn has_stages(&self) -> bool {
+        false
+    }
+    /// [Runs](Self::run) it in a transaction that may have yet to lock its hot keys.
     fn run_in_stages(
         &self,
         transaction: &mut Transaction<'_>,
@@ -137,8 +142,10 @@ pub(crate) enum Lack {
     Budget(OverBudget),
     /// These, from the disk.
     Disk(Misses),
-    /// A key that a slow request has.
+    /// A shard that a slow request has or, for a slow write, its turn at its keys.
     Lock,
+    /// A key that a slow write has reserved.
+    Key(Obstacle),
     /// A thread of its own.
     Thread,
     /// It was run as a read, and has found that it [writes](Job::writes).

@@ -5,6 +5,10 @@
 //! back their writers alone, and runs on their newest versions. No write or checkpoint can spoil that
 //! run. So no command is ever run under a lock here.
 //!
+//! A large block often has a hot key among many cold ones. It would always lose its first run, and hold back
+//! that key's writers for all of its second. So it has no first run. It reserves its cold keys and runs their
+//! commands, and only then reserves the busy ones and runs the rest.
+//!
 //! A script's undeclared keys count as its keys. If it comes to new ones on that second run, it widens
 //! its reservation. It may have to give way to an older one for that, and then runs once more.
 //!
@@ -25,9 +29,10 @@
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{LogClaim, Service, Unavailable};
+use abreast_log::Sequencer;
 use abreast_resp::Reply;
-use abreast_store::{IoMode, Reservation, Transaction, Undeclared};
-use abreast_view::{Interrupted, Time};
+use abreast_store::{BusyKeys, IoMode, Reservation, Store, Transaction, Undeclared};
+use abreast_view::{ClockUse, Interrupted, Time};
 
 use super::writing::{Limits, Writing};
 use super::{Attempt, Job, Lack, Outcome, Queueing, Tried};
@@ -43,34 +48,35 @@ const VERY_MANY_KEYS: usize = 32 << 10;
 const AIM_AFTER: u32 = 2;
 /// What an aim allows for, besides the work that has been measured.
 const AIM_SLACK: Duration = Duration::from_millis(10);
+/// A block reads the time once. Others write its busy keys meanwhile, so a time to live that it sets or tells
+/// may count from before their writes. That may be by no more than any transaction waits for a lock.
+const STALE_TIME: Duration = Duration::from_millis(50);
 
 pub(super) fn transact<J: Job>(
     job: &J,
     Writing { store, sequencer, now_ms, limits }: Writing<'_, impl Fn() -> u64>,
-    Queueing { may_wait, is_repeat }: Queueing<'_>,
+    queueing: Queueing<'_>,
     reply: &mut Reply<'_>,
     attempt: &mut Attempt,
 ) -> Tried<J::Effect> {
     let (start, lock_set) = (reply.mark(), job.lock_set(store));
-    let (mut undeclared, mut runs, mut waits_for_time) = (Undeclared::default(), 0, false);
-    let (mut reservation, mut needs_everything, mut outdated) = (None::<Reservation>, false, 0);
+    let (mut undeclared, mut waits_for_time, mut outdated) = (Undeclared::default(), false, 0);
+    let mut reservation = queueing.take().filter(|it| store.is_for(it, |visit| job.keys(visit)));
+    let mut needs_everything = reservation.as_ref().is_some_and(Reservation::is_everything);
+    let mut runs = usize::from(reservation.is_some());
     // How long the last run took, and the last that came so far took to lock and encode.
     let (mut running, mut committing) = (Duration::ZERO, Duration::ZERO);
     while runs < MOST_RUNS {
         reply.rewind(start);
-        match &reservation {
-            // That run does not count, since only older jobs can have cost it.
-            Some(lost) if lost.is_lost() && !needs_everything => store.regain(sequencer, lost)?,
-            Some(kept) if kept.is_everything() == needs_everything => runs += 1,
-            None if runs == 0 && !is_repeat => runs += 1,
-            _ => {
-                drop(reservation.take());
-                runs += 1;
-                reservation = Some(match needs_everything {
-                    true => store.reserve_everything(sequencer, may_wait)?,
-                    false => store.reserve(sequencer, may_wait, all_keys(job, &undeclared))?,
-                });
-            }
+        reservation.take_if(|kept| kept.is_everything() != needs_everything);
+        // A run after which it has lost its keys does not count, since only older jobs can have cost it.
+        runs += usize::from(reservation.as_ref().is_none_or(Reservation::is_granted));
+        reservation = reservation.or_else(|| match needs_everything {
+            true => Some(store.reserve_everything()),
+            false => queue_for_keys(job, (store, sequencer), &undeclared, runs == 1),
+        });
+        if let Some(queued) = reservation.take_if(|it| !it.is_granted()) {
+            reservation = Some(queueing.obtain((store, sequencer), queued)?);
         }
         let late_reservation;
         let stop = limits.disks.filter(|_| waits_for_time).map(|service| service.clock.stop_log());
@@ -94,9 +100,7 @@ pub(super) fn transact<J: Job>(
             time_ms.is_none_or(|time_ms| wait_for_clock(&now_ms, time_ms, give_up))
         };
         transaction.swap_undeclared(&mut undeclared);
-        attempt.begin_run();
-        let ran = job.run(&mut transaction, reply, attempt);
-        let ran = ran.and_then(|effect| transaction.check_pins().map(|()| effect));
+        let ran = run(job, &mut transaction, reply, attempt);
         transaction.swap_undeclared(&mut undeclared);
         waits_for_time |= transaction.waits_for_time();
         let keys = all_keys(job, &undeclared);
@@ -107,8 +111,8 @@ pub(super) fn transact<J: Job>(
         };
         let is_bulky = transaction.is_bulky() || are_very_many(keys);
         if is_bulky && reservation.is_none() {
-            late_reservation =
-                store.reserve(sequencer, may_wait, with_counts(keys, &transaction))?;
+            let queued = store.reserve(BusyKeys::default(), with_counts(keys, &transaction));
+            late_reservation = queueing.obtain((store, sequencer), queued)?;
             if !transaction.rely_on_if_unchanged(&late_reservation, keys) {
                 continue;
             }
@@ -155,6 +159,38 @@ pub(super) fn transact<J: Job>(
         }
     }
     Ok(Outcome::Refused(Refusal::Interrupted))
+}
+
+/// Queues for the job's keys, unless it is worth making its first run without them.
+fn queue_for_keys(
+    job: &impl Job,
+    (store, sequencer): (&Store, &Sequencer),
+    undeclared: &Undeclared,
+    is_first_run: bool,
+) -> Option<Reservation> {
+    let keys = all_keys(job, undeclared);
+    let busy =
+        if job.has_stages() { store.busy_keys(sequencer, keys) } else { BusyKeys::default() };
+    (busy.spoil_snapshot || !is_first_run).then(|| store.reserve(busy, keys))
+}
+
+/// Runs the job once. By its end, any reservation has all its keys.
+fn run<J: Job>(
+    job: &J,
+    transaction: &mut Transaction<'_>,
+    reply: &mut Reply<'_>,
+    attempt: &mut Attempt,
+) -> Result<J::Effect, Interrupted> {
+    let (is_in_stages, began) = (!transaction.has_locked_all(), Instant::now());
+    attempt.begin_run();
+    let effect = match is_in_stages {
+        true => job.run_in_stages(transaction, reply, attempt)?,
+        false => job.run(transaction, reply, attempt)?,
+    };
+    transaction.check_pins()?;
+    let uses_time = transaction.required_clock() != ClockUse::NONE;
+    let is_stale = is_in_stages && uses_time && began.elapsed() > STALE_TIME;
+    if is_stale { Err(Interrupted::Retry) } else { Ok(effect) }
 }
 
 /// Room in the reserves for a large record. On a full disk the allowance for deletions decides instead.

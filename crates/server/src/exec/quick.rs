@@ -70,7 +70,9 @@ pub(super) fn transact<J: Job>(
             }
             ran => ran?,
         };
-        transaction.check_reservations()?;
+        if let Some(key) = transaction.obstacle() {
+            return Ok(Outcome::Lacks(Lack::Key(key)));
+        }
         limits.commit(job, &mut transaction, effect, attempt, || true)
     };
     for in_stages in IN_STAGES {

@@ -1,6 +1,5 @@
 //! Turns attempts at a job into a reply, a refusal, or the reason why the job has to wait.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_budget::{Account, OverBudget};
@@ -8,7 +7,6 @@ use abreast_cluster::{Moment, Service, Unavailable};
 use abreast_log::Position;
 use abreast_resp::Protocol;
 use abreast_store::IoMode;
-use tokio::sync::Semaphore;
 
 use crate::client::memory::{QUICK_LIMIT, must_drain_first};
 use crate::client::output::Output;
@@ -143,7 +141,6 @@ pub(crate) struct Runner<'a> {
     pub(crate) prefixes: &'a Prefixes,
     /// On a backup, a read waits until it is current.
     pub(crate) reads_current: bool,
-    pub(crate) waiting_seats: &'a Arc<Semaphore>,
 }
 
 impl Runner<'_> {
@@ -238,10 +235,10 @@ impl Runner<'_> {
         how: RequestFlags,
     ) -> Result<Outcome<J::Effect>, Pause> {
         let must_drain = must_drain_first(self.account, self.output) && !how.is_turn_in_queue;
-        let is_slow = self.tries.has_given_up(self.service)? || load.large || how.slow;
-        let mut outcome =
+        let is_slow = self.tries.await_turn(self.service)? || load.large || how.slow;
+        let outcome =
             if is_slow { Outcome::Lacks(Lack::Thread) } else { self.attempt_quickly(job, how) };
-        self.tries.back_off(&mut outcome, self.waiting_seats)?;
+        self.tries.queue_after(&outcome, job, self.service)?;
         match outcome {
             Outcome::Lacks(Lack::Thread) if must_drain => Err(Pause::Output),
             Outcome::Lacks(Lack::Thread) => self.attempt_slowly(job, load, how),
@@ -294,10 +291,7 @@ impl Runner<'_> {
         };
         let parts = if own_writes.is_some() { EARLY_RUN_SHARE } else { 1 };
         let max_cpu = self.max_cpu.map(|limit| limit / parts);
-        match (
-            self.tries.attempt_slowly((max_cpu, writes), self.waiting_seats, attempt)?,
-            own_writes,
-        ) {
+        match (self.tries.attempt_slowly(max_cpu, attempt)?, own_writes) {
             // It has run on a snapshot, which lacks those writes. They may have made it smaller.
             (Outcome::Lacks(Lack::Budget(OverBudget::Request | OverBudget::Cpu)), Some(last)) => {
                 Err(Pause::for_commit(last))
@@ -322,7 +316,7 @@ impl Runner<'_> {
             Lack::ClockCheck => self.held_back.for_check(self.service, how.arrival),
             Lack::Budget(why) => wait_or_refuse(self.account, why),
             Lack::Disk(misses) => Err(Pause::Disk(misses)),
-            Lack::Lock | Lack::Thread => {
+            Lack::Lock | Lack::Key(_) | Lack::Thread => {
                 Err(self.read_awaits(writes).map_or(Pause::for_thread(writes), Pause::for_commit))
             }
             Lack::WriteAccess => unreachable!("it is run again at once"),

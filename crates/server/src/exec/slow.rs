@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 use abreast_cluster::Service;
 use abreast_log::{Draft, Position, Sequencer};
 use abreast_resp::Reply;
-use abreast_store::{CheckpointSource, IoMode, MayWait, Store};
+use abreast_store::{CheckpointSource, IoMode, Store};
 use abreast_view::Interrupted;
 
 use super::admission::{Admission, not_admitted};
-use super::backoff::poll_interval;
 use super::reading::Reading;
 use super::writing::{Limits, Writing, closed};
-use super::{Arrival, Attempt, Job, Outcome, Tried, conclude, optimistic, owners_ahead};
+use super::{Arrival, Attempt, Job, Outcome, Queueing, Tried, conclude, optimistic, owners_ahead};
+use crate::pause::poll_interval;
 use crate::refusal::Refusal;
 
 /// A read that has outlasted a checkpoint this often reads the last checkpoint instead. That is no
@@ -26,19 +26,6 @@ const OVERTAKINGS: usize = 2;
 const MOST_RUNS: usize = 4;
 /// How long it waits for a record to commit, before it does without.
 const COMMIT_WAIT: Duration = Duration::from_secs(2);
-
-/// How a slow write queues for keys that others have reserved.
-#[derive(Clone, Copy)]
-pub(crate) struct Queueing<'a> {
-    pub(crate) may_wait: MayWait<'a>,
-    /// An earlier attempt was not allowed to. So this one reserves its keys at once, lest it lose them again.
-    pub(crate) is_repeat: bool,
-}
-
-impl Queueing<'_> {
-    /// For a thread that nobody else needs.
-    pub(crate) const FREELY: Self = Self { may_wait: &|_| true, is_repeat: false };
-}
 
 /// As [`run_quickly`](super::run_quickly), but it lacks neither a thread nor the disk.
 pub(crate) fn run_slowly<J: Job>(

@@ -1,20 +1,20 @@
 //! What a request's earlier tries mean for its next.
 
-use std::sync::Arc;
+use std::cell::Cell;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use abreast_budget::thread_cpu_time;
 use abreast_cluster::Service;
-use tokio::sync::Semaphore;
+use abreast_store::{Store, Waiter};
 
-use crate::exec::backoff::{self, Backoff};
+use crate::exec::place::Place;
 use crate::exec::{Job, Lack, Outcome, Queueing};
 use crate::pause::{Pause, Reason};
 
 #[derive(Default)]
 pub(crate) struct Tries {
-    lock: Option<Backoff>,
+    place: Option<Place>,
     /// For how long it has been [held](Reason::is_hold), up to `held_at`.
     pub(super) held_for: Duration,
     held_at: Option<Instant>,
@@ -54,74 +54,85 @@ impl Tries {
         self.slow_cpu.is_some()
     }
 
-    /// Has a request that met a lock try again later, or else take a thread.
+    /// Has a request that is queued for keys wait for its turn, and says whether it queues as a slow write.
     #[inline]
-    pub(super) fn back_off<E>(
+    pub(super) fn await_turn(&mut self, service: Option<&Service>) -> Result<bool, Pause> {
+        let Some(place) = &self.place else { return Ok(false) };
+        if service.is_none_or(Service::has_ended) {
+            self.place = None;
+            return Ok(false);
+        }
+        place.await_turn().map(|()| matches!(place, Place::Slow(_)))
+    }
+
+    /// Has a request whose quick attempt has met a slow one queue behind that. Any other leaves the queue.
+    #[inline]
+    pub(super) fn queue_after<J: Job>(
         &mut self,
-        outcome: &mut Outcome<E>,
-        seats: &Arc<Semaphore>,
+        outcome: &Outcome<J::Effect>,
+        job: &J,
+        service: Option<&Service>,
     ) -> Result<(), Pause> {
-        match outcome {
-            Outcome::Lacks(Lack::Lock) => {
-                match self.lock.get_or_insert_with(|| Backoff::start(seats)).next_attempt() {
-                    Some(time) => return Err(Pause::for_lock(time)),
-                    None => *outcome = Outcome::Lacks(Lack::Thread),
-                }
+        match (outcome, service) {
+            (Outcome::Lacks(Lack::Key(key)), Some(service)) => {
+                Err(self.queue(&service.store, |waiter| waiter.note_key(*key)))
             }
-            Outcome::Lacks(Lack::Thread) => {}
-            _ => self.lock = None,
+            (Outcome::Lacks(Lack::Lock), Some(Service { store, .. })) => {
+                Err(self.queue(store, |waiter| waiter.note_locks(job.lock_set(store))))
+            }
+            _ => {
+                self.place.take_if(|place| matches!(place, Place::Quick(..)));
+                Ok(())
+            }
         }
-        Ok(())
     }
 
-    /// Whether the request has given up a thread, for a reserved key. It waits while it would have to again.
+    #[cold]
+    fn queue(&mut self, store: &Store, note: impl FnOnce(&Waiter)) -> Pause {
+        let (waiter, since) = match self.place.take() {
+            Some(Place::Quick(waiter, since)) if waiter.is_in(store) => (waiter, since),
+            _ => (store.join_waiters(), Instant::now()),
+        };
+        note(&waiter);
+        self.place.insert(Place::Quick(waiter, since)).pause()
+    }
+
+    /// Whether its turn in the queue for keys has just come. If that is still to come, it will wake `waker`.
+    pub(crate) fn has_turn(&self, waker: &Waker) -> bool {
+        self.place.as_ref().is_some_and(|place| place.poll(waker))
+    }
+
+    /// Others wait behind it, so a request keeps its place only while it waits for its keys or its thread.
     #[inline]
-    pub(super) fn has_given_up(&mut self, service: Option<&Service>) -> Result<bool, Pause> {
-        let Some(backoff) = &mut self.lock else { return Ok(false) };
-        match service.filter(|it| !it.has_ended()).and_then(|it| backoff.next_look(&it.store)) {
-            Some(time) => Err(Pause::for_lock(time)),
-            None => Ok(backoff.has_given_up()),
-        }
-    }
-
-    /// As [`Backoff::gets_seat`].
-    pub(crate) fn gets_seat(&mut self, waker: &Waker) -> bool {
-        self.lock.as_mut().is_some_and(|backoff| backoff.gets_seat(waker))
-    }
-
-    /// A request keeps its seat only while it waits for its key or its thread.
-    #[inline]
-    pub(crate) fn leave_seat_during(&mut self, pause: &Pause) {
-        if let Some(backoff) = &mut self.lock
-            && !(pause.is_for(Reason::Lock) || pause.is_for_thread())
-        {
-            backoff.leave_seat();
-        }
+    pub(crate) fn leave_queue_during(&mut self, pause: &Pause) {
+        self.place.take_if(|_| !(pause.is_for(Reason::Lock) || pause.is_for_thread()));
     }
 
     /// Makes an `attempt` on a thread of the request's own, with what is left of `max_cpu`.
     pub(super) fn attempt_slowly<E>(
         &mut self,
-        (max_cpu, writes): (Option<Duration>, bool),
-        seats: &Arc<Semaphore>,
+        max_cpu: Option<Duration>,
         attempt: impl FnOnce(Option<Duration>, Queueing<'_>) -> Outcome<E>,
     ) -> Result<Outcome<E>, Pause> {
-        let backoff = self.lock.take().unwrap_or_else(|| Backoff::start(seats));
+        let kept = Cell::new(match self.place.take() {
+            Some(Place::Slow(reservation)) => Some(reservation),
+            _ => None,
+        });
         let (before, used) = (thread_cpu_time(), self.slow_cpu.unwrap_or_default());
-        let outcome;
-        (outcome, self.lock) = backoff
-            .attempt(|queueing| attempt(max_cpu.map(|it| it.saturating_sub(used)), queueing));
+        let queueing = Queueing(Some((&kept, Instant::now())));
+        let outcome = attempt(max_cpu.map(|it| it.saturating_sub(used)), queueing);
         self.slow_cpu = Some(match outcome {
             // It is run again only on other data, after a blocking wait.
             Outcome::Read(..) | Outcome::Tentative(..) => Duration::ZERO,
-            // The node would not have needed this run if it had asked a peer beforehand, or had had a seat.
+            // The node would not have needed this run if it had asked a peer beforehand, or had kept its thread.
             Outcome::Lacks(Lack::ClockCheck | Lack::Lock) => used,
             _ => used + (thread_cpu_time() - before),
         });
-        if self.lock.is_some() && matches!(outcome, Outcome::Lacks(Lack::Lock)) {
-            return Err(Pause::for_lock(Instant::now() + backoff::SHORTEST_PAUSE));
+        match (kept.take(), &outcome) {
+            (Some(reservation), Outcome::Lacks(Lack::Lock)) => {
+                Err(self.place.insert(Place::Slow(reservation)).pause())
+            }
+            _ => Ok(outcome),
         }
-        backoff::note_patient_attempt(writes);
-        Ok(outcome)
     }
 }

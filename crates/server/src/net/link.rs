@@ -279,7 +279,7 @@ impl Link {
             Pause::Input => self.closing = self.takes_no_input() || session.has_lost_primary(),
             Pause::Close => {
                 self.closing = true;
-                session.tries().leave_seat_during(pause);
+                session.tries().leave_queue_during(pause);
             }
             Pause::Output => return Next::Wait(None, Some(now + MEMORY_POLL)),
             Pause::Wait(wait) => return self.await_event(session, wait, input.backlog()),
@@ -299,7 +299,7 @@ impl Link {
             WakesOn::Room => {
                 session.account.poll_room(&Context::from_waker(&self.waker)).is_ready()
             }
-            WakesOn::Seat => session.tries().gets_seat(&self.waker),
+            WakesOn::Key => session.tries().has_turn(&self.waker),
             WakesOn::Gate(lane, since) => {
                 let gate = session.service.as_ref().map(|service| &service.gate);
                 self.place = gate.map(|gate| gate.join(lane, since, backlog, &self.waker));

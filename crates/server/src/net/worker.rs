@@ -60,7 +60,6 @@ pub(crate) fn start(server: &Arc<Server>, count: usize) -> io::Result<Vec<Arc<In
     let patient_threads = (server.memory / MEMORY_A_PATIENT_THREAD) as usize;
     let write_threads = patient_threads.clamp(2 * count, 32 * count);
     server.write_threads.add_permits(write_threads);
-    server.waiting_seats.add_permits(write_threads / 2);
     let is_first = AtomicBool::new(true);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .enable_all()

@@ -135,6 +135,10 @@ impl<E: Default> Job for Once<'_, E> {
         self.run_if_new(view, reply, attempt, |view, reply, it| self.job.run(view, reply, it))
     }
 
+    fn has_stages(&self) -> bool {
+        self.job.has_stages()
+    }
+
     fn run_in_stages(
         &self,
         transaction: &mut Transaction<'_>,

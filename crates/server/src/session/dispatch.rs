@@ -369,7 +369,6 @@ impl Session {
             max_cpu: client.server.max_cpu,
             prefixes: &request.prefixes,
             reads_current: client.entry.reads_current(),
-            waiting_seats: &client.server.waiting_seats,
         };
         (runner, Rest { client, earlier_runs: &request.earlier_runs, queue, watched })
     }

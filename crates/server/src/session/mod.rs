@@ -170,7 +170,7 @@ impl Session {
     /// Answers requests from `input` until something is in the way.
     pub(crate) fn work(&mut self, input: &mut Input, patience: IoMode) -> Pause {
         let pause = self.work_until_pause(input, patience);
-        self.tries().leave_seat_during(&pause);
+        self.tries().leave_queue_during(&pause);
         pause
     }
 

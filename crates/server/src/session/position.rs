@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 use super::{Answer, Handled, Session};
 use crate::commands::wait::Question;
 use crate::errors;
-use crate::exec::backoff::{SHORTEST_PAUSE, poll_interval};
-use crate::pause::{Pause, Reason, WakesOn};
+use crate::pause::{Pause, Reason, SHORTEST_PAUSE, WakesOn, poll_interval};
 
 /// For so long a `WAIT` hears of each step of the backups. After that one of them is in trouble, and it only polls.
 const EAGER: Duration = Duration::from_millis(100);

@@ -176,6 +176,13 @@ impl Shard {
             || has_forgotten && self.on_disk.may_have_evicted(key.tag().for_members())
     }
 
+    /// When `key` was last written, as far as memory shows.
+    pub(crate) fn last_written(&self, key: Key<'_>) -> Option<Position> {
+        let members = self.collections.find(key).map(|(_, collection)| collection.newest);
+        let header = self.headers.newest(key).map(|version| version.position());
+        header.max(members).filter(|written| *written > self.checkpointed)
+    }
+
     /// Whether some header may have been written after `position`, and then deleted.
     pub(crate) fn deleted_newer_than(&self, position: Position) -> bool {
         self.deleted_newest > position

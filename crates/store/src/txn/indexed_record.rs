@@ -57,9 +57,46 @@ impl KeyWrites {
         self.header.map(|value| value.is_some())
     }
 
+    /// About how many objects it has written.
+    pub(super) fn count(&self) -> usize {
+        1 + self.members.len()
+    }
+
     /// Whether the header was put and then deleted.
     pub(super) fn came_and_went(&self) -> bool {
         self.was_put && self.has_header() == Some(false)
+    }
+
+    #[inline(always)]
+    fn each<'a>(&'a self, record: &'a RecordBuilder, mut visit: impl FnMut(Write<'a>)) {
+        let key = &record[self.key];
+        if self.cleared {
+            visit(Write::ClearMembers { key });
+        }
+        if let Some(value) = self.header {
+            visit(Write::Object { key, field: HEADER, value: value.map(|value| &record[value]) });
+        }
+        for (field, value) in (WrittenMembers { record, members: &self.members }) {
+            visit(Write::Object { key, field, value });
+        }
+    }
+
+    /// Applies them, as the writes of the `record` at `position`.
+    #[inline(never)]
+    pub(super) fn install(
+        &self,
+        record: &RecordBuilder,
+        shard: &mut Shard,
+        position: Position,
+        context: Context<'_>,
+    ) {
+        let key = Key { bytes: &record[self.key], hash: self.hash };
+        if self.has_header() == Some(false) && !self.was_put {
+            return shard.delete_installed(key, |shard| {
+                self.each(record, |write| apply(shard, key, position, write, context));
+            });
+        }
+        self.each(record, |write| apply(shard, key, position, write, context));
     }
 
     /// The place of `field` among the members, or the place where it would be.
@@ -275,17 +312,14 @@ impl IndexedRecord {
 
     /// Shows `visit` one key's writes: its clear, its header, and then its members in order.
     #[inline(always)]
-    pub(super) fn each_of<'a>(&'a self, writes: &'a KeyWrites, mut visit: impl FnMut(Write<'a>)) {
-        let (record, key) = (&self.record, &self.record[writes.key]);
-        if writes.cleared {
-            visit(Write::ClearMembers { key });
-        }
-        if let Some(value) = writes.header {
-            visit(Write::Object { key, field: HEADER, value: value.map(|value| &record[value]) });
-        }
-        for (field, value) in (WrittenMembers { record, members: &writes.members }) {
-            visit(Write::Object { key, field, value });
-        }
+    pub(super) fn each_of<'a>(&'a self, writes: &'a KeyWrites, visit: impl FnMut(Write<'a>)) {
+        writes.each(&self.record, visit);
+    }
+
+    /// Lets `work` have the writes for a while, in a form that other threads can read.
+    pub(super) fn lend(&mut self, work: impl FnOnce(Lent) -> Lent) {
+        let (record, keys) = (std::mem::take(&mut self.record), std::mem::take(&mut self.keys));
+        Lent { record: self.record, keys: self.keys } = work(Lent { record, keys });
     }
 
     /// Applies the writes of the record at `position`. It unlocks only the shards that others want:
@@ -293,32 +327,21 @@ impl IndexedRecord {
     pub(super) fn install(&self, locks: &mut Locks<'_>, position: Position, context: Context<'_>) {
         locks.release_wanted(&mut |index, shard| {
             for writes in self.keys().iter().filter(|writes| shard_of(writes.hash) == index) {
-                self.install_key(shard, writes, position, context);
+                writes.install(&self.record, shard, position, context);
             }
         });
         for writes in self.keys() {
             if let Some(shard) = locks.get_if_held(shard_of(writes.hash)) {
-                self.install_key(shard, writes, position, context);
+                writes.install(&self.record, shard, position, context);
             }
         }
     }
+}
 
-    #[inline(never)]
-    fn install_key(
-        &self,
-        shard: &mut Shard,
-        writes: &KeyWrites,
-        position: Position,
-        context: Context<'_>,
-    ) {
-        let key = self.key(writes);
-        if writes.has_header() == Some(false) && !writes.was_put {
-            return shard.delete_installed(key, |shard| {
-                self.each_of(writes, |write| apply(shard, key, position, write, context));
-            });
-        }
-        self.each_of(writes, |write| apply(shard, key, position, write, context));
-    }
+/// An [`IndexedRecord`]'s writes. Only so many of the `keys` as it had in use mean anything.
+pub(super) struct Lent {
+    pub(super) record: RecordBuilder,
+    pub(super) keys: Vec<KeyWrites>,
 }
 
 /// Some of a key's written members, in order.

@@ -74,6 +74,13 @@ impl LockSet {
         Self { in_stages: true, ..self }
     }
 
+    /// Tells of any other set whether that shares a shard with this.
+    pub(crate) fn overlap(&self) -> impl Fn(&Self) -> bool {
+        let mut has = vec![self.everything; SHARDS];
+        self.shards.iter().for_each(|&index| has[usize::from(index)] = true);
+        move |other| other.everything || other.shards.iter().any(|&index| has[usize::from(index)])
+    }
+
     /// Asks for each shard that a key was added for.
     pub(crate) fn ask_for(&self, memory: &Memory) {
         self.shards.iter().for_each(|&index| memory.ask_for(index.into()));
@@ -281,6 +288,15 @@ impl<'a> Locks<'a> {
                 }
             }
         }
+    }
+
+    /// Unlocks each shard, unless `keeps` says otherwise.
+    pub(crate) fn release_unless(
+        &mut self,
+        mut keeps: impl FnMut(usize, &mut ShardGuard<'a>) -> bool,
+    ) {
+        self.0
+            .retain_mut(|it| it.shard.as_mut().is_some_and(|shard| keeps(it.index.into(), shard)));
     }
 
     /// Shows each shard to `change`, which takes long and says how many writes it made, and unlocks it.

@@ -119,6 +119,11 @@ impl Writes {
         self.loose.size() == 0 && self.is_plain()
     }
 
+    /// All the writes, unless there has been a wipe or they have moved to the compact form.
+    pub(super) fn as_indexed(&mut self) -> Option<&mut IndexedRecord> {
+        (self.compact.is_none() && !self.wiped).then_some(&mut self.loose)
+    }
+
     /// Whether `loose` has all that there is to log.
     #[inline]
     fn is_plain(&self) -> bool {

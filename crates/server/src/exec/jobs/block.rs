@@ -112,6 +112,12 @@ impl Job for Block<'_> {
         self.run_the_rest(view, &[], &[], reply, &mut attempt.inner)
     }
 
+    fn has_stages(&self) -> bool {
+        self.watched.keys.is_empty()
+            && self.queue.packed_count() == 0
+            && self.all(|command| command.access != Access::Server)
+    }
+
     fn run_in_stages(
         &self,
         transaction: &mut Transaction<'_>,

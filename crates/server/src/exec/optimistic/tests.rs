@@ -1,5 +1,6 @@
 //! Slow jobs, with other requests staged in the middle of their runs.
 
+mod busy_keys;
 mod counts;
 
 use std::cell::Cell;
@@ -84,6 +85,7 @@ impl Primary {
         };
         match outcome {
             Ok(Outcome::Refused(error)) => error.text().to_owned(),
+            Ok(Outcome::Lacks(Lack::Key(_))) => "Locked".to_owned(),
             Ok(_) => String::from_utf8(out).unwrap().trim_end().replace("\r\n", " "),
             Err(why) => format!("{why:?}"),
         }
@@ -95,6 +97,11 @@ impl Primary {
 
     fn quick(&self, line: &str) -> String {
         self.run(line, IoMode::NonBlocking, &|_| {})
+    }
+
+    fn reserve(&self, keys: impl FnOnce(Visit<'_>)) -> Reservation {
+        let queued = self.store.reserve(BusyKeys::default(), keys);
+        Queueing::FREELY.obtain((&self.store, &self.sequencer), queued).unwrap()
     }
 
     fn publish(&self) {
@@ -382,13 +389,14 @@ fn a_write_that_lists_keys_holds_back_writers_and_no_readers() {
 /// A roll-back and replay may then change its keys under it.
 #[test]
 fn a_reserved_run_reads_nothing_once_the_node_is_deposed() {
-    let Primary { store, sequencer, .. } = &Primary::new();
-    let reservation = store.reserve(sequencer, &|_| true, |visit| visit(b"n")).unwrap();
+    let primary @ Primary { store, sequencer, .. } = &Primary::new();
+    let reservation = primary.reserve(|visit| visit(b"n"));
     let mut slow = store.dry_run(sequencer, 0, IoMode::Blocking).unwrap();
     slow.rely_on(&reservation);
     sequencer.close();
     assert_eq!(slow.get(b"n", b"", &mut Vec::new()), Err(Interrupted::Closed));
-    assert_eq!(store.reserve_everything(sequencer, &|_| true).err(), Some(Interrupted::Closed));
+    let obtained = store.obtain(sequencer, &mut store.reserve_everything(), None);
+    assert_eq!(obtained, Err(Interrupted::Closed));
 }
 
 /// It writes nothing, so its encoding tells nothing of how long its commit takes.

@@ -1,5 +1,7 @@
 //! Gives a finished transaction its position in the log, and installs its writes.
 
+use std::sync::Arc;
+
 use abreast_log::{ClockOffset, Draft, Position, Refusal, Totals};
 use abreast_view::Interrupted;
 
@@ -7,19 +9,23 @@ use super::Transaction;
 use crate::cache::reader::Reader;
 use crate::key::{IndexShard, Key};
 use crate::mvcc::rows::Context;
-use crate::{KeyId, OwnReports, Undeclared};
+use crate::txn::leftovers::Leftovers;
+use crate::{IoMode, KeyId, Obstacle, OwnReports, Reservation, Undeclared};
 
 impl Transaction<'_> {
     /// Whether it must give way, since it has written a key that another has [reserved](crate::Store::reserve).
     /// If it tries to commit instead, it is outdated.
     #[inline]
     pub fn check_reservations(&self) -> Result<(), Interrupted> {
+        self.obstacle().map_or(Ok(()), |_| Err(Interrupted::Locked))
+    }
+
+    /// The key for which it must [give way](Self::check_reservations), if there is one.
+    #[inline]
+    pub fn obstacle(&self) -> Option<Obstacle> {
         let hashes = || (!self.has_wiped()).then(|| self.contested_keys().map(|key| key.hash));
-        let reservations = &self.reader.store.reservations;
-        match reservations.has_any_of(hashes, self.rare.reservation) && !self.writes.is_empty() {
-            true => Err(Interrupted::Locked),
-            false => Ok(()),
-        }
+        let obstacle = self.reader.store.reservations.obstacle(hashes, self.rare.reservation);
+        obstacle.filter(|_| !self.writes.is_empty())
     }
 
     /// The keys that it has written. Those of the expiry index are reserved only for their counts,
@@ -36,7 +42,7 @@ impl Transaction<'_> {
     pub fn note_reserved(&self, undeclared: &mut Undeclared) -> Result<bool, Interrupted> {
         let reservations = &self.reader.store.reservations;
         let is_reserved = |key: &Key<'_>| {
-            reservations.has_any_of(|| Some([key.hash].into_iter()), self.rare.reservation)
+            reservations.obstacle(|| Some([key.hash].into_iter()), self.rare.reservation).is_some()
         };
         let of_store = self.contested_keys().filter(|key| abreast_view::is_reserved(key.bytes));
         Ok(of_store
@@ -87,7 +93,7 @@ impl Transaction<'_> {
             return Err(Refusal::Outdated);
         }
         self.check_reservations().map_err(|_| Refusal::Outdated)?;
-        let Reader { store, locks, prefix, valid_before_ms, .. } = &mut self.reader;
+        let Reader { store, locks, prefix, valid_before_ms, io_mode, .. } = &mut self.reader;
         let locks = locks.as_mut().expect("a rehearsal is not committed");
         assert!(locks.holds_all(), "a transaction locks all its keys before it commits");
         // A write that was over the memory budget has been dropped, so the others must be too.
@@ -135,6 +141,14 @@ impl Transaction<'_> {
 
         // The record may be committed before this is done, but its readers wait for the locks.
         let position = slot.position;
+        if *io_mode == IoMode::Blocking
+            && let Some(writes) = self.writes.as_indexed().filter(|it| Leftovers::is_wide(it))
+        {
+            let (memory, at) = (&store.memory, (slot, Arc::clone(prefix)));
+            let end_reservation = || self.rare.reservation.into_iter().for_each(Reservation::end);
+            memory.leftovers.install_gradually((memory, locks), writes, at, end_reservation);
+            return Ok(position);
+        }
         let context = Context { batch: (slot.batch_first, position), prefix };
         if self.writes.wiped {
             locks.shards().for_each(|shard| shard.wipe_in_order(position, context));

@@ -18,7 +18,7 @@ pub(super) struct Fields<'a> {
     pub(super) told_time: Option<ToldTime>,
     pub(super) holds_deadlines: bool,
     pub(super) import_block: Option<ImportBlock>,
-    pub(super) reservation: Option<&'a Reservation<'a>>,
+    pub(super) reservation: Option<&'a Reservation>,
     /// Each count that it has put off: its tag, and how many keys had been added by then.
     pub(super) counts: Vec<(usize, i64)>,
     pub(super) is_frugal: bool,

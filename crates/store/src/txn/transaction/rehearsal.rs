@@ -67,8 +67,8 @@ impl<'a> Transaction<'a> {
     }
 
     /// Has a rehearsal read the newest versions, since `reservation` has all the keys that it names.
-    /// It must be the first step.
-    pub fn rely_on(&mut self, reservation: &'a Reservation<'a>) {
+    /// It must be the first step. If it takes some of them last, it has to run [in stages](Self::lock_more).
+    pub fn rely_on(&mut self, reservation: &'a Reservation) {
         assert!(self.reader.locks.is_none() && self.writes.is_empty());
         self.rare.edit().reservation = Some(reservation);
         self.reader.read_reserved(self.sequencer);
@@ -90,7 +90,7 @@ impl<'a> Transaction<'a> {
     /// locks. If not, it must be dropped.
     pub fn rely_on_if_unchanged(
         &mut self,
-        reservation: &'a Reservation<'a>,
+        reservation: &'a Reservation,
         keys: impl FnOnce(&mut dyn FnMut(&[u8])),
     ) -> bool {
         assert!(self.reader.locks.is_none() && self.rare.reservation.is_none());
@@ -145,6 +145,7 @@ impl<'a> Transaction<'a> {
     ) -> Result<bool, Interrupted> {
         assert!(self.reader.locks.is_none());
         assert!(lock_set.is_everything() || !self.writes.wiped && self.rare.counts.is_empty());
+        assert!(self.rare.reservation.is_none_or(|it| it.is_granted() && it.has_all()));
         if self.depends_on_all_keys()
             && !self.rare.reservation.is_some_and(Reservation::is_everything)
         {
@@ -152,6 +153,7 @@ impl<'a> Transaction<'a> {
         }
         let (store, read_at) = (self.reader.store, self.reader.prefix.end.position);
         let first_deadlines = self.first_deadlines();
+        store.reservations.let_starving_pass(&lock_set);
         let mut locks = lock_set.lock(&store.memory, IoMode::Blocking)?;
         // As at the start.
         if self.sequencer.is_closed() {

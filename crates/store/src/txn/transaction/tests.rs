@@ -94,10 +94,9 @@ fn a_transaction_with_a_reservation_holds_up_only_the_readers_of_its_own_keys() 
     let sequencer = Sequencer::new(store.readable(), Epoch(1));
     let read = |key: &[u8]| store.snapshot(IoMode::NonBlocking).get(key, HEADER, &mut Vec::new());
     for (wipes, other) in [(false, Ok(false)), (true, Err(Interrupted::Locked))] {
-        let (reservation, mut everything) = (
-            store.reserve(&sequencer, &|_| true, |visit| visit(b"own")).unwrap(),
-            store.lock_set(),
-        );
+        let mut reservation = store.reserve(crate::BusyKeys::default(), |visit| visit(b"own"));
+        store.obtain(&sequencer, &mut reservation, None).unwrap();
+        let mut everything = store.lock_set();
         everything.add_everything();
         let mut transaction = store.dry_run(&sequencer, 0, IoMode::Blocking).unwrap();
         transaction.rely_on(&reservation);

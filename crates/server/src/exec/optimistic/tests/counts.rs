@@ -43,15 +43,13 @@ fn a_slow_write_neither_holds_back_nor_miscounts_the_keys_that_others_make() {
 fn a_slow_write_waits_for_another_that_has_reserved_its_counts() {
     for spoiled_runs in [0, 1] {
         let primary = swapped_primary();
-        let (store, sequencer) = (&*primary.store, &primary.sequencer);
         let reply = std::thread::scope(|threads| {
             primary.slow("MSET first 2 new 1", &|run| {
                 if run < spoiled_runs {
                     assert_eq!(primary.quick("SET first 3"), "+OK");
                 } else if run == spoiled_runs {
                     let keys = (0..4096_u16).map(|it| [&[0xff][..], &it.to_be_bytes()].concat());
-                    let other =
-                        store.reserve(sequencer, &|_| true, |add| keys.for_each(|it| add(&it)));
+                    let other = primary.reserve(|add| keys.for_each(|it| add(&it)));
                     threads.spawn(move || {
                         std::thread::sleep(Duration::from_millis(100));
                         drop(other);

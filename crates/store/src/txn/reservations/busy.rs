@@ -1,0 +1,45 @@
+//! Which of a slow write's keys others are busy writing, so that it should take them last.
+
+use std::cmp::Reverse;
+
+use abreast_log::{Position, Sequencer};
+
+use crate::{IoMode, Store};
+
+/// A key is busy if one of this many last records has written it. Unlike a time, that keeps a hot key
+/// busy while a reservation holds back its writers, and with them most of the log.
+const RECENT_RECORDS: u64 = 16 << 10;
+/// Of more busy keys, those that were written last are taken for the hot ones.
+const MOST_BUSY: usize = 64;
+
+/// Some of a slow write's keys.
+#[derive(Default)]
+pub struct BusyKeys {
+    pub(super) hashes: Vec<u64>,
+    /// One has a write that a snapshot lacks, so a run on that would be in vain.
+    pub spoil_snapshot: bool,
+}
+
+impl Store {
+    /// Those of `keys` that have been written lately. A wrong answer costs only time.
+    pub fn busy_keys(
+        &self,
+        sequencer: &Sequencer,
+        keys: impl FnOnce(&mut dyn FnMut(&[u8])),
+    ) -> BusyKeys {
+        let (memory, readable) = (&self.shared.memory, self.readable().position);
+        let lately = readable.min(Position(sequencer.assigned().0.saturating_sub(RECENT_RECORDS)));
+        let mut busy = Vec::new();
+        keys(&mut |key| {
+            let key = memory.key(key);
+            let shard = memory.read_at(key.shard(), IoMode::Blocking);
+            let written = shard.and_then(|shard| shard.last_written(key));
+            busy.extend(written.filter(|at| *at > lately).map(|at| (key.hash, Reverse(at))));
+        });
+        busy.sort_unstable();
+        busy.dedup_by_key(|(hash, _)| *hash);
+        busy.sort_unstable_by_key(|(_, written)| *written);
+        let spoil_snapshot = busy.first().is_some_and(|(_, Reverse(at))| *at > readable);
+        BusyKeys { hashes: busy.iter().take(MOST_BUSY).map(|it| it.0).collect(), spoil_snapshot }
+    }
+}
