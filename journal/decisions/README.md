@@ -106,6 +106,7 @@
 - [Messages through the log, a cursor and a mailbox](pubsub.md)
 - [NH and AES for the digest of changes](quick-digests.md)
 - [A CI that is strict, and runs many tests at once](quick-strict-ci.md)
+- [Readers stay among the voices, and a standby region must be heard](readers.md)
 - [The rate of a rebuild](rebuild-rate.md)
 - [A record for each key, and text by words](records-and-words.md)
 - [Reloading users and certificates](reloading.md)

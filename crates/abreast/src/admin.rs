@@ -22,7 +22,7 @@ const NOTABLE_HOLDUP_MS: u64 = 100;
 /// How long `status` waits for members' own rows, with the lookups of their names.
 const ROW_WITHIN: Duration = Duration::from_secs(2);
 /// How long the cluster may take to carry out an order.
-const ORDER_LIMIT: Duration = Duration::from_secs(120);
+pub(crate) const ORDER_LIMIT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
@@ -46,7 +46,7 @@ pub(crate) enum Command {
         #[arg(long, value_name = "NAME")]
         to: Option<String>,
     },
-    /// Adds or removes a member.
+    /// Adds or removes a member, or changes its role.
     #[command(subcommand)]
     Member(Member),
     /// Replaces a member's data with a copy of the primary's. The old data is kept beside it.
@@ -115,6 +115,22 @@ pub(crate) enum Member {
         /// Its name and peer address.
         #[arg(value_name = "NAME=HOST:PORT", value_parser = crate::parse_member)]
         member: (String, String),
+        // Off by default, since a cluster needs its voters first. A reader adds capacity for reads, and no
+        // failover or write ever waits for it. Use it beyond the fourth or fifth member, and in another
+        // region. See journal/decisions/readers.md.
+        /// Have it only serve reads.
+        #[arg(long)]
+        reader: bool,
+    },
+    /// Makes a member a voter, which saves writes and can be elected, or a reader, which only serves reads.
+    Role {
+        #[command(flatten)]
+        node: Target,
+        /// Its name.
+        name: String,
+        /// What it is to be.
+        #[arg(value_parser = ["voter", "reader"])]
+        role: String,
     },
     /// Takes a backup out of the cluster.
     Remove {
@@ -128,7 +144,7 @@ pub(crate) enum Member {
 impl Target {
     /// A node hears from the others only with their heartbeats, so this asks each for its own
     /// positions, where it can. The primary is asked last, so that no backup seems ahead of it.
-    fn current_report(&self) -> anyhow::Result<Report> {
+    pub(crate) fn current_report(&self) -> anyhow::Result<Report> {
         let access = self.access()?;
         let mut report = access.report(&self.address)?;
         let Status { mut members, primary, .. } = report.cluster.clone();
@@ -153,8 +169,12 @@ impl Target {
         Ok(report)
     }
 
+    pub(crate) fn set_role(&self, name: &str, role: &str) -> anyhow::Result<()> {
+        self.order(&["MEMBER-ROLE", name, role], &format!("{name} is a {role}."))
+    }
+
     /// Has the cluster do something, and says `done`.
-    fn order(&self, words: &[&str], done: &str) -> anyhow::Result<()> {
+    pub(crate) fn order(&self, words: &[&str], done: &str) -> anyhow::Result<()> {
         self.ask::<()>(words, Some(ORDER_LIMIT))?;
         println!("{done}");
         Ok(())
@@ -181,12 +201,12 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             let words: Vec<&str> = ["SWITCHOVER"].into_iter().chain(to.as_deref()).collect();
             node.order(&words, "Handed over.")?;
         }
-        Command::Member(Member::Add { node, member: (name, address) }) => {
-            node.order(
-                &["MEMBER-ADD", &name, &address],
-                "Added. Now start it with `abreast node`.",
-            )?;
+        Command::Member(Member::Add { node, member: (name, address), reader }) => {
+            let words =
+                ["MEMBER-ADD", &name, &address].into_iter().chain(reader.then_some("READER"));
+            node.order(&Vec::from_iter(words), "Added. Now start it with `abreast node`.")?;
         }
+        Command::Member(Member::Role { node, name, role }) => node.set_role(&name, &role)?,
         Command::Member(Member::Remove { node, name }) => {
             node.order(&["MEMBER-REMOVE", &name], "Removed.")?;
         }
@@ -309,10 +329,13 @@ fn print_report(Report { cluster, store }: &Report) {
     ];
     let rows = [heading.map(str::to_owned)].into_iter().chain(cluster.members.iter().map(row));
     let mut rows: Vec<_> = rows.map(Vec::from).collect();
-    if cluster.members.iter().any(|member| member.zone.is_some()) {
-        let zones = cluster.members.iter().map(|member| member.zone.as_deref().unwrap_or("-"));
-        for (row, zone) in rows.iter_mut().zip(["ZONE"].into_iter().chain(zones)) {
-            row.insert(row.len() - 1, zone.to_owned());
+    let zones = Vec::from_iter(cluster.members.iter().map(|member| member.zone.as_deref()));
+    let regions = Vec::from_iter(cluster.members.iter().map(|member| member.region.as_deref()));
+    for (heading, places) in [("ZONE", zones), ("REGION", regions)] {
+        if places.iter().any(Option::is_some) {
+            for (row, place) in rows.iter_mut().zip([Some(heading)].into_iter().chain(places)) {
+                row.insert(row.len() - 1, place.unwrap_or("-").to_owned());
+            }
         }
     }
     for row in &rows {
@@ -400,7 +423,8 @@ fn scrubbed(progress: &ScrubProgress) -> String {
 fn row(member: &MemberStatus) -> [String; 11] {
     let notes = [
         (!member.reachable, "unreachable"),
-        (!member.in_sync_set, "outside the sync set"),
+        (member.is_reader, "reader"),
+        (!member.in_sync_set && !member.is_reader, "outside the sync set"),
         (member.rebuilding, "rebuilding"),
         (member.lacks_store, "it has no store"),
         (member.store != StoreHealth::Sound && !member.lacks_store, "its digest differs"),

@@ -19,6 +19,7 @@ mod machine;
 mod migrate;
 mod node;
 mod recover;
+mod region;
 mod reload;
 mod repair;
 mod resident;
@@ -49,6 +50,9 @@ enum Command {
     },
     /// Rebuilds the coordinator's value from a data folder, if etcd has lost it or gone back.
     Recover(recover::Args),
+    /// Moves the primary to another region, as planned or after a disaster.
+    #[command(subcommand)]
+    Region(region::Command),
     /// Runs one node.
     Node(Box<node::Args>),
     #[command(flatten)]
@@ -88,6 +92,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
         Command::Recover(args) => recover::run(args).map(|()| ExitCode::SUCCESS),
+        Command::Region(command) => region::run(command).map(|()| ExitCode::SUCCESS),
         Command::Node(args) => node::run(*args),
         Command::Admin(command) => admin::run(command),
         Command::Backup(command) => backup::run(command).map(|()| ExitCode::SUCCESS),

@@ -44,6 +44,12 @@ pub(crate) struct Args {
     /// This node's failure domain. If the members name several, each write is saved in two.
     #[arg(long, value_name = "NAME", env = "ABREAST_ZONE")]
     zone: Option<Zone>,
+    // Off by default, since most clusters are in one place. With it, readers elsewhere share one stream
+    // of the log, clients are offered the nodes near them, and that region can be promoted. Set it on every
+    // node once any is far from the rest. See journal/decisions/readers.md.
+    /// This node's region, if the cluster has several.
+    #[arg(long, value_name = "NAME", env = "ABREAST_REGION")]
+    region: Option<abreast_cluster::Region>,
     /// The data folder.
     #[arg(long, env = "ABREAST_DIR")]
     dir: PathBuf,
@@ -221,6 +227,7 @@ fn serve(args: Args, memory: ByteSize) -> anyhow::Result<()> {
     let node = Node::start(abreast_cluster::Options {
         name: args.name,
         zone: args.zone,
+        region: args.region,
         dir: args.dir,
         peer_listen: args.peer_listen,
         sentinel_address,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use abreast_coordinator::Unreachable;
 use abreast_log::DiskError;
-use abreast_replication::{CommandError, Halt, NameError};
+use abreast_replication::{CommandError, Halt, NameError, PromotionError};
 use serde::{Deserialize, Serialize};
 
 use crate::Url;
@@ -29,6 +29,9 @@ pub enum Error {
     /// A member's name makes no sense.
     #[error(transparent)]
     Name(#[from] NameError),
+    /// The region cannot be promoted.
+    #[error(transparent)]
+    Promotion(#[from] PromotionError),
     /// The coordinator did not answer.
     #[error(transparent)]
     Coordinator(#[from] Unreachable),

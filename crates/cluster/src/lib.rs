@@ -61,7 +61,7 @@ mod wal;
 pub use abreast_coordinator::Url;
 pub use abreast_log::Position;
 pub use abreast_replication::{
-    CommandError, FormatLevel, Offer, Outlook, Role, StoreHealth, Timing, Zone,
+    CommandError, FormatLevel, Offer, Outlook, Region, Role, StoreHealth, Timing, Zone,
 };
 pub use abreast_store::Bottleneck;
 pub use abreast_store::Inspection;
@@ -77,6 +77,7 @@ pub use admin::status::{MemberStatus, Status};
 pub use admin::verify::{MemberDigest, Verification};
 pub use balancer::wait_for_balancers;
 pub use clock::{ClockDoubt, ClockTrust, ClusterClock, LogStop, Moment, wall_ms};
+pub use coordinator::promote::Standby;
 pub use coordinator::recover::{RecoverOptions, RecoverOutcome, recover};
 pub use coordinator::{init, members, move_members};
 pub use digests::{DigestCheck, Pass, ScrubProgress};

@@ -10,7 +10,7 @@ use abreast_security::Live;
 use abreast_store::Backend;
 use abreast_vfs::Vfs;
 
-use crate::{PeerTls, Secret, Timing, Url, Zone};
+use crate::{PeerTls, Region, Secret, Timing, Url, Zone};
 
 /// What [`Node::start`](crate::Node::start) needs to know.
 #[derive(Clone, Debug)]
@@ -19,6 +19,8 @@ pub struct Options {
     pub name: String,
     /// Its failure domain, unless it is one by itself.
     pub zone: Option<Zone>,
+    /// Its region, if the cluster has several.
+    pub region: Option<Region>,
     /// The data folder. It is created if need be.
     pub dir: PathBuf,
     /// The default, except in tests.

@@ -24,6 +24,8 @@ impl FormatLevel {
     pub const RECENT_NODES: Self = Self(9);
     /// Checkpoints digest their changes with a quicker function.
     pub const QUICK_DIGESTS: Self = Self(9);
+    /// The metadata may have members that are only readers.
+    pub const READERS: Self = Self(9);
     /// The last that this build knows.
     pub const NEWEST: Self = Self(9);
 }

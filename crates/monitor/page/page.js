@@ -163,7 +163,7 @@ function nodeRow(member, report) {
 }
 
 // The gravest thing that can be said of a member.
-function state({ reachable, store, rebuilding, holdup, congested, slows_replay, bottleneck, lag_ms, in_sync_set }) {
+function state({ reachable, store, rebuilding, holdup, congested, slows_replay, bottleneck, lag_ms, in_sync_set, is_reader }) {
   if (!reachable) return ["bad", "Unreachable"];
   if (rebuilding) return ["warn", "Being rebuilt"];
   if (store !== "sound") return ["bad", "Its data differs"];
@@ -174,6 +174,7 @@ function state({ reachable, store, rebuilding, holdup, congested, slows_replay, 
   }
   if (lag_ms === null) return ["warn", "Catching up"];
   if (lag_ms >= MAX_LAG_MS) return ["bad", "Behind, and refusing reads"];
+  if (is_reader) return ["good", "Reader"];
   return in_sync_set ? ["good", "In sync"] : ["warn", "Outside the sync set"];
 }
 

@@ -60,6 +60,23 @@ pub enum Command {
     /// need not [wait](crate::Trouble::awaits_confirmation) to rule that out. An election still needs its
     /// quorum of the sync set, so nothing is lost. Ends when there is a primary.
     Resume,
+    /// As [`Self::AddMember`], for one that only serves reads.
+    AddReader {
+        /// Its name.
+        name: Name,
+        /// `HOST:PORT` for its peers.
+        peer_address: String,
+    },
+    /// To any node: have a reader take part in writes and elections. Ends when it may join the sync set.
+    MakeVoter {
+        /// The member.
+        name: Name,
+    },
+    /// To the primary: have a backup only serve reads. It is refused if its removal would be.
+    MakeReader {
+        /// The backup.
+        name: Name,
+    },
 }
 
 /// Why a [`Command`] was not carried out.
@@ -135,4 +152,10 @@ pub enum CommandError {
          accept-loss` on it first"
     )]
     TooFewToAdd,
+    /// An earlier release would take a reader for a voter.
+    #[error("readers need the newest format level: run `abreast finish-upgrade` first")]
+    UpgradeUnfinished,
+    /// A reader cannot be the primary.
+    #[error("{0} is a reader: make it a voter first")]
+    IsReader(Name),
 }

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use abreast_log::{Epoch, EpochId, Mark, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{FormatLevel, History, LogId, Name, Placement, Recovery, Stamp, Zone};
+use crate::{
+    FormatLevel, History, LogId, Name, Placement, Promotion, Recovery, Region, Stamp, Zone,
+};
 
 /// The coordinator keeps the ids of this many of the latest epochs.
 const REMEMBERED_EPOCHS: u64 = 64;
@@ -51,7 +53,14 @@ pub struct Member {
     /// The zone that it named at its last start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<Zone>,
-    /// It may not start yet, since fewer than two nodes with data know that it was added.
+    /// The region that it named at its last start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<Region>,
+    /// It serves reads, and no write, lease or election rests on it. From [`FormatLevel::READERS`] on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_reader: bool,
+    /// It may not start yet, since fewer than two voters with data know that it was added. A reader that
+    /// is becoming a voter runs on, and takes no part yet.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_pending: bool,
 }
@@ -68,6 +77,8 @@ impl Member {
             start_id: None,
             newest_level: FormatLevel::default(),
             zone: None,
+            region: None,
+            is_reader: false,
             is_pending: false,
         }
     }
@@ -157,8 +168,11 @@ pub struct Config {
     /// them there. They have had no saved write to lose, unless a later value was lost with another disk.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub bystanders: BTreeSet<Name>,
+    /// Set for good once a standby region has been promoted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub promotion: Option<Promotion>,
     /// The primary and the backups that may confirm a write. Every committed record is on two of
-    /// them that `placement` sets apart. All are members.
+    /// them that `placement` sets apart. All are voters.
     pub sync_set: BTreeSet<Name>,
     /// The zones that are in force. It follows the members' own words, as soon as that is safe.
     #[serde(default, skip_serializing_if = "Placement::is_empty")]
@@ -200,6 +214,7 @@ impl Config {
             recovery: None,
             vouched_epochs: BTreeMap::new(),
             bystanders: BTreeSet::new(),
+            promotion: None,
             level: FormatLevel::default(),
             sync_set: BTreeSet::new(),
             placement: Placement::default(),
@@ -219,8 +234,9 @@ impl Config {
 
     /// Sets [`Self::changed_at`], if this is about to be swapped for `before` and differs from it so.
     pub(crate) fn note_change_from(&mut self, before: &Self) {
-        if (self.floor, &self.sync_set, self.members.len())
-            != (before.floor, &before.sync_set, before.members.len())
+        let sizes = |it: &Self| (it.members.len(), it.voters().count());
+        if (self.floor, &self.sync_set, sizes(self))
+            != (before.floor, &before.sync_set, sizes(before))
         {
             self.changed_at = Some(before.version + 1);
         }

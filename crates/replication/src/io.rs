@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CommandError, Config, Edition, Envelope, History, Incarnation, LevelError, LogId, Name, Probe,
-    Readings, Reason, Stamp, StoreHealth, StreamId, SupportedLevels, Time, Timing, Zone,
+    Readings, Reason, Region, Stamp, StoreHealth, StreamId, SupportedLevels, Time, Timing, Zone,
 };
 
 /// What a node has seen of its cluster. It is kept on disk, to show that the coordinator or the
@@ -87,6 +87,8 @@ pub struct Start {
     pub name: Name,
     /// Its failure domain, unless it is one by itself.
     pub zone: Option<Zone>,
+    /// Its region, if the cluster has several.
+    pub region: Option<Region>,
     /// What its build supports.
     pub levels: SupportedLevels,
     /// `HOST:PORT` for clients, to be recorded in the coordinator.
@@ -412,6 +414,12 @@ pub enum Halt {
     /// See [`Recovery`](crate::Recovery). Start the node again at once.
     #[error("the coordinator's value was restored or lost, and has been recovered")]
     Recovered,
+    /// See [`Promotion`](crate::Promotion).
+    #[error(
+        "another region has been promoted, and has replaced this node's cluster: start this node with \
+         that region's --coordinator, and it joins as a reader"
+    )]
+    Promoted,
     /// This build does not support the cluster's format level.
     #[error(transparent)]
     Level(LevelError),

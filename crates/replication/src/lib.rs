@@ -52,6 +52,7 @@ mod offer;
 mod placement;
 mod readings;
 mod recovery;
+mod region;
 mod status;
 mod timing;
 
@@ -70,6 +71,7 @@ pub use offer::{Offer, OfferError, Outlook};
 pub use placement::{Placement, Zone, ZoneRisk};
 pub use readings::{BackupReadings, DiskTimes, Probe, Readings, Reason};
 pub use recovery::Recovery;
+pub use region::{Promotion, PromotionError, Region};
 pub use status::{
     Contact, Degradation, Footing, MemberStatus, Nomination, Reach, Reception, Report, Role,
     Status, StoreHealth, Trouble,

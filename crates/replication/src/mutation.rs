@@ -36,6 +36,8 @@ pub enum Mutation {
     VouchWithoutLease,
     /// Take the primary's answer for the reads that came while it was on its way too.
     CurrentAsOfAnswer,
+    /// Elect after an outage, though a standby region does not answer.
+    IgnoreStandby,
     /// After a pause that the clock missed, go on trusting its earlier readings.
     IgnorePause,
     /// Go on with a store that was passed over when an operator judged the others.
@@ -269,6 +271,7 @@ impl Mutation {
         Self::IgnoreLease,
         Self::VouchWithoutLease,
         Self::CurrentAsOfAnswer,
+        Self::IgnoreStandby,
         Self::IgnorePause,
         Self::IgnoreDoubt,
         Self::ForceAtOnce,

@@ -94,7 +94,7 @@ pub enum ZoneRisk {
 impl Config {
     /// The zones that the members named at their last starts, if several are left without `leaving`.
     pub(crate) fn named_placement(&self, leaving: Option<Name>) -> Placement {
-        let named = || self.members.iter().filter_map(|member| Some((member.name, member.zone?)));
+        let named = || self.voters().filter_map(|member| Some((member.name, member.zone?)));
         let left: BTreeSet<_> = named().filter(|it| Some(it.0) != leaving).map(|it| it.1).collect();
         if left.len() >= 2 { Placement(named().collect()) } else { Placement::default() }
     }
@@ -134,7 +134,7 @@ impl Config {
 
     /// What stands in the way of surviving a zone, while only the `usable` members can save writes.
     pub(crate) fn zone_risk(&self, usable: &[Name]) -> Option<ZoneRisk> {
-        let zones: BTreeSet<_> = self.members.iter().filter_map(|member| member.zone).collect();
+        let zones: BTreeSet<_> = self.voters().filter_map(|member| member.zone).collect();
         if zones.len() < 2 {
             return zones.first().copied().map(ZoneRisk::OnlyZone);
         }
@@ -143,7 +143,7 @@ impl Config {
             named.domains(usable.iter().copied().filter(|it| named.0.get(it) != Some(zone))) < 2
         };
         let needed: Vec<_> = zones.into_iter().filter(is_needed).collect();
-        let unplaced = self.started_members().filter(|member| member.zone.is_none());
+        let unplaced = self.started_members().filter(|it| it.zone.is_none() && !it.is_reader);
         let unplaced: Vec<_> = unplaced.map(|member| member.name).collect();
         if !needed.is_empty() {
             Some(ZoneRisk::Needed(needed))

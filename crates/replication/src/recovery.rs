@@ -2,7 +2,7 @@
 //!
 //! An old value may name the wrong sync set, give out used epochs, and be of either of two
 //! histories. So a recovered one claims nothing about the logs: it is [blank](Config::is_blank), with
-//! every member in its sync set. Its first election then hears all members and compares their logs.
+//! every voter in its sync set. Its first election then hears all voters and compares their logs.
 //!
 //! What it does keep is who the members are. Every node has a copy of the value on its disk, and one
 //! that starts with a newer copy [amends](Config::amended) the recovered value. By the time that
@@ -120,7 +120,7 @@ impl Config {
             vouched_epochs: self.vouched_beside(other),
             bystanders: newest.uninvolved(),
             level: self.level.max(other.level),
-            sync_set: members.iter().map(|member| member.name).collect(),
+            sync_set: newest.voters().map(|member| member.name).collect(),
             members,
             ..newest.clone()
         }
@@ -152,6 +152,7 @@ impl Config {
         let recovery = self.recovery?;
         let is_newer = |copy: &&Self| {
             copy.cluster == self.cluster
+                && copy.promoted_in() >= self.promoted_in()
                 && (copy.has_later_members_than(self)
                     || copy.origin().last_known() > recovery.last_known()
                     || copy.edition() > self.edition())
@@ -165,7 +166,8 @@ impl Config {
             for member in amended.members.iter_mut().filter(|it| it.name == started.name) {
                 let (peer_address, doubt) =
                     (member.peer_address.clone(), member.doubt.max(started.doubt));
-                *member = Member { peer_address, doubt, ..started.clone() };
+                *member =
+                    Member { peer_address, doubt, is_reader: member.is_reader, ..started.clone() };
             }
         }
         Some(amended)

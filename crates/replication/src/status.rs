@@ -493,6 +493,26 @@ pub enum Trouble {
          member, or remove {0}"
     )]
     Pending(Name),
+    /// See [`Promotion`](crate::Promotion).
+    #[error(
+        "there is no primary: the readers {unheard:?} do not answer, so their region may have been \
+         promoted. If it was, start this node with that region's --coordinator. If it was not, and \
+         neither etcd nor any node's disk was put back to an earlier state, run {RESUME}"
+    )]
+    StandbyUnheard {
+        /// The readers of one standby region.
+        unheard: Vec<Name>,
+    },
+    /// See [`Promotion`](crate::Promotion).
+    #[error(
+        "there is no primary: this region has been promoted, but {running:?} still run in the old \
+         cluster. Stop them, or else call the promotion off by starting this region's nodes with the \
+         old --coordinator"
+    )]
+    OldRegionRuns {
+        /// The former voters that are heard.
+        running: Vec<Name>,
+    },
 }
 
 impl Trouble {
@@ -500,14 +520,19 @@ impl Trouble {
     pub fn awaits_confirmation(&self) -> bool {
         matches!(
             self,
-            Self::CoordinatorUnproven { .. } | Self::RecoveryUnconfirmed | Self::Founding { .. }
+            Self::CoordinatorUnproven { .. }
+                | Self::RecoveryUnconfirmed
+                | Self::Founding { .. }
+                | Self::StandbyUnheard { .. }
         )
     }
 
     /// The members whose word would make a confirmation needless.
     pub fn unheard(&self) -> &[Name] {
         match self {
-            Self::CoordinatorUnproven { unheard } | Self::Founding { away: unheard } => unheard,
+            Self::CoordinatorUnproven { unheard }
+            | Self::Founding { away: unheard }
+            | Self::StandbyUnheard { unheard } => unheard,
             _ => &[],
         }
     }

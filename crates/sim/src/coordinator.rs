@@ -81,6 +81,13 @@ impl Coordinator {
         self.is_restored = false;
     }
 
+    pub(crate) fn promote(&mut self, Machine { name, disk, .. }: &Machine) {
+        let (copy, kept) =
+            (disk.config.as_ref().expect("a node has run there"), disk.seen.committed);
+        self.config = copy.promoted(*name, &[], (kept, kept.position)).expect("it is a standby");
+        self.watermark = LogId::default();
+    }
+
     pub(crate) fn erase_zones(&mut self, member: usize) {
         let config = &mut self.config;
         (config.version, config.placement) = (config.version + 1, Default::default());

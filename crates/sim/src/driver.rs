@@ -108,6 +108,10 @@ impl World {
         let start = Start {
             name: machine.name,
             zone: machine.zone_name(),
+            region: self
+                .settings
+                .begins_as_reader(index)
+                .then(|| "far".parse().expect("it is a name")),
             levels: machine.levels,
             client_address: String::new(),
             history: machine.disk.recover(),

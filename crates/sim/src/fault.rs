@@ -105,6 +105,8 @@ pub enum Fault {
     RemakeValue,
     /// An operator runs `abreast recover --force` on this machine, while the coordinator has a value.
     ForceRecovery(usize),
+    /// `abreast region promote` is run on this machine, and every node is given the new coordinator.
+    Promote(usize),
     /// The operator of such a recovery has added `--nothing-was-put-back`.
     ConfirmRecovery,
     /// The stopped machine is given another coordinator, on which `abreast recover` is run from its
@@ -275,6 +277,7 @@ impl World {
                 self.coordinator.is_restored = true;
             }
             Fault::Recover(machine) => self.recover_value(machine),
+            Fault::Promote(machine) => self.coordinator.promote(&self.machines[machine]),
             Fault::ForceRecovery(machine) => self.coordinator.force(&self.machines[machine]),
             Fault::ConfirmRecovery => self.coordinator.config = self.config().clone().confirmed(),
             Fault::RemakeValue => self.coordinator.remake(),

@@ -47,6 +47,11 @@ impl World {
             if self.rng.random_bool(0.25) {
                 self.add_a_member()?;
             }
+            for _ in 0..self.settings.readers {
+                let machine = self.rng.random_range(0..self.machines.len());
+                self.change_role(machine);
+                self.run_for(ms(400))?;
+            }
             out = self.shuffle(|machine| if has(out, machine) { 0.4 } else { 0.3 })?;
             self.answer(false)?;
             have_known |= !out;

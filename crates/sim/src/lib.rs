@@ -41,6 +41,8 @@ mod zones;
 
 pub use checker::{Promise, Violation};
 pub use fault::{Defect, Fault, Loss};
-pub use run::{FORGETFUL_SEEDS, Failure, ZONED_SEEDS, run_seed, run_seed_with, run_seeds};
+pub use run::{
+    FORGETFUL_SEEDS, Failure, ZONED_SEEDS, run_seed, run_seed_with, run_seeds, run_seeds_with,
+};
 pub use settings::Settings;
 pub use world::{Counts, World, name_of};

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use abreast_replication::Mutation;
+use abreast_sim::Settings;
 use clap::Parser;
 
 /// Runs Abreast's replication under faults drawn from seeds, and checks its promises.
@@ -28,6 +29,14 @@ struct Options {
     /// Break this rule, as in `ElectLongest`. The run should then fail.
     #[arg(long, value_parser = parse_weakening)]
     weaken: Option<Mutation>,
+    // These two are off by default, so that a seed keeps its run. Turn them on after a change to
+    // membership or to freshness. See journal/decisions/readers.md and journal/decisions/current-reads.md.
+    /// Add so many readers, and change members' roles among the faults.
+    #[arg(long)]
+    readers: Option<usize>,
+    /// Send every read on a backup as a current one too.
+    #[arg(long)]
+    current_reads: bool,
 }
 
 fn parse_weakening(name: &str) -> Result<Mutation, String> {
@@ -36,12 +45,18 @@ fn parse_weakening(name: &str) -> Result<Mutation, String> {
 }
 
 fn main() -> ExitCode {
-    let Options { from, seeds, threads, trace, weaken } = Options::parse();
+    let Options { from, seeds, threads, trace, weaken, readers, current_reads } = Options::parse();
+    let change = |drawn: Settings| {
+        let settings = Settings { weakening: weaken, has_current_reads: current_reads, ..drawn };
+        readers.into_iter().fold(settings, Settings::with_readers)
+    };
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let began = Instant::now();
     let outcome = match trace {
-        Some(seed) => abreast_sim::run_seed(seed, weaken, true),
-        None => abreast_sim::run_seeds(from..from + seeds, weaken, threads.unwrap_or_else(cores)),
+        Some(seed) => abreast_sim::run_seed_with(seed, change, true),
+        None => {
+            abreast_sim::run_seeds_with(from..from + seeds, change, threads.unwrap_or_else(cores))
+        }
     };
     match outcome {
         Ok(counts) => {

@@ -97,6 +97,15 @@ pub fn run_seeds(
     weakening: Option<Mutation>,
     threads: usize,
 ) -> Result<Counts, Failure> {
+    run_seeds_with(seeds, |drawn| Settings { weakening, ..drawn }, threads)
+}
+
+/// As [`run_seeds`], with some of each seed's settings changed.
+pub fn run_seeds_with(
+    seeds: Range<u64>,
+    change: impl Fn(Settings) -> Settings + Sync,
+    threads: usize,
+) -> Result<Counts, Failure> {
     let next = AtomicU64::new(seeds.start);
     let total = Mutex::new(Ok(Counts::default()));
     let work = || {
@@ -105,7 +114,7 @@ pub fn run_seeds(
             if seed >= seeds.end {
                 return;
             }
-            let outcome = run_seed(seed, weakening, false);
+            let outcome = run_seed_with(seed, &change, false);
             let mut total = total.lock().expect("a run's panic is caught");
             match (&mut *total, outcome) {
                 (Ok(total), Ok(counts)) => *total += counts,

@@ -77,6 +77,7 @@ impl World {
             ChangeMembers,
         ];
         let mut kinds = vec![Crash];
+        kinds.extend(std::iter::repeat_n(ChangeMembers, self.settings.readers));
         let zonal = [LoseZone, LoseZone, CutOffZone, ChangeZone];
         let has_zones = !self.settings.zones.is_empty();
         for kind in all.into_iter().chain(zonal.into_iter().filter(|_| has_zones)) {
@@ -426,8 +427,19 @@ impl World {
         }
     }
 
+    pub(crate) fn change_role(&mut self, machine: usize) {
+        let name = self.machines[machine].name;
+        self.command_leader(match self.config().is_reader(name) {
+            true => Command::MakeVoter { name },
+            false => Command::MakeReader { name },
+        });
+    }
+
     fn change_members(&mut self, machine: usize) {
         let mut name = self.machines[machine].name;
+        if self.settings.readers > 0 && self.rng.random_bool(0.7) {
+            return self.change_role(machine);
+        }
         if self.config().member(name).is_some() {
             if self.rng.random_bool(0.6) || self.machines.len() == MAX_MACHINES {
                 return self.command_leader(Command::RemoveMember { name });

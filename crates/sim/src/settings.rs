@@ -10,6 +10,9 @@ pub(crate) const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
+/// At the start of a run.
+const MAX_MEMBERS: usize = 7;
+
 /// The cluster and its surroundings. Each delay is the upper end of an even spread.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -17,6 +20,8 @@ pub struct Settings {
     pub members: usize,
     /// A digit for the zone of each of the first machines, or `-` for none.
     pub zones: &'static str,
+    /// How many of them are readers. Those are the last, and are in a region of their own.
+    pub readers: usize,
     /// Between two ticks.
     pub tick: Duration,
     /// One way across the network.
@@ -58,6 +63,7 @@ impl Default for Settings {
         Self {
             members: 4,
             zones: "",
+            readers: 0,
             tick: Timing::TICK,
             network: ms(1),
             unreliability: 0.0,
@@ -79,11 +85,22 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The same, with so many more members that are readers, as far as there are machines to spare.
+    pub fn with_readers(self, readers: usize) -> Self {
+        let readers = readers.min(MAX_MEMBERS - self.members);
+        Self { members: self.members + readers, readers, level: FormatLevel::READERS, ..self }
+    }
+
+    pub(crate) fn begins_as_reader(&self, machine: usize) -> bool {
+        (self.members - self.readers..self.members).contains(&machine)
+    }
+
     /// The same surroundings for a cluster with zones.
     pub(crate) fn draw_zones(self, rng: &mut impl Rng) -> Self {
         let choices = ["1123", "1123", "1223", "11223", "112233", "1122", "112", "112-", "----"];
         let zones = choices.choose(rng).expect("there is a choice");
-        Self { members: zones.len(), zones, ..self }
+        let readers = self.readers.min(MAX_MEMBERS - zones.len());
+        Self { members: zones.len() + readers, readers, zones, ..self }
     }
 
     /// Anything from kind to barely workable.
@@ -94,6 +111,7 @@ impl Settings {
         Self {
             members: one_of(rng, &[2, 3, 3, 3, 4, 4, 4, 5]),
             zones: "",
+            readers: 0,
             tick: ms(one_of(rng, &[20, 50, 100])),
             network: ms(one_of(rng, &[1, 5, 40])),
             unreliability: one_of(rng, &[0.0, 0.01, 0.15]),

@@ -173,7 +173,10 @@ pub struct World {
 impl World {
     /// A cluster that has just been created, with all its nodes about to start.
     pub fn new(seed: u64, settings: Settings) -> Self {
-        let members = (0..settings.members).map(|index| Member::new(name_of(index), String::new()));
+        let members = (0..settings.members).map(|index| Member {
+            is_reader: settings.begins_as_reader(index),
+            ..Member::new(name_of(index), String::new())
+        });
         let mut world = Self {
             tracing: false,
             idle: false,
@@ -306,8 +309,8 @@ impl World {
         Ok(self.now - began)
     }
 
-    /// Runs until a primary has acknowledged a new write, and every member is in the sync set and
-    /// has served a read that shows it.
+    /// Runs until a primary has acknowledged a new write, and every voter is in the sync set, and
+    /// every member has served a read that shows it.
     pub fn run_until_whole(&mut self) -> Result<Duration, Violation> {
         let (_, before) = self.checker.last_acknowledged();
         self.run_until(|world| {
@@ -317,7 +320,7 @@ impl World {
                 world.machines.iter().filter(is_it).any(|machine| machine.shown > before)
             };
             world.checker.last_acknowledged().1 > before
-                && config.sync_set.len() == config.members.len()
+                && config.sync_set.len() == config.voters().count()
                 && config.members.iter().all(serves)
         })
     }

@@ -30,9 +30,9 @@ impl World {
         (0..self.machines.len()).filter(|other| *other == machine || is_there(other)).collect()
     }
 
-    /// How many failure domains the members are in.
+    /// How many failure domains the voters are in.
     pub(crate) fn domains(&self) -> usize {
-        self.config().placement.domains(self.config().members.iter().map(|member| member.name))
+        self.config().placement.domains(self.config().voters().map(|member| member.name))
     }
 
     /// Whether the cluster has promised to survive the loss of all these machines' disks.

@@ -32,6 +32,7 @@ mod pubsub;
 mod records;
 mod recover;
 mod refusals;
+mod regions;
 mod released_data;
 mod rolling_upgrade;
 mod sentinel;

@@ -84,6 +84,12 @@ pub struct MemberStatus {
     /// The zone that it named at its last start.
     #[serde(default)]
     pub zone: Option<String>,
+    /// The region that it named then.
+    #[serde(default)]
+    pub region: Option<String>,
+    /// It only serves reads.
+    #[serde(default)]
+    pub is_reader: bool,
     /// `HOST:PORT` for its peers.
     pub peer_address: String,
     /// `HOST:PORT` for clients, once it has started.
@@ -335,6 +341,8 @@ fn describe(
     MemberStatus {
         name: name.to_string(),
         zone: member.zone.map(|zone| zone.to_string()),
+        region: member.region.map(|region| region.to_string()),
+        is_reader: member.is_reader,
         peer_address: member.peer_address.clone(),
         client_address: member.client_address.clone(),
         sentinel_address: gossip.sentinel_address,

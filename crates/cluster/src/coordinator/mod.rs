@@ -3,6 +3,7 @@
 mod client;
 pub(crate) mod endpoints;
 pub(crate) mod evidence;
+pub(crate) mod promote;
 pub(crate) mod recover;
 pub(crate) mod watermark;
 

@@ -132,5 +132,5 @@ fn listed(remains: &Remains, dir: &Path, members: &[(String, String)]) -> Result
 }
 
 fn names(config: &Config) -> Vec<String> {
-    config.members.iter().map(|member| member.name.to_string()).collect()
+    config.voters().map(|member| member.name.to_string()).collect()
 }

@@ -57,6 +57,7 @@ impl Watched {
             memory: 32 << 20,
             replay: abreast_replay::Options { threads: 1, ..Default::default() },
             zone: None,
+            region: None,
             peer_secret: None,
             peer_tls: None,
             free_bytes: None,

@@ -19,7 +19,8 @@ use tokio::time::MissedTickBehavior;
 
 pub(crate) use self::lock::DriverLock;
 use crate::admin::failovers::Failovers;
-use crate::backup::relay::routes::{Observation, Route, Routes};
+use crate::backup::relay::circles::{Circle, Circles};
+use crate::backup::relay::routes::{Observation, Route};
 use crate::coordinator::Call;
 use crate::peers::notes::Note;
 use crate::peers::table::{Contact, Peers};
@@ -75,7 +76,7 @@ pub(crate) struct Driver {
     has_news: bool,
     /// Messages that reads may be waiting for. They too are sent once the lock is free.
     awaited: Vec<(Name, Envelope)>,
-    routes: Routes,
+    routes: Circles,
     senders: Senders,
     /// Holds one call at most, since the state machine waits for each answer.
     coordinator: mpsc::UnboundedSender<Call>,
@@ -114,7 +115,7 @@ impl Driver {
             transfers: HashMap::new(),
             has_news: false,
             awaited: Vec::new(),
-            routes: Routes::default(),
+            routes: Circles::default(),
             senders,
             coordinator,
             stopped: false,
@@ -157,7 +158,8 @@ impl Driver {
             Output::Remember(seen) => _ = shared.evidence.seen.send_replace(Some(seen)),
             Output::Ship { to, stream, after } => {
                 let (contact, outflow) = (self.peers.contact(to), Arc::<Outflow>::default());
-                let route = self.routes.add(clock::now(), to);
+                let route =
+                    self.routes.add(clock::now(), to, Circle::of(self.machine.config(), to));
                 let worker =
                     (self.senders.log)(shared, contact, stream, after, route, outflow.clone());
                 self.streams.insert(to, Stream { id: stream, worker, outflow });
@@ -373,11 +375,13 @@ impl Driver {
         Some(leadership.commit_delay(clock::now()).max(self.machine.quickest_round_trip()))
     }
 
-    /// How the disks stand of the other members that are in touch.
+    /// How the disks stand of the other voters that are in touch.
     pub(crate) fn reachable_rooms(&self) -> impl Iterator<Item = DiskSpace> {
         let Status { name, members, .. } = self.machine.status();
         let others = members.into_iter().filter(move |m| m.name != name && m.reachable);
-        others.map(|m| self.peers.gossip(m.name).room)
+        others
+            .filter(|m| !self.machine.config().is_reader(m.name))
+            .map(|m| self.peers.gossip(m.name).room)
     }
 
     /// The other members that are in touch, and whose disks are neither short nor stuck.
@@ -493,6 +497,7 @@ impl Driver {
             clock::now(),
             shared.options.tuning.hubs.get(),
             self.end.position,
+            |name| Circle::of(self.machine.config(), name),
             observe,
         );
         self.leadership.iter_mut().for_each(Leadership::update_admission);
@@ -513,10 +518,11 @@ impl Driver {
         let status = self.machine.status();
         self.failovers.observe(&status);
         self.store.note_smallest_peer(self.peers.least_memory());
+        let config = self.machine.config();
         let others = status.members.iter().filter(|m| m.reachable && m.name != status.name);
-        let placement = &self.machine.config().placement;
+        let (others, placement) = (others.filter(|m| !config.is_reader(m.name)), &config.placement);
         // With fewer, the rest could not go on without this node's zone in any case.
-        let has_three_zones = placement.domains(status.members.iter().map(|m| m.name)) >= 3;
+        let has_three_zones = placement.domains(config.voters().map(|m| m.name)) >= 3;
         let backups: Vec<_> = others
             .filter_map(|member| Some((member.name, member.report?)))
             .filter(|(_, report)| report.store == StoreHealth::Sound && !report.rebuilding)

@@ -105,6 +105,7 @@ impl Node {
         let start = Start {
             name,
             zone: options.zone,
+            region: options.region,
             levels: SupportedLevels::THIS_BUILD,
             client_address: options.client_address.clone(),
             history: outline(writer.log()),
@@ -126,17 +127,13 @@ impl Node {
         let machine = abreast_replication::Node::new(clock::now(), start);
         let (coordinator, calls) = mpsc::unbounded_channel();
         let secret = options.peer_secret.clone().unwrap_or_else(|| Secret::new([]).into());
+        let (cluster, hash_fingerprint) = (config.cluster, hash_secret.fingerprint());
+        let tls = options.peer_tls.clone();
         let tail = Arc::new(Tail::new(Arc::clone(writer.log()), options.memory));
         events.services.ballast.get_or_init(|| Arc::clone(&ballast));
         let shared = Arc::new(Shared {
             name,
-            identity: Identity {
-                cluster: config.cluster,
-                hash_fingerprint: hash_secret.fingerprint(),
-                name,
-                secret,
-                tls: options.peer_tls.clone(),
-            },
+            identity: Identity { cluster, hash_fingerprint, name, secret, tls },
             hash_secret,
             folder,
             guard,
@@ -321,6 +318,17 @@ impl Node {
 
     /// Lets a new node join. Start it afterwards.
     pub async fn add_member(&self, name: String, peer_address: String) -> Result<(), RequestError> {
+        let name = self.check_address(name, &peer_address)?;
+        self.order(Command::AddMember { name, peer_address }).await
+    }
+
+    /// The same for a node that only serves reads.
+    pub async fn add_reader(&self, name: String, peer_address: String) -> Result<(), RequestError> {
+        let name = self.check_address(name, &peer_address)?;
+        self.order(Command::AddReader { name, peer_address }).await
+    }
+
+    fn check_address(&self, name: String, peer_address: &str) -> Result<Name, RequestError> {
         let name = parse(name)?;
         let members = self.shared.machine(|machine| machine.config().members.clone());
         if let Some(other) =
@@ -328,13 +336,33 @@ impl Node {
         {
             return Err(RequestError::AddressTaken(other.name.to_string()));
         }
-        let command = Command::AddMember { name, peer_address };
+        Ok(name)
+    }
+
+    async fn order(&self, command: Command) -> Result<(), RequestError> {
         requests::ask(&self.shared, self.shared.name, Request::Command(command)).await.map(drop)
+    }
+
+    /// Has a reader take part in writes and elections.
+    pub async fn make_voter(&self, name: String) -> Result<(), RequestError> {
+        self.order(Command::MakeVoter { name: parse(name)? }).await
+    }
+
+    /// Has a backup only serve reads.
+    pub async fn make_reader(&self, name: String) -> Result<(), RequestError> {
+        // A primary of the last release would not understand it.
+        if self.shared.machine(|it| it.config().level) < FormatLevel::READERS {
+            return Err(CommandError::UpgradeUnfinished.into());
+        }
+        self.order_leader(Command::MakeReader { name: parse(name)? }).await
     }
 
     /// Takes a backup out of the cluster. It stops when it learns of that.
     pub async fn remove_member(&self, name: String) -> Result<(), RequestError> {
-        let command = Command::RemoveMember { name: parse(name)? };
+        self.order_leader(Command::RemoveMember { name: parse(name)? }).await
+    }
+
+    async fn order_leader(&self, command: Command) -> Result<(), RequestError> {
         // A leader has no lease while the last member of the other zone is down.
         let leader = match requests::primary(&self.shared).await {
             Ok(primary) => primary,

@@ -216,6 +216,7 @@ impl Cluster {
             memory: 32 << 20,
             replay: abreast_replay::Options { threads: 2, before_write, ..Default::default() },
             zone: None,
+            region: None,
             peer_secret: Some(Secret::new("secret").into()),
             peer_tls: None,
             free_bytes: Some(Arc::clone(&self.free_bytes[index])),

@@ -250,6 +250,7 @@ fn electable(
     test: impl Fn(Name, &Report) -> bool,
 ) -> Vec<Voice> {
     let has_quorum = view.best_log_of_quorum(&voices).is_some();
+    voices.retain(|(name, _)| view.config().takes_part(*name));
     voices.retain(|(name, it)| {
         has_quorum && is_fit(it) && it.coordinated && it.reach != Reach::Far && test(*name, it)
     });

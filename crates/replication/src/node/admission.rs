@@ -17,12 +17,14 @@ impl Node {
             noted.unwrap_or(report.version) >= version
                 && (report.durable != LogId::default() || self.config.is_new())
         };
-        self.live_reports().iter().filter(|(_, report)| has_noted(report)).count() >= 2
+        let voices = self.live_reports();
+        voices.iter().filter(|(name, it)| self.config.takes_part(*name) && has_noted(it)).count()
+            >= 2
     }
 
     /// An operator who accepts a loss has said that the other nodes are gone for good. They cannot
     /// come back to elect without the new member.
-    fn may_admit_alone(&self) -> bool {
+    pub(super) fn may_admit_alone(&self) -> bool {
         self.acceptance.is_some_and(|it| it.alone) || self.is_weakened(Mutation::AdmitAtOnce)
     }
 
@@ -38,8 +40,8 @@ impl Node {
             }
             Some(_) => Some(Err(CommandError::AlreadyMember(member.name))),
             None => {
-                if self.could_admit() {
-                    let is_pending = !self.may_admit_alone();
+                if self.could_admit() || member.is_reader {
+                    let is_pending = !self.may_admit_alone() && !member.is_reader;
                     self.swap(|config| config.members.push(Member { is_pending, ..member }));
                 }
                 None

@@ -19,6 +19,7 @@ impl Node {
     pub fn should_log_anew(&self) -> bool {
         matches!(self.state, State::Backup)
             && self.awaits_checkpoint()
+            && !self.config.is_reader(self.name)
             && (self.log.work, self.log.durable) == (Work::Idle, self.log.end().position)
             && self.footing() != Footing::Unproven
             && (self.footing() != Footing::Whole || self.log.readable >= self.log.committed)

@@ -314,7 +314,7 @@ impl Node {
         let Some(member) = config.members.iter_mut().find(|member| member.name == self.name) else {
             return self.halt(Halt::NotMember);
         };
-        if member.is_pending {
+        if member.is_pending && member.incarnation.is_none() {
             return self.halt(Halt::Pending);
         }
         if !self.custody.is_judged() {
@@ -323,9 +323,10 @@ impl Node {
         }
         member.incarnation = Some(Incarnation(config.version + 1));
         member.newest_level = self.levels.newest;
-        member.zone = self.zone;
+        (member.zone, member.region) = (self.zone, self.region);
         member.start_id = Some(self.epoch_id);
         member.client_address = Some(self.client_address.clone());
+        config.promotion.iter_mut().for_each(|it| _ = it.former.remove(&self.name));
         // This disk has seen a later value than the newest copy, and has kept no copy of it.
         if config.recovery.is_some_and(|it| self.has_seen_later_than(it.last_known())) {
             config.bystanders.clear();

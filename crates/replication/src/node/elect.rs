@@ -117,14 +117,20 @@ impl Node {
     }
 
     pub(super) fn most_replayed(&self) -> Position {
-        let fit = self.live_reports().into_iter().filter(|(_, report)| is_fit(report));
+        let fit = self.live_reports().into_iter().filter(|it| self.could_lead(it));
         fit.map(|(_, report)| report.readable).max().unwrap_or_default()
+    }
+
+    fn could_lead(&self, (name, report): &Voice) -> bool {
+        is_fit(report) && self.config.takes_part(*name)
     }
 
     /// Tries to give the next epoch to `leader`.
     pub(super) fn raise_epoch(&mut self, leader: Name) {
         let id = self.epoch_id;
-        self.swap(|config| config.raise_epoch(leader, id));
+        if self.config.takes_part(leader) {
+            self.swap(|config| config.raise_epoch(leader, id));
+        }
     }
 
     pub(super) fn advance_election(&mut self) {
@@ -180,7 +186,7 @@ impl Node {
 
     /// The one order in which nodes should lead, in an election or a handover: the fittest first.
     pub(super) fn ranked(&self, mut voices: Vec<Voice>) -> Vec<Voice> {
-        voices.retain(|(_, report)| is_fit(report));
+        voices.retain(|voice| self.could_lead(voice));
         voices.sort_by_key(|&(name, report)| {
             let merit = (report.readable, report.durable, self.config.sync_set.contains(&name));
             (faults(&report), Reverse(merit), name)
@@ -191,7 +197,8 @@ impl Node {
     /// Whether one of `voices` could save a write on another.
     pub(super) fn can_save_writes(&self, voices: &[Voice]) -> bool {
         let able = voices.iter().filter(|(_, report)| !report.stalled).map(|(name, _)| *name);
-        self.config.required_placement().domains(able) >= 2
+        self.config.required_placement().domains(able.filter(|name| self.config.takes_part(*name)))
+            >= 2
     }
 
     /// How many nodes should try to lead before this one. None if it should not at all.
@@ -294,6 +301,7 @@ impl Node {
     /// The best log among `voices` and who has it, if it is sure to hold every committed record.
     pub(super) fn quorum(&self, voices: &[Voice]) -> Result<(Name, LogId), Trouble> {
         let best = self.quorum_by_config(voices)?;
+        self.rule_out_old_region()?;
         self.rule_out_rollback(voices).map(|()| best)
     }
 

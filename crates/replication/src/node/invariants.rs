@@ -15,8 +15,9 @@ impl Node {
             return;
         }
         let (config, log) = (&self.config, &self.log);
-        let is_member = |name: &Name| config.member(*name).is_some();
-        assert!(config.sync_set.iter().all(is_member), "the sync set has only members");
+        let is_voter = |name: &Name| config.takes_part(*name);
+        assert!(config.sync_set.iter().all(is_voter), "the sync set has only voters");
+        assert!(!config.leader.is_some_and(|it| config.is_reader(it)), "no reader has an epoch");
         assert_eq!(self.peers.len() + 1, config.members.len(), "every other member is a peer");
         assert!(config.floor.epoch <= config.epoch, "an office is of an epoch that was raised");
 

@@ -143,7 +143,8 @@ impl Node {
 
     fn take_office(&mut self, first: LogId) {
         let holders = self.peers.iter().filter(|peer| peer.confirmed() >= first.position);
-        let mut sync_set: BTreeSet<Name> = holders.map(|peer| peer.name).collect();
+        let voters = holders.map(|peer| peer.name).filter(|name| self.config.takes_part(*name));
+        let mut sync_set: BTreeSet<Name> = voters.collect();
         let placement = self.config.required_placement();
         let is_apart = |name: &Name| {
             placement.are_apart(self.name, *name) || self.is_weakened(Mutation::OfficeInOwnZone)
@@ -224,7 +225,10 @@ impl Node {
         }
         let until =
             self.backed(Mutation::LeaseFromOwnZone, Peer::backs_lease_until).unwrap_or_default();
-        if until > self.leader_mut().lease && self.is_lease_valid(until) {
+        if until > self.leader_mut().lease
+            && self.is_lease_valid(until)
+            && (self.has_lease() || self.may_serve_again())
+        {
             self.leader_mut().lease = until;
             self.outbox.push_back(Output::Lease(until));
             self.note_config_was_latest(self.now);

@@ -252,11 +252,15 @@ impl Node {
                     || report.reach == Reach::Far)
         };
         let is_able = are_whole && voices.iter().any(can_follow);
-        let sound = voices.iter().filter(|(_, report)| report.store == StoreHealth::Sound);
+        let voters = voices.iter().filter(|(name, _)| self.config.takes_part(*name));
+        let sound = voters.clone().filter(|(_, report)| report.store == StoreHealth::Sound);
         let able = sound.max_by_key(|(name, report)| {
             (is_able && *name == self.name, report.durable, report.footing == Footing::Whole)
         });
-        able.map_or(self.name, |(name, _)| *name)
+        let fallback = voters
+            .max_by_key(|(name, _)| *name == self.name)
+            .filter(|_| !self.config.takes_part(self.name));
+        able.or(fallback).map_or(self.name, |(name, _)| *name)
     }
 
     pub(super) fn advance_acceptance(&mut self) {

@@ -28,6 +28,7 @@
 //! | `fresh` | when reads may be served |
 //! | `current` | what a read waits for, if it may miss nothing |
 //! | `admission` | when a new member may start |
+//! | `readers` | members that only serve reads, and a region of them that may be promoted |
 //! | `operate` | commands and status |
 //! | `invariants` | what the simulator asserts after each input |
 
@@ -51,6 +52,7 @@ mod log;
 mod loss;
 mod operate;
 mod peers;
+mod readers;
 mod round_trips;
 mod search;
 mod sync_set;
@@ -84,8 +86,8 @@ use crate::fitness::Fitness;
 use crate::message::{Holdings, Message};
 use crate::mutation::Mutation;
 use crate::{
-    Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Readings, Report, Start,
-    StoreHealth, SupportedLevels, Time, Timing, Zone,
+    Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Readings, Region, Report,
+    Start, StoreHealth, SupportedLevels, Time, Timing, Zone,
 };
 
 /// One process's part in replication. See the [crate] for how to drive it.
@@ -93,6 +95,7 @@ use crate::{
 pub struct Node {
     name: Name,
     zone: Option<Zone>,
+    region: Option<Region>,
     client_address: String,
     levels: SupportedLevels,
     epoch_id: EpochId,
@@ -183,6 +186,7 @@ impl Node {
         let mut node = Self {
             name: start.name,
             zone: start.zone,
+            region: start.region,
             client_address: start.client_address,
             levels: start.levels,
             epoch_id: start.epoch_id,

@@ -22,8 +22,10 @@ pub(super) struct Operation {
 #[derive(Clone, Debug)]
 enum Goal {
     Switchover(Option<Name>),
-    Add(Member),
-    Remove(Name),
+    Add(Box<Member>),
+    /// It stays as a reader, if that is set.
+    Remove(Name, bool),
+    MakeVoter(Name),
     AcceptLoss,
     Resume,
     /// With the version of the config at first. Doubts that are no later do not count.
@@ -56,11 +58,18 @@ impl Node {
 
     fn goal_of(&mut self, command: Command) -> Result<Goal, CommandError> {
         match command {
-            Command::Switchover { .. } | Command::RemoveMember { .. } if !self.is_in_office() => {
+            Command::Switchover { .. }
+            | Command::RemoveMember { .. }
+            | Command::MakeReader { .. }
+                if !self.is_in_office() =>
+            {
                 Err(CommandError::NotPrimary)
             }
             Command::Switchover { to: Some(to) } if self.config.member(to).is_none() => {
                 Err(CommandError::NotMember(to))
+            }
+            Command::Switchover { to: Some(to) } if self.config.is_reader(to) => {
+                Err(CommandError::IsReader(to))
             }
             Command::Switchover { to: None } if !self.has_possible_successor() => {
                 Err(CommandError::NoBackup)
@@ -73,14 +82,22 @@ impl Node {
             }
             Command::AddMember { name, peer_address } => match self.config.member(name) {
                 Some(member) if !member.is_pending => Err(CommandError::AlreadyMember(name)),
-                _ => Ok(Goal::Add(Member::new(name, peer_address))),
+                _ => Ok(Goal::Add(Member::new(name, peer_address).into())),
             },
-            Command::RemoveMember { name } if name == self.name => {
-                Err(CommandError::IsPrimary(name))
+            Command::AddReader { name, .. } if self.config.member(name).is_some() => {
+                Err(CommandError::AlreadyMember(name))
+            }
+            Command::AddReader { name, peer_address } => {
+                self.check_level_for_readers()?;
+                Ok(Goal::Add(Member { is_reader: true, ..Member::new(name, peer_address) }.into()))
+            }
+            Command::MakeVoter { name } => Ok(Goal::MakeVoter(name)),
+            Command::MakeReader { name } => {
+                self.check_level_for_readers()?;
+                self.check_removal(name).map(|()| Goal::Remove(name, true))
             }
             Command::RemoveMember { name } => {
-                self.config.member(name).ok_or(CommandError::NotMember(name))?;
-                self.can_spare(name).then_some(Goal::Remove(name)).ok_or(CommandError::NoBackup)
+                self.check_removal(name).map(|()| Goal::Remove(name, false))
             }
             Command::AcceptLoss { after } => {
                 self.accept_loss(after.into(), None).map(|()| Goal::AcceptLoss)
@@ -100,6 +117,14 @@ impl Node {
         }
     }
 
+    fn check_removal(&self, name: Name) -> Outcome {
+        if name == self.name {
+            return Err(CommandError::IsPrimary(name));
+        }
+        self.config.member(name).ok_or(CommandError::NotMember(name))?;
+        self.can_spare(name).then_some(()).ok_or(CommandError::NoBackup)
+    }
+
     /// Whether the loss of this node's disk would be survived without the member. That takes a backup
     /// with a sound store: one that only saves the log is healthy too, but the log is trimmed. A
     /// member that is down may have such a store, unless it has never started.
@@ -112,10 +137,11 @@ impl Node {
                 && self.is_close(peer)
                 && !self.readings.backups.get(&peer.name).is_some_and(|it| it.leaves_log)
         }) || self.peer(name).is_some_and(|peer| peer.incarnation.is_none())
+            || self.config.is_reader(name)
     }
 
     pub(super) fn member_being_removed(&self) -> Option<Name> {
-        if let Goal::Remove(name) = self.operation.as_ref()?.goal { Some(name) } else { None }
+        if let Goal::Remove(name, _) = self.operation.as_ref()?.goal { Some(name) } else { None }
     }
 
     pub(super) fn is_switching_over(&self) -> bool {
@@ -131,8 +157,9 @@ impl Node {
         let (goal, began, same_epoch) = (goal.clone(), *began, *epoch == self.config.epoch);
         let outcome = match goal.clone() {
             Goal::Switchover(to) => self.advance_switchover(to, same_epoch),
-            Goal::Add(member) => self.advance_add(member),
-            Goal::Remove(name) => self.advance_remove(name),
+            Goal::Add(member) => self.advance_add(*member),
+            Goal::Remove(name, stays) => self.advance_remove(name, stays),
+            Goal::MakeVoter(name) => self.advance_making_voter(name),
             Goal::AcceptLoss => self.advance_accept_loss(same_epoch),
             Goal::Resume => self.advance_resume(),
             Goal::Doubt(names, known) => self.advance_doubt(&names, known),
@@ -158,6 +185,9 @@ impl Node {
             Goal::Add(member)
                 if self.config.member(member.name).is_none() && !self.could_admit() =>
             {
+                CommandError::TooFewToAdd
+            }
+            Goal::MakeVoter(name) if self.config.is_reader(*name) && !self.could_admit() => {
                 CommandError::TooFewToAdd
             }
             Goal::Resume
@@ -202,8 +232,8 @@ impl Node {
     }
 
     /// The member counts as unhealthy meanwhile, so it leaves the sync set in the usual way.
-    fn advance_remove(&mut self, name: Name) -> Option<Outcome> {
-        if self.config.member(name).is_none() {
+    fn advance_remove(&mut self, name: Name, stays: bool) -> Option<Outcome> {
+        if self.config.member(name).is_none_or(|member| stays && member.is_reader) {
             return Some(Ok(()));
         }
         if !self.is_in_office() {
@@ -211,7 +241,10 @@ impl Node {
         }
         if !self.config.sync_set.contains(&name) && self.can_spare(name) {
             self.swap(|config| {
-                config.members.retain(|member| member.name != name);
+                config.members.retain(|member| member.name != name || stays);
+                for member in config.members.iter_mut().filter(|it| it.name == name) {
+                    (member.is_reader, member.is_pending) = (true, false);
+                }
                 config.outdated_by.remove(&name);
             });
         }
@@ -337,7 +370,8 @@ impl Node {
             reachable: live.iter().any(|(reachable, _)| *reachable == name),
             report: self.peer(name).map_or_else(|| Some(self.report()), |peer| peer.report),
         };
-        let usable: Vec<_> = live.iter().copied().filter(|(_, report)| takes_log(report)).collect();
+        let saves = |(name, report): &Voice| takes_log(report) && !self.config.is_reader(*name);
+        let usable: Vec<_> = live.iter().copied().filter(saves).collect();
         Status {
             name: self.name,
             config: self.config.member(self.name).map(|_| self.config.clone()),
@@ -371,8 +405,11 @@ impl Node {
         let mut troubles = Vec::new();
         if self.phase == Phase::Running {
             troubles.extend(self.blockage().or_else(|| self.coordinator_is_old(None)));
-            let is_awaiting =
-                self.config.recovery.is_some() && live.len() < self.config.members.len();
+            // Whoever is about to accept a loss must know that too.
+            let is_offered = troubles.iter().any(|trouble| trouble.loss_after().is_some());
+            troubles.extend(is_offered.then(|| self.rule_out_promotion().err()).flatten());
+            let is_away = |member: &Member| live.iter().all(|(name, _)| *name != member.name);
+            let is_awaiting = self.config.recovery.is_some() && self.config.voters().any(is_away);
             troubles.extend(is_awaiting.then_some(Trouble::Recovering));
             let holds_up = |member: &&Member| {
                 let mut processes = live.iter().filter_map(|(_, report)| report.search_held_up_by);

@@ -174,6 +174,9 @@ impl Node {
             return;
         }
         if let Message::Config(config) = message {
+            if self.heed_promotion(from, &config) {
+                return;
+            }
             // From anyone: this is how a node learns of the sender.
             return self.on_config_heard(*config);
         }

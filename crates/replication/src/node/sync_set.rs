@@ -33,7 +33,7 @@ pub(super) struct Pace {
 impl Node {
     /// A quick link is of no use if the log only trickles over it, or onto the disk behind it.
     pub(super) fn judge_paces(&mut self) {
-        let distant = self.peers.iter().filter(|peer| !peer.link.is_quick(&self.timing));
+        let distant = self.partners().filter(|peer| !peer.link.is_quick(&self.timing));
         let ahead = distant.map(Peer::confirmed).max().unwrap_or_default();
         for index in 0..self.peers.len() {
             let peer = &self.peers[index];
@@ -87,6 +87,7 @@ impl Node {
         let is_well = |report: &Report| report.trusted && !report.stalled && !report.rebuilding;
         self.live_report(peer).is_some_and(is_well)
             && self.is_within(self.timing.silence, peer.pinged)
+            && self.config.takes_part(peer.name)
             && self.member_being_removed() != Some(peer.name)
     }
 
@@ -109,7 +110,12 @@ impl Node {
     /// The peers on which this node could save a write as leader: those outside its zone.
     pub(super) fn possible_backers(&self) -> impl Iterator<Item = &Peer> {
         let placement = self.config.required_placement();
-        self.peers.iter().filter(move |peer| placement.are_apart(self.name, peer.name))
+        self.partners().filter(move |peer| placement.are_apart(self.name, peer.name))
+    }
+
+    /// The peers that are not readers.
+    pub(super) fn partners(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| !self.config.is_reader(peer.name))
     }
 
     /// The placement that should be in force: see [`Config::required_placement`](crate::Config).

@@ -13,6 +13,8 @@
 //! - An operator has confirmed that nothing was put back. That word lasts only while its node stays in
 //!   touch. It is not stored, since a rollback could bring it back.
 //!
+//! Only voters count as members here. But in the second and third cases, a [standby region](crate::region) has to be heard too.
+//!
 //! A peer's report counts for this only if it is recent, since one may have lain unread through a rollback.
 
 use super::Node;
@@ -131,7 +133,7 @@ impl Node {
     }
 
     /// Whether the voice shows that its node has lately known of no later config.
-    fn agrees(&self, (name, report): &Voice) -> bool {
+    pub(super) fn agrees(&self, (name, report): &Voice) -> bool {
         !self.is_ahead(report) && self.peer(*name).is_none_or(|peer| self.is_recent(peer))
     }
 
@@ -146,21 +148,27 @@ impl Node {
         self.agrees(voice) && self.peer(voice.0).is_none_or(is_bridged)
     }
 
-    fn is_vouched_for_by(&self, voices: &[Voice]) -> bool {
-        voices.iter().any(|it| it.1.trusted && it.1.contact == Contact::Kept && self.may_vouch(it))
+    pub(super) fn is_vouched_for_by(&self, voices: &[Voice]) -> bool {
+        // A reader may have been left behind by its region's promotion.
+        let mut voters = voices.iter().filter(|(name, _)| !self.config.is_reader(*name));
+        voters.any(|it| it.1.trusted && it.1.contact == Contact::Kept && self.may_vouch(it))
             && !self.is_weakened(Mutation::IgnoreTouch)
     }
 
     /// An operator's word does not count against a node that knows better.
     fn is_confirmed_to(&self, voices: &[Voice]) -> bool {
         let mut reports = self.peers.iter().filter_map(|peer| self.live_report(peer));
-        (self.config.recovery.is_some_and(|it| it.is_confirmed)
-            || voices.iter().any(|it| it.1.confirmed && self.may_vouch(it)))
+        (self.config.recovery.is_some_and(|it| it.is_confirmed) || self.is_resumed_by(voices))
             && !reports.any(|report| self.is_ahead(report))
+    }
+
+    pub(super) fn is_resumed_by(&self, voices: &[Voice]) -> bool {
+        voices.iter().any(|it| it.1.confirmed && self.may_vouch(it))
     }
 
     /// Says what is awaited, unless `voices` may take it that there has been no later history.
     pub(super) fn rule_out_rollback(&self, voices: &[Voice]) -> Result<(), Trouble> {
+        self.rule_out_promotion()?;
         if self.is_vouched_for_by(voices)
             || self.is_confirmed_to(voices)
             || self.is_weakened(Mutation::ElectWithoutWitnesses)
@@ -169,7 +177,7 @@ impl Node {
         }
         let all_but = |is_heard: &dyn Fn(&Voice) -> bool| {
             let heard = voices.iter().filter(|it| self.agrees(it) && is_heard(it));
-            let names = self.config.members.iter().map(|member| member.name);
+            let names = self.config.voters().map(|member| member.name);
             Vec::from_iter(names.filter(|name| heard.clone().all(|it| it.0 != *name)))
         };
         let away = all_but(&|_| true);

@@ -109,7 +109,7 @@ impl View for NodeView<'_> {
     }
 
     fn peers(&self) -> impl Iterator<Item = fitness::Peer<'_>> {
-        self.0.peers.iter().map(|peer| self.show(peer))
+        self.0.partners().map(|peer| self.show(peer))
     }
 
     fn possible_backers(&self) -> impl Iterator<Item = fitness::Peer<'_>> {

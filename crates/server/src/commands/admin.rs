@@ -18,16 +18,17 @@ use crate::refusal::Refusal;
 use crate::stats::counters::count_error;
 use crate::stats::quote::{Clip, quoted, shown};
 
-const USAGE: &str = "ERR ABREAST takes STATUS, VERIFY, SWITCHOVER [name], MEMBER-ADD name address, \
-    MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS [position [name]], RESET-CLOCK, \
+const USAGE: &str = "ERR ABREAST takes STATUS, VERIFY, SWITCHOVER [name], MEMBER-ADD name address [READER], \
+    MEMBER-ROLE name VOTER|READER, MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS [position [name]], RESET-CLOCK, \
     LOSS-SHOWN position, RESUME NOTHING-WAS-PUT-BACK, FINISH-UPGRADE, BACKUP, \
     BACKUP-READ file offset or BACKUP-LOG [mark]";
 
 /// The subcommands that leave a line in the node's log.
-const LOGGED: [&str; 11] = [
+const LOGGED: [&str; 12] = [
     "verify",
     "switchover",
     "member-add",
+    "member-role",
     "member-remove",
     "rebuild",
     "trust",
@@ -93,6 +94,14 @@ pub(crate) fn task(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> AdminT
             ("verify", []) => json(node.verify().await),
             ("switchover", to @ ([] | [_])) => json(node.switchover(to.first().cloned()).await),
             ("member-add", [name, at]) => json(node.add_member(name.clone(), at.clone()).await),
+            ("member-add", [name, at, role]) if role.eq_ignore_ascii_case("reader") => {
+                json(node.add_reader(name.clone(), at.clone()).await)
+            }
+            ("member-role", [name, role]) => match role.to_ascii_lowercase().as_str() {
+                "voter" => json(node.make_voter(name.clone()).await),
+                "reader" => json(node.make_reader(name.clone()).await),
+                _ => Err(USAGE.to_owned()),
+            },
             ("member-remove", [name]) => json(node.remove_member(name.clone()).await),
             ("rebuild", [name]) => json(node.rebuild(name.clone()).await),
             ("trust", [name]) => json(node.trust(name.clone()).await),

@@ -6,7 +6,7 @@ use abreast_commands::ClusterCommand;
 use abreast_resp::Reply;
 use crc_fast::CrcAlgorithm::Crc16Xmodem;
 
-use crate::commands::sentinel::{Port, may_be_left_out, serves_reads, split};
+use crate::commands::sentinel::{Port, may_be_left_out, offers, serves_reads, split};
 
 const SLOTS: u64 = 16_384;
 const LAST_SLOT: i64 = SLOTS as i64 - 1;
@@ -64,7 +64,8 @@ impl<'a> Shard<'a> {
     fn of(status: &'a Status) -> Option<Self> {
         let name = status.primary.as_ref().or(status.last_primary.as_ref())?;
         let master = Node::of(status.member(name)?).filter(|_| !may_be_left_out(status))?;
-        let others = status.members.iter().filter(|member| member.name != *name);
+        let is_offered = offers(status);
+        let others = status.members.iter().filter(|it| it.name != *name && is_offered(it));
         Some(Self { status, master, replicas: others.filter_map(Node::of).collect() })
     }
 

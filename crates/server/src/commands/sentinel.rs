@@ -84,6 +84,22 @@ pub(crate) fn backups(status: &Status) -> impl Iterator<Item = (&MemberStatus, &
     others.filter_map(|member| Some((member, member.client_address.as_deref()?)))
 }
 
+/// Whether `member` is in the region of the node that was asked, and so probably in its client's.
+fn is_local(status: &Status, member: &MemberStatus) -> bool {
+    status.member(&status.name).is_none_or(|own| own.region == member.region)
+}
+
+/// Says whether clients are told of a backup. They are of those in other regions only while none here serves.
+pub(crate) fn offers(status: &Status) -> impl Fn(&MemberStatus) -> bool {
+    let has_own = backups(status).any(|(it, _)| is_local(status, it) && serves_reads(it));
+    move |member| !has_own || is_local(status, member)
+}
+
+/// The members that elections rest on, other than this node.
+fn other_voters(status: &Status) -> impl Iterator<Item = &MemberStatus> {
+    status.members.iter().filter(|member| member.name != status.name && !member.is_reader)
+}
+
 pub(crate) fn is_primary(status: &Status) -> bool {
     status.primary.as_ref() == Some(&status.name)
 }
@@ -100,15 +116,13 @@ fn is_superseded(status: &Status) -> bool {
 
 /// Whether this node hears too few members to take part in an election, which needs all but one.
 fn is_cut_off(status: &Status) -> bool {
-    let others = || status.members.iter().filter(|member| member.name != status.name);
-    let heard = others().filter(|member| member.reachable).count();
-    heard == 0 || heard + 1 < others().count()
+    let heard = other_voters(status).filter(|member| member.reachable).count();
+    heard == 0 || heard + 1 < other_voters(status).count()
 }
 
 /// Whether it knows of no primary, and enough members are out of its reach to have one of their own.
 pub(crate) fn may_be_left_out(status: &Status) -> bool {
-    let unheard = status.members.iter().filter(|it| it.name != status.name && !it.reachable);
-    status.primary.is_none() && unheard.count() >= 2
+    status.primary.is_none() && other_voters(status).filter(|it| !it.reachable).count() >= 2
 }
 
 /// Whether it knows of no primary, though a member that it hears has just been in touch with one.
@@ -185,7 +199,9 @@ pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Re
         (b"master", [name]) if is_ours(name) && sends_on => send_on("TRYAGAIN"),
         (b"master", [name]) if is_ours(name) => describe_primary(service, status, master, reply),
         (b"replicas" | b"slaves", [name]) if is_ours(name) => {
-            let replicas = || backups(status).filter(|(_, address)| *address != master);
+            let is_offered = offers(status);
+            let replicas =
+                || backups(status).filter(|(it, address)| *address != master && is_offered(it));
             reply.array(replicas().count());
             replicas().for_each(|(member, at)| describe_backup(master, member, at, reply));
         }
@@ -239,9 +255,9 @@ fn describe_backup(master: &str, member: &MemberStatus, address: &str, reply: &m
     describe(address, address, if serves { "slave" } else { "s_down,slave" }, &more, reply);
 }
 
-/// The other nodes, each on the kind of port that the client is using here.
+/// The other nodes of this region, each on the kind of port that the client is using here.
 fn describe_sentinels(status: &Status, port: Port, reply: &mut Reply<'_>) {
-    let others = status.members.iter().filter(|member| member.name != status.name);
+    let others = status.members.iter().filter(|it| it.name != status.name && is_local(status, it));
     let others: Vec<_> = others
         .filter_map(|member| match port {
             Port::Data => Some((member, member.client_address.as_ref()?)),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use abreast_cluster::Status;
 use abreast_commands::{Message, NEW_REPLICA, REPLICA_DOWN, REPLICA_UP, SWITCH_MASTER};
 
-use crate::commands::sentinel::{backups, serves_reads, split};
+use crate::commands::sentinel::{backups, offers, serves_reads, split};
 use crate::pubsub::Broker;
 
 pub(super) struct Announcer<'a> {
@@ -33,8 +33,10 @@ impl<'a> Announcer<'a> {
 
     /// Publishes what has become of the backups of `primary` since the last call.
     pub(super) fn announce_backups(&mut self, status: &Status, primary: &str) {
-        let now = backups(status).map(|(member, at)| (at.to_owned(), serves_reads(member)));
-        let now = BTreeMap::from_iter(now);
+        let is_offered = offers(status);
+        let offered = backups(status).filter(|(member, _)| is_offered(member));
+        let now =
+            BTreeMap::from_iter(offered.map(|(member, at)| (at.to_owned(), serves_reads(member))));
         for (channel, at) in self.told.iter().flat_map(|told| events(told, &now)) {
             let text = format!("slave {at} {} @ {} {}", words(at), self.service, words(primary));
             self.publish(channel, &text);

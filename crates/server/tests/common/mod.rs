@@ -78,6 +78,7 @@ pub(crate) fn start(
             memory,
             replay: Default::default(),
             zone: None,
+            region: None,
             peer_secret: None,
             peer_tls: None,
             storage: storage.clone(),

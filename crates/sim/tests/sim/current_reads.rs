@@ -1,7 +1,7 @@
 //! A backup's current reads are linearizable, take one round trip, and last through a failover.
 
 use abreast_replication::Mutation;
-use abreast_sim::{Counts, Fault, Promise, Settings, World, ZONED_SEEDS, run_seed_with};
+use abreast_sim::{Counts, Fault, Promise, Settings, World, ZONED_SEEDS, run_seeds_with};
 
 use crate::defects::ms;
 use crate::seeds::breaks_with;
@@ -12,19 +12,11 @@ fn current(drawn: Settings) -> Settings {
 
 #[test]
 fn they_are_linearizable_under_random_faults() {
-    let run = |first: u64| {
-        let mut counts = Counts::default();
-        for seed in first..first + 250 {
-            counts += run_seed_with(seed, current, false).unwrap_or_else(|it| panic!("{it}"));
-        }
-        counts
-    };
-    std::thread::scope(|scope| {
-        for part in [0, 250, 500, ZONED_SEEDS].map(|first| scope.spawn(move || run(first))) {
-            let counts = part.join().unwrap();
-            assert!(counts.current_reads > 10_000 && counts.primaries > 500, "{counts:?}");
-        }
-    });
+    for seeds in [0..750, ZONED_SEEDS..ZONED_SEEDS + 250] {
+        let counts =
+            run_seeds_with(seeds, current, 4).unwrap_or_else(|failure| panic!("{failure}"));
+        assert!(counts.current_reads > 10_000 && counts.primaries > 500, "{counts:?}");
+    }
 }
 
 #[test]

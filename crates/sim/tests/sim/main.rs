@@ -13,6 +13,7 @@ mod last_copies;
 mod lasting;
 mod leaps;
 mod losses;
+mod readers;
 mod rebuilds;
 mod restores;
 mod rollbacks;

@@ -15,6 +15,7 @@
 //!    └───────────── confirmations ────────────┘
 //! ```
 
+pub(crate) mod circles;
 pub(crate) mod hub;
 pub(crate) mod inlet;
 pub(crate) mod notice;

@@ -104,11 +104,25 @@ impl Routes {
     /// Notes a new stream, which lasts until the result is dropped.
     pub(crate) fn add(&mut self, now: Time, name: Name) -> watch::Receiver<Route> {
         let (route, receiver) = watch::channel(Route::default());
+        self.adopt(now, name, route);
+        receiver
+    }
+
+    /// Takes over a stream that other routes have [released](Self::release).
+    pub(super) fn adopt(&mut self, now: Time, name: Name, route: watch::Sender<Route>) {
         let backup =
             Backup { route, moved_at: now, detour_until: now + DETOUR, ..Backup::default() };
         self.backups.insert(name, backup);
         self.deal_turns();
-        receiver
+    }
+
+    /// The next update gives its place to another, if it is a hub.
+    pub(super) fn release(&mut self, name: Name) -> Option<watch::Sender<Route>> {
+        self.backups.remove(&name).map(|backup| backup.route)
+    }
+
+    pub(super) fn names(&self) -> impl Iterator<Item = Name> {
+        self.backups.keys().copied()
     }
 
     /// Looks again, with the log at `end`. Up to `hubs` backups become hubs.

@@ -1,0 +1,141 @@
+//! Readers, the regions that they make up, and going on in such a region after a disaster.
+//!
+//! A *reader* follows the log and serves reads, and no write, lease or election rests on it. Every other
+//! member is a *voter*. To make a voter a reader is like removing it, and the reverse is like adding it.
+//!
+//! A region with two readers or more, and no voter, is a *standby*. An operator can [promote](Config::promoted)
+//! one, on a new coordinator. Its nodes have never backed the lease, so they cannot fence the old primary. Instead:
+//!
+//! - A promotion takes most of the region's readers. Voters that may have missed one elect nobody, and renew no lease, until they
+//!   have heard so many readers of each standby region that one of those would have been taken.
+//! - The promoted region elects nobody while it hears a former voter run.
+//! - A node of the old cluster stops once it hears that the promoted region has a primary.
+//!
+//! So there are two writers only if the operator says that the old region is stopped while it serves, and
+//! then only for as long as the two cannot reach each other.
+
+use std::collections::BTreeSet;
+
+use abreast_log::{Epoch, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::{AcceptedLoss, Config, LogId, Member, Name, Zone};
+
+/// The name of a region. It is spelled like a zone's.
+pub type Region = Zone;
+
+/// The last time that a standby region was promoted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promotion {
+    /// The epoch of the value that it made.
+    pub epoch: Epoch,
+    /// The voters before it, but for those that have since started as readers.
+    pub former: BTreeSet<Name>,
+}
+
+/// Why a region cannot be promoted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PromotionError {
+    /// It has a voter, or a single reader, or the member names no region.
+    #[error(
+        "{0} is not in a standby region, which takes two readers or more with the same --region, and no voter"
+    )]
+    NotStandby(Name),
+    /// A name is not one of the region's.
+    #[error("{0} is not a reader of that region")]
+    Elsewhere(Name),
+    /// The rest could let the old region elect a primary.
+    #[error("a promotion takes at least {0} of the region's readers")]
+    TooFew(usize),
+}
+
+impl Member {
+    /// Whether it may lead, or join the sync set.
+    pub fn takes_part(&self) -> bool {
+        !self.is_reader && !self.is_pending
+    }
+}
+
+/// How many of a standby region's `readers` a promotion takes.
+fn majority_of(readers: usize) -> usize {
+    readers / 2 + 1
+}
+
+impl Config {
+    /// The members that are not readers.
+    pub fn voters(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| !member.is_reader)
+    }
+
+    /// Whether `name` is a reader.
+    pub fn is_reader(&self, name: Name) -> bool {
+        self.member(name).is_some_and(|member| member.is_reader)
+    }
+
+    /// See [`Member::takes_part`].
+    pub(crate) fn takes_part(&self, name: Name) -> bool {
+        self.member(name).is_some_and(Member::takes_part)
+    }
+
+    /// The readers of the member's region, if that is a standby.
+    pub fn standby_around(&self, name: Name) -> Option<Vec<&Member>> {
+        let region = self.member(name)?.region?;
+        let members = Vec::from_iter(self.members.iter().filter(|it| it.region == Some(region)));
+        (members.len() >= 2 && members.iter().all(|it| it.is_reader)).then_some(members)
+    }
+
+    /// The readers that are not `heard`, of a standby region that may have been promoted with only those.
+    pub(crate) fn unheard_standby(&self, is_heard: impl Fn(Name) -> bool) -> Option<Vec<Name>> {
+        // Such a member's folder knows nothing of its being a reader.
+        let is_former = |name| self.promotion.as_ref().is_some_and(|it| it.former.contains(&name));
+        let is_heard = |name| is_heard(name) || is_former(name);
+        self.members.iter().filter(|member| member.is_reader).find_map(|member| {
+            let readers = self.standby_around(member.name)?;
+            let unheard =
+                Vec::from_iter(readers.iter().map(|it| it.name).filter(|it| !is_heard(*it)));
+            (unheard.len() >= majority_of(readers.len())).then_some(unheard)
+        })
+    }
+
+    /// The first value of a new coordinator, whose voters are the readers around `name`, `without` some.
+    /// All other members become readers. No log is elected that ends before `kept`, and the record says that any
+    /// write `after` that position may be lost.
+    pub fn promoted(
+        &self,
+        name: Name,
+        without: &[Name],
+        (kept, after): (LogId, Position),
+    ) -> Result<Self, PromotionError> {
+        let readers = self.standby_around(name).ok_or(PromotionError::NotStandby(name))?;
+        let mut voters = BTreeSet::from_iter(readers.iter().map(|member| member.name));
+        if let Some(stranger) = without.iter().find(|it| !voters.contains(it)) {
+            return Err(PromotionError::Elsewhere(*stranger));
+        }
+        voters.retain(|it| !without.contains(it));
+        if voters.len() < majority_of(readers.len()) {
+            return Err(PromotionError::TooFew(majority_of(readers.len())));
+        }
+        let mut config = self.recovered(None).confirmed();
+        config.members.iter_mut().for_each(|it| it.is_reader = !voters.contains(&it.name));
+        let (epoch, former) = (config.epoch, self.voters().map(|member| member.name).collect());
+        config.bystanders.clear();
+        Ok(Self {
+            sync_set: voters,
+            placement: Default::default(),
+            accepted_loss: Some(AcceptedLoss { epoch, kept, kept_id: None }),
+            losses: [(epoch, after)].into(),
+            promotion: Some(Promotion { epoch, former }),
+            ..config
+        })
+    }
+
+    /// Whether a promotion has made this value, and nobody has taken office since.
+    pub(crate) fn is_being_promoted(&self) -> bool {
+        self.is_blank() && self.promotion.is_some() && self.losses.contains_key(&self.promoted_in())
+    }
+
+    /// The epoch of the last promotion, or zero.
+    pub(crate) fn promoted_in(&self) -> Epoch {
+        self.promotion.as_ref().map_or(Epoch::default(), |promotion| promotion.epoch)
+    }
+}
