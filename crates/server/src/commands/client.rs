@@ -45,7 +45,10 @@ impl Client {
                 reply.ok();
             }),
             ClientCommand::Reads if args.len() == 2 => {
-                return reply.bulk(self.server.reads_of(draft, &self.user()).name());
+                let reads = self.server.reads_of(draft, &self.user());
+                // The users may have just been reloaded, and what this says must be in force.
+                self.entry.choose_reads(&self.server);
+                return reply.bulk(reads.name());
             }
             ClientCommand::Reads => draft.to_mut().set_reads(&args[2..]).map(|()| reply.ok()),
             ClientCommand::IgnoredSwitch => {
