@@ -35,6 +35,8 @@ bitflags::bitflags! {
         const MAY_STORE = 1 << 12;
         /// Its first argument is a shard channel, which cluster clients route by as if it were a key.
         const SHARD_CHANNEL = 1 << 13;
+        /// It may store its arguments as a string or in a hash, so those that are text are coded ahead of it.
+        const STORES_VALUES = 1 << 14;
         /// It may [declare](abreast_view::Objects::declare) keys that its words do not name.
         const FINDS_KEYS = 1 << 15;
         /// It leaves a line in the node's log, unless it fails.

@@ -26,6 +26,8 @@ impl FormatLevel {
     pub const QUICK_DIGESTS: Self = Self(9);
     /// The metadata may have members that are only readers.
     pub const READERS: Self = Self(9);
+    /// A header's texts may be coded, by vocabularies that are in a system table.
+    pub const CODED_TEXTS: Self = Self(9);
     /// The last that this build knows.
     pub const NEWEST: Self = Self(9);
 }

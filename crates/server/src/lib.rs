@@ -28,6 +28,7 @@ mod scripting;
 mod session;
 mod stats;
 mod tracking;
+mod vocabularies;
 
 use std::io;
 use std::net::TcpListener;
@@ -238,6 +239,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
     spawn("broadcast", &server, |server| key_changes::feed::run(server, Feed::Broadcast))?;
     spawn("overdue", &server, tracking::overdue::run)?;
     spawn("databases", &server, databases::run)?;
+    spawn("vocabularies", &server, vocabularies::run)?;
     spawn("once-sweep", &server, once::sweep::run)?;
     spawn("tidy", &server, |server| tidy(server))?;
     spawn("trends", &server, |server| {

@@ -38,6 +38,7 @@ impl Store {
         write: Write<'a>,
     ) -> Change<'a> {
         self.shared.replay_catalog(position, &write);
+        self.shared.replay_vocabulary(position, &write);
         self.shared.count_cache.replay(position, &write);
         let sibling = last.and_then(|last| last.sibling(write));
         sibling.unwrap_or_else(|| Change::new(self.hash_secret(), position, write))
@@ -135,6 +136,7 @@ impl Store {
         let position = self.readable().position;
         self.shared.memory.roll_back(position);
         self.shared.catalogs.roll_back(position);
+        self.shared.texts.vocabularies.roll_back(position);
     }
 }
 

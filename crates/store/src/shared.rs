@@ -105,6 +105,7 @@ pub(crate) struct Shared {
     pub(crate) expiry_bounds: expiry::LowerBounds,
     pub(crate) awaited: crate::AwaitedKeys,
     pub(crate) catalogs: databases::catalog::Catalogs,
+    pub(crate) texts: CachePadded<crate::texts::Texts>,
     pub(crate) newest_space_totals: CachePadded<databases::counts::NewestSum>,
     pub(crate) count_cache: CachePadded<databases::count_cache::CountCache>,
     pub(crate) space_totals: CachePadded<databases::counts::LastSum>,

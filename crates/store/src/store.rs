@@ -19,6 +19,7 @@ use crate::checkpoint::metadata::Metadata;
 use crate::checkpoint::queue::Queue;
 use crate::databases::catalog::Catalogs;
 use crate::integrity::state::digest_all;
+use crate::texts::Texts;
 use crate::{
     Answers, Backend, Checkpoint, Error, Event, Export, GroupPrefetch, IndexShard, IoMode, LockSet,
     Misses, Options, Shared, Snapshot, Stats, Transaction, cache, checkpoint, default_backend,
@@ -122,6 +123,7 @@ impl Store {
                 true => Catalogs::load(&*engine, &options.hash_secret)?,
                 false => Catalogs::new(None),
             },
+            texts: Texts::load(&*engine, &options.hash_secret, mark)?.into(),
             newest_space_totals: CachePadded::default(),
             count_cache: crate::databases::count_cache::CountCache::new().into(),
             space_totals: CachePadded::default(),

@@ -20,6 +20,7 @@ mod notes;
 mod objects;
 mod once;
 pub mod prefetch;
+mod texts;
 mod time;
 mod writes;
 
@@ -39,6 +40,7 @@ pub use map::MapView;
 pub use notes::{Counting, KeyMiss, Lookups, Notes, ReadKey, Reads};
 pub use objects::Objects;
 pub use once::{ONCE_IN_USE, OnceHead, OnceTable};
+pub use texts::{CODED_TAG, LEAST_TEXT_BYTES, VOCABULARIES, is_coded_string};
 pub use time::Time;
 pub use writes::{ReadOnly, Writes};
 

@@ -37,6 +37,11 @@ pub trait Objects {
         self.read(HashedKey::new(self.hash_secret(), key), field, take)
     }
 
+    /// Lends `take` the plain form of a body that it has just read, and that was [coded](crate::Writes::code_texts).
+    fn decode_texts(&mut self, _coded: &[u8], _take: &mut Borrower<'_>) -> Result<(), Interrupted> {
+        panic!("this view codes nothing")
+    }
+
     /// Visits the members of `key` within `range`, in order. The header is not a member.
     fn read_members(
         &mut self,

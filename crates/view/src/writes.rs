@@ -27,6 +27,12 @@ pub trait Writes {
     /// Sets an object to the bytes of `parts`, laid end to end.
     fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]);
 
+    /// Replaces `coded` with a shorter form of a header's `body`, if it knows one, and says whether it did.
+    /// That may be written through this view alone.
+    fn code_texts(&mut self, _body: &[u8], _coded: &mut Vec<u8>) -> bool {
+        false
+    }
+
     /// Deletes an object.
     fn erase(&mut self, key: HashedKey<'_>, field: &[u8]);
 

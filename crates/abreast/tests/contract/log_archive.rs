@@ -14,7 +14,7 @@ use crate::losses::wait_for_status;
 use crate::{noise, write};
 
 /// A backup's folder, and its follower while that runs.
-struct Archive {
+pub(crate) struct Archive {
     shelf: TempDir,
     folder: String,
     follower: Option<Child>,
@@ -34,7 +34,7 @@ impl Archive {
         Self { shelf, folder, follower: None }
     }
 
-    fn following(cluster: &Cluster, node: usize) -> Self {
+    pub(crate) fn following(cluster: &Cluster, node: usize) -> Self {
         let mut archive = Self::new();
         archive.start(cluster, node);
         wait_until("it follows", || archive.output().contains("Following the log"));
@@ -60,7 +60,7 @@ impl Archive {
     }
 
     /// Waits for the follower to end, after `signal` or by itself.
-    fn end(&mut self, signal: Option<Signal>) -> Finished {
+    pub(crate) fn end(&mut self, signal: Option<Signal>) -> Finished {
         let follower = self.follower.as_mut().unwrap();
         signal.inspect(|signal| kill_process(Pid::from_child(follower), *signal).unwrap());
         let status = eventually("the follower ends", || follower.try_wait().unwrap());
@@ -77,12 +77,12 @@ impl Archive {
         word_after(report.split(", and the times").next().unwrap(), " to ").parse().unwrap()
     }
 
-    fn wait_for(&self, position: i64) {
+    pub(crate) fn wait_for(&self, position: i64) {
         wait_until("the archive has the position", || self.last() >= position);
     }
 
     /// Two nodes that have not been started, and what the restore said.
-    fn restore(&self, options: &[&str]) -> (Cluster, Finished) {
+    pub(crate) fn restore(&self, options: &[&str]) -> (Cluster, Finished) {
         let cluster = Cluster::create(2);
         fs::remove_dir_all(cluster.dir().join("coordinator")).unwrap();
         let (mut command, members) = (abreast(), [0, 1].map(|node| cluster.member(node)).join(","));

@@ -39,6 +39,7 @@ mod sentinel;
 mod serial_order;
 mod sizes;
 mod statistics;
+mod texts;
 mod tracking;
 mod transactions;
 mod up;

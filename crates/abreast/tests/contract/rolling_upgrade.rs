@@ -12,13 +12,13 @@ const NODES: usize = 3;
 const WRITERS: usize = 8;
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 
-fn builds() -> (PathBuf, PathBuf) {
+pub(crate) fn builds() -> (PathBuf, PathBuf) {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-released.sh");
     (run(&mut Command::new(script)).success().trim().into(), env!("CARGO_BIN_EXE_abreast").into())
 }
 
 /// A running cluster that `program` has created. It is in memory, so that no gap is a busy disk's.
-fn cluster_of(program: &Path) -> Cluster {
+pub(crate) fn cluster_of(program: &Path) -> Cluster {
     let mut cluster = Cluster::create_in("/dev/shm".as_ref(), NODES);
     fs::remove_dir_all(cluster.dir().join("coordinator")).unwrap();
     let members = Vec::from_iter((0..NODES).map(|node| cluster.member(node))).join(",");
@@ -31,7 +31,7 @@ fn cluster_of(program: &Path) -> Cluster {
 }
 
 /// The steps of docs/upgrading.md, for one node.
-fn restart_as(cluster: &mut Cluster, node: usize, program: &Path) {
+pub(crate) fn restart_as(cluster: &mut Cluster, node: usize, program: &Path) {
     assert!(cluster.terminate(node).success());
     cluster.program = program.to_owned();
     cluster.start_all();

@@ -3,10 +3,18 @@
 //! The bytes are a body, then four of [`Expiry::postponed_ms`] unless that is zero, then a deadline of
 //! eight if there is one, then a tag. With the fixed parts last, reading and writing a header never
 //! moves its body. A long key's [name](super::key) follows the tag.
+//!
+//! The texts in the body of a string or a hash may be [coded](abreast_view::Writes::code_texts), which the
+//! tag then says. Nothing outside this file sees that.
+
+use std::cell::RefCell;
 
 use abreast_budget::OverBudget;
 use abreast_log::varint;
-use abreast_view::{Annotation, Expiry, HEADER, HashedKey, Interrupted, Space, Totals, View};
+use abreast_view::{
+    Annotation, CODED_TAG, Expiry, HEADER, HashedKey, Interrupted, LEAST_TEXT_BYTES, Space, Totals,
+    View,
+};
 
 use super::body::Body;
 use super::key::{Key, is_alias, name_suffix, split_name};
@@ -19,6 +27,12 @@ const SPILLED: u8 = 0x08;
 const HAS_DEADLINE: u8 = 0x10;
 const POSTPONED: u8 = 0x20;
 const HAS_LENGTH: &str = "a spilled body starts with its length";
+
+// A coded body, on its way from the view or to it.
+thread_local!(static CODED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+
+/// Is shown a header, and its entry's body, which it may fill.
+type Keeper<'a> = dyn FnMut(Header<'_>, &mut Body) -> Result<(), OverBudget> + 'a;
 
 /// A key's type. The numbers are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +88,7 @@ pub(super) struct Header<'h> {
     pub(super) spilled: bool,
     deadline: Option<u64>,
     postponed_ms: u32,
+    is_coded: bool,
     pub(super) body: &'h [u8],
 }
 
@@ -97,7 +112,8 @@ impl<'h> Header<'h> {
             }
         }
         let kind = *Kind::ALL.get(usize::from(tag & KIND_MASK))?;
-        Some(Self { kind, spilled: tag & SPILLED != 0, deadline, postponed_ms, body })
+        let (spilled, is_coded) = (tag & SPILLED != 0, tag & CODED_TAG != 0);
+        Some(Self { kind, spilled, deadline, postponed_ms, is_coded, body })
     }
 
     #[inline]
@@ -125,7 +141,7 @@ impl<'k> Head<'k> {
     #[inline(always)]
     pub(crate) fn load(view: &mut dyn View, key: Key<'k>) -> Result<Self, Interrupted> {
         let mut entry = Entry::absent(key);
-        entry.read(view, |_, _| Ok(()))?;
+        entry.read_fixed(view, |_, _| {})?;
         entry.expire_if_due(view)?;
         Ok(Self(entry))
     }
@@ -239,21 +255,52 @@ impl<'k> Entry<'k> {
         view: &mut dyn View,
         mut keep: impl FnMut(Header<'_>, &mut Body) -> Result<(), OverBudget>,
     ) -> Result<(), Interrupted> {
+        let (mut kept, mut is_coded) = (Ok(()), false);
+        self.read_fixed(view, |header, body| {
+            is_coded = header.is_coded;
+            match is_coded {
+                false => kept = keep(header, body),
+                true => CODED.with_borrow_mut(|coded| header.body.clone_into(coded)),
+            }
+        })?;
+        if is_coded { self.keep_decoded(view, &mut keep) } else { Ok(kept?) }
+    }
+
+    /// Shows `keep` the header whose body has just been put in [`CODED`], as it would be if that were plain.
+    #[inline(never)]
+    fn keep_decoded(&mut self, view: &mut dyn View, keep: &mut Keeper) -> Result<(), Interrupted> {
+        let Self { kind, spilled, deadline, stored, .. } = *self;
+        let (postponed_ms, mut kept) = (stored.expiry.map_or(0, |it| it.postponed_ms), Ok(()));
+        let mut take = |body: &[u8]| {
+            let header = Header { kind, spilled, deadline, postponed_ms, is_coded: false, body };
+            kept = keep(header, &mut self.body);
+        };
+        CODED.with_borrow(|coded| view.decode_texts(coded, &mut take))?;
+        Ok(kept?)
+    }
+
+    /// As [`Self::read`], but the body that `show` is shown may be coded.
+    #[inline(always)]
+    fn read_fixed(
+        &mut self,
+        view: &mut dyn View,
+        mut show: impl FnMut(Header<'_>, &mut Body),
+    ) -> Result<(), Interrupted> {
         if self.key.has_alias() {
             view.annotate(Annotation::LongName(self.key.hashed(), self.key.name()));
         }
-        let (mut kept, mut postponed_ms) = (Ok(()), 0);
+        let mut postponed_ms = 0;
         let exists = view.read(self.key.hashed(), HEADER, &mut |bytes| {
             let header = Header::parse(bytes, self.key.has_alias());
             (self.kind, self.spilled, self.deadline) =
                 (header.kind, header.spilled, header.deadline);
             postponed_ms = header.postponed_ms;
-            kept = keep(header, &mut self.body);
+            show(header, &mut self.body);
         })?;
         if exists {
             self.stored = self.as_stored(postponed_ms);
         }
-        Ok(kept?)
+        Ok(())
     }
 
     #[inline(always)]
@@ -334,9 +381,13 @@ impl<'k> Entry<'k> {
             trailer[12] |= HAS_DEADLINE | if postponed_ms > 0 { POSTPONED } else { 0 };
             start = if postponed_ms > 0 { 0 } else { 4 };
         }
-        let trailer = &trailer[start..];
+        let trailer = &mut trailer[start..];
+        let may_have_text = matches!(self.kind, Kind::String | Kind::Hash) && !self.spilled;
         let (key, name) = (self.key.hashed(), self.key.name());
         match self.key.has_alias() {
+            false if may_have_text && body.len() >= LEAST_TEXT_BYTES => {
+                write_coded(view, key, body, trailer);
+            }
             false => view.write(key, HEADER, &[body, trailer]),
             true => view.write(key, HEADER, &[body, trailer, name, &name_suffix(name)]),
         }
@@ -415,10 +466,22 @@ impl<'k> Entry<'k> {
     }
 }
 
+/// Writes a header, with its texts coded if the view knows their codes.
+#[inline]
+fn write_coded(view: &mut dyn View, key: HashedKey<'_>, body: &[u8], trailer: &mut [u8]) {
+    CODED.with_borrow_mut(|coded| {
+        let is_coded = view.code_texts(body, coded);
+        if is_coded {
+            *trailer.last_mut().expect("it ends with the tag") |= CODED_TAG;
+        }
+        view.write(key, HEADER, &[if is_coded { coded } else { body }, trailer]);
+    });
+}
+
 /// A key's stored deadline in the log's time, even if it has passed.
 pub fn deadline(view: &mut dyn View, key: Key<'_>) -> Result<Option<u64>, Interrupted> {
     let mut entry = Entry::absent(key);
-    entry.read(view, |_, _| Ok(()))?;
+    entry.read_fixed(view, |_, _| {})?;
     Ok(entry.deadline)
 }
 

@@ -114,6 +114,7 @@ impl Objects for Observer<'_> {
         fn notes(self: &mut Self) -> Option<&mut Notes>;
         fn peek(self: &mut Self, key: &[u8], field: &[u8], take: &mut Borrower<'_>) -> Result<bool, Interrupted>;
         fn read_members(self: &mut Self, key: HashedKey<'_>, range: FieldRange<'_>, direction: Direction, visit: &mut Visitor<'_>) -> Result<(), Interrupted>;
+        fn decode_texts(self: &mut Self, coded: &[u8], take: &mut Borrower<'_>) -> Result<(), Interrupted>;
         fn is_provisional(self: &Self) -> bool;
         fn declare(self: &mut Self, key: HashedKey<'_>) -> Result<(), Interrupted>;
     }
@@ -165,6 +166,7 @@ impl Writes for Observer<'_> {
         fn spare_space(self: &mut Self, database: Database) -> Result<Option<Space>, Interrupted>;
         fn set_catalog(self: &mut Self, catalog: Catalog) -> Result<(), Interrupted>;
         fn level(self: &Self) -> abreast_view::FormatLevel;
+        fn code_texts(self: &mut Self, body: &[u8], coded: &mut Vec<u8>) -> bool;
         fn written_bytes(self: &Self) -> usize;
         fn has_written_outside(self: &Self, space: Space) -> bool;
         fn annotate(self: &mut Self, annotation: Annotation<'_>);

@@ -21,11 +21,11 @@ const FUNCTION_COST: &str = "The library's top-level code runs on every call.";
 
 #[rustfmt::skip]
 const COMMANDS: &[Command] = &[
-    script("eval", -3, Eval { read_only: false }, "Runs a Lua script as one transaction. One that writes needs the primary.").with_keys(KEYS),
+    script("eval", -3, Eval { read_only: false }, "Runs a Lua script as one transaction. One that writes needs the primary.").with_keys(KEYS).with(Flags::STORES_VALUES),
     script("eval_ro", -3, Eval { read_only: true }, "Runs a script that may not write.").with_keys(KEYS),
-    script("evalsha", -3, EvalSha { read_only: false }, "Runs a script by its SHA-1 digest. One that writes needs the primary.").with_keys(KEYS),
+    script("evalsha", -3, EvalSha { read_only: false }, "Runs a script by its SHA-1 digest. One that writes needs the primary.").with_keys(KEYS).with(Flags::STORES_VALUES),
     script("evalsha_ro", -3, EvalSha { read_only: true }, "Runs a script that may not write, by its digest.").with_keys(KEYS),
-    script("fcall", -3, Call { read_only: false }, "Calls a function as one transaction. One that writes needs the primary.").with_keys(KEYS).costs(FUNCTION_COST),
+    script("fcall", -3, Call { read_only: false }, "Calls a function as one transaction. One that writes needs the primary.").with_keys(KEYS).costs(FUNCTION_COST).with(Flags::STORES_VALUES),
     script("fcall_ro", -3, Call { read_only: true }, "Calls a function that has the flag no-writes.").with_keys(KEYS).costs(FUNCTION_COST),
     server("function", -2, ServerCommand::Container, "Has DELETE, FLUSH, LOAD and RESTORE, which need the primary, and DUMP, KILL, LIST and STATS.").with_subcommands(FUNCTION),
     server("script", -2, ServerCommand::Container, "Has EXISTS, FLUSH, KILL and LOAD.").with_subcommands(SCRIPT),

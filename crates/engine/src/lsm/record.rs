@@ -41,8 +41,14 @@ pub(super) fn malformed() -> Error {
     Error::corrupt("a block is malformed")
 }
 
-fn is_short(value: Compressed) -> bool {
-    value.method == Method::Plain && value.data.len() < LONG_VALUE_BYTES
+/// Whether a value came as the codes of a text. It is then stored as it is, and counts as long.
+#[inline]
+pub(super) fn is_coded(field: &[u8], value: &[u8]) -> bool {
+    field.is_empty() && abreast_view::is_coded_string(value)
+}
+
+fn is_short(field: &[u8], Compressed { method, data }: Compressed) -> bool {
+    method == Method::Plain && data.len() < LONG_VALUE_BYTES && !is_coded(field, data)
 }
 
 /// Records that are being written, end to end, before their entries are compressed.
@@ -57,7 +63,7 @@ impl Draft {
     #[inline]
     pub(super) fn put_compact(&mut self, key: &[u8], value: Compressed) -> Shape {
         varint::put_bytes(&mut self.entries, key);
-        let (shape, place) = match is_short(value) {
+        let (shape, place) = match is_short(&[], value) {
             true => (Shape::ShortHeader, &mut self.entries),
             false => (Shape::LongHeader(value.method), &mut self.long_values),
         };
@@ -78,7 +84,7 @@ impl Draft {
         varint::put_bytes(entries, &field[shared..]);
         match value {
             None => varint::put(entries, 0),
-            Some(value) if is_short(value) => {
+            Some(value) if is_short(field, value) => {
                 varint::put(entries, 1 + value.data.len() as u64);
                 entries.extend_from_slice(value.data);
             }

@@ -39,6 +39,24 @@ fn open(disk: &SimDisk) -> Arc<dyn Engine> {
 
 #[test]
 fn text_comes_back_through_new_vocabularies_merges_power_losses_and_exports() {
+    all_comes_back(changes);
+}
+
+/// A coded string counts as a long value, however short it is.
+#[test]
+fn so_do_values_that_end_as_coded_strings_do() {
+    all_comes_back(|language, rng| {
+        let mut changes = changes(language, rng);
+        let objects = changes.iter_mut().flat_map(|change| &mut change.objects);
+        for value in objects.filter_map(|(_, value)| value.as_mut()).step_by(2) {
+            value.truncate(rng.random_range(0..100));
+            value.push(abreast_view::CODED_TAG);
+        }
+        changes
+    });
+}
+
+fn all_comes_back(changes: impl Fn(u64, &mut StdRng) -> Vec<Change>) {
     let (mut disk, rng) = (SimDisk::new(1), &mut seeded());
     let model = InMemory::new(SimDisk::new(0).vfs()).open(DIR.as_ref(), Arc::new(xxh3_64)).unwrap();
     let mut engine = open(&disk);

@@ -94,6 +94,8 @@ pub(crate) trait Job {
     fn lock_set(&self, store: &Store) -> LockSet;
     /// Shows `visit` each key of its lock set. A slow write is validated by these, and those that it declares.
     fn keys(&self, visit: &mut dyn FnMut(&[u8]));
+    /// Shows `visit` the arguments that it may store, so that their texts are coded before it takes any lock.
+    fn values(&self, _visit: &mut dyn FnMut(&[u8])) {}
     /// Does the work and writes one reply.
     fn run(
         &self,

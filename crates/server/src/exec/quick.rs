@@ -53,6 +53,7 @@ pub(super) fn transact<J: Job>(
     if sequencer.is_closed() {
         return Ok(closed(job));
     }
+    store.code_ahead(|visit| job.values(visit));
     let (start, mut undeclared) = (reply.mark(), Undeclared::default());
     let mut run = |in_stages: bool| {
         reply.rewind(start);

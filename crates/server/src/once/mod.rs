@@ -122,6 +122,10 @@ impl<E: Default> Job for Once<'_, E> {
         lock_set
     }
 
+    fn values(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.job.values(visit);
+    }
+
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
         self.job.keys(visit);
     }

@@ -29,6 +29,7 @@ use self::running::Running;
 pub(crate) use self::scripts::CacheChanges;
 use crate::client::Client;
 use crate::errors;
+use crate::exec::jobs::show_values;
 use crate::exec::{Attempt, Job};
 use crate::stats::inner::Inner;
 
@@ -208,6 +209,10 @@ impl Job for ScriptRequest<'_> {
         let mut lock_set = store.lock_set();
         self.command.keys(&self.args, |key| lock_set.add_hash(key.hashed().hash()));
         lock_set
+    }
+
+    fn values(&self, visit: &mut dyn FnMut(&[u8])) {
+        show_values(self.command, || self.args.words_from(0), visit);
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {

@@ -16,6 +16,7 @@ use abreast_view::{
 
 use crate::Error;
 use crate::key::Key;
+use crate::texts::{self, Vocabularies};
 
 /// What one lookup asks for. A single larger member is read all the same.
 const LOOKUP_MEMBERS: usize = 4096;
@@ -29,6 +30,7 @@ pub struct PinnedCheckpoint<'a> {
     secret: &'a HashSecret,
     go_on: &'a dyn Fn() -> bool,
     catalog: OnceCell<Catalog>,
+    vocabularies: OnceCell<Vocabularies>,
     /// Why a read was interrupted, if the engine failed.
     failure: Cell<Option<Error>>,
 }
@@ -40,7 +42,8 @@ impl<'a> PinnedCheckpoint<'a> {
         secret: &'a HashSecret,
         go_on: &'a dyn Fn() -> bool,
     ) -> Self {
-        Self { snapshot, mark, secret, go_on, catalog: OnceCell::new(), failure: Cell::new(None) }
+        let (catalog, vocabularies, failure) = Default::default();
+        Self { snapshot, mark, secret, go_on, catalog, vocabularies, failure }
     }
 
     pub(crate) fn into_error(self) -> Error {
@@ -72,6 +75,15 @@ impl<'a> PinnedCheckpoint<'a> {
     fn check<T>(&self, result: abreast_engine::Result<T>) -> Result<T, Interrupted> {
         let value = result.map_err(|error| self.failure.set(Some(error.into()))).ok();
         value.filter(|_| (self.go_on)()).ok_or(Interrupted::Closed)
+    }
+
+    /// Its own, since it may outlast the store's.
+    fn vocabularies(&self) -> Result<&Vocabularies, Interrupted> {
+        if let Some(loaded) = self.vocabularies.get() {
+            return Ok(loaded);
+        }
+        let loaded = self.check(Vocabularies::load(self.snapshot, self.secret, self.mark))?;
+        Ok(self.vocabularies.get_or_init(|| loaded))
     }
 
     fn look_up(
@@ -117,6 +129,15 @@ impl Objects for PinnedView<'_> {
             Found::Object(value) => Ok(value.inspect(|value| take(value)).is_some()),
             _ => unreachable!("an answer is of its lookup's kind"),
         }
+    }
+
+    fn decode_texts(&mut self, coded: &[u8], take: &mut Borrower<'_>) -> Result<(), Interrupted> {
+        texts::decode(
+            self.checkpoint.vocabularies()?,
+            (coded, self.checkpoint.mark.position),
+            false,
+            take,
+        )
     }
 
     fn read_members(

@@ -13,7 +13,7 @@ use crate::databases::catalog::KnownCatalog;
 use crate::databases::counts;
 use crate::key::Cursor;
 use crate::mvcc::pages::Window;
-use crate::{Misses, Versioned};
+use crate::{Misses, Versioned, texts};
 
 /// The store at the position that was readable when this was taken. Nothing pauses for it.
 pub struct Snapshot<'a> {
@@ -118,6 +118,15 @@ impl Objects for Snapshot<'_> {
         take: &mut Borrower<'_>,
     ) -> Result<bool, Interrupted> {
         self.reader.get(key.into(), field, take)
+    }
+
+    fn decode_texts(&mut self, coded: &[u8], take: &mut Borrower<'_>) -> Result<(), Interrupted> {
+        texts::decode(
+            &self.reader.store.texts.vocabularies,
+            (coded, self.reader.position),
+            false,
+            take,
+        )
     }
 
     fn read_members(

@@ -9,7 +9,7 @@ use abreast_resp::{Reply, items_of_array};
 use abreast_store::{LockSet, Store, Transaction, Versioned};
 use abreast_view::{Interrupted, Keyspace, Space};
 
-use super::{Queue, Watched, wipes};
+use super::{Queue, Watched, show_values, wipes};
 use crate::client::memory::KEEP_BYTES;
 use crate::client::plan::Plan;
 use crate::client::request::Request;
@@ -98,6 +98,12 @@ impl Job for Block<'_> {
         self.each(|command, request| {
             request.in_context(self.context, |args| command.stored_keys(args, &mut *visit))
         });
+    }
+
+    fn values(&self, visit: &mut dyn FnMut(&[u8])) {
+        for request in self.plan.clone() {
+            request.command.inspect(|command| show_values(command, || request.words(), visit));
+        }
     }
 
     fn run(

@@ -5,7 +5,7 @@ use abreast_resp::Reply;
 use abreast_store::{LockSet, Store, Versioned};
 use abreast_view::Interrupted;
 
-use super::wipes;
+use super::{show_values, wipes};
 use crate::exec::{Attempt, Job};
 
 /// One data command.
@@ -43,6 +43,10 @@ impl Job for Single<'_> {
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
         self.command.stored_keys(&self.args, visit);
+    }
+
+    fn values(&self, visit: &mut dyn FnMut(&[u8])) {
+        show_values(self.command, || self.args.words_from(0), visit);
     }
 
     fn run(

@@ -15,7 +15,7 @@ use crate::expiry::{self, Entry};
 use crate::key::{Cursor, IndexShard, Key};
 use crate::mvcc::pages::Window;
 use crate::txn::overlay::Overlay;
-use crate::{IoMode, Reservation, Versioned};
+use crate::{IoMode, Reservation, Versioned, texts};
 
 impl Transaction<'_> {
     /// Writes the catalog, whose key has been declared.
@@ -172,6 +172,15 @@ impl Objects for Transaction<'_> {
             None if !self.writes.wiped => self.reader.get_newest(key, field, take),
             own => Ok(own.flatten().map(take).is_some()),
         }
+    }
+
+    fn decode_texts(&mut self, coded: &[u8], take: &mut Borrower<'_>) -> Result<(), Interrupted> {
+        texts::decode(
+            &self.reader.store.texts.vocabularies,
+            (coded, self.reader.position),
+            true,
+            take,
+        )
     }
 
     fn read_members(
@@ -407,6 +416,13 @@ impl Writes for Transaction<'_> {
 
     fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]) {
         _ = self.writes.set_parts(&self.reader.store.memory.secret, key.into(), field, Some(parts));
+    }
+
+    /// Only a lock keeps a wipe from deleting the vocabularies before it commits.
+    fn code_texts(&mut self, body: &[u8], coded: &mut Vec<u8>) -> bool {
+        self.reader.locks.is_some()
+            && !self.writes.wiped
+            && self.reader.store.code_texts(body, coded)
     }
 
     fn erase(&mut self, key: HashedKey<'_>, field: &[u8]) {

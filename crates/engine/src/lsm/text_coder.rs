@@ -1,0 +1,73 @@
+//! The coding of text by [words], for a caller that keeps the codes and the coder itself.
+
+use super::codec::{Compressed, Encoder, Method, Tables};
+use super::symbols::{self, Symbol, SymbolTable};
+use super::table::Table;
+use super::words::{self, Draft, Vocabulary};
+
+/// The symbols are trained on no more than this. It takes most of the time, and more gains little.
+const MOST_SAMPLED_LITERALS: usize = 256 << 10;
+
+/// A vocabulary, and a table of symbols for the words that it lacks.
+pub struct TextCoder {
+    words: Vocabulary,
+    table: Table,
+}
+
+/// The buffers that a thread needs in order to [encode](TextCoder::encode).
+#[derive(Default)]
+pub struct TextBuffers(Encoder);
+
+impl TextCoder {
+    /// The longest text.
+    pub const MOST_BYTES: usize = symbols::MOST_BYTES;
+
+    /// Whether a value is worth learning from, and may be worth encoding.
+    #[inline]
+    pub fn is_text(value: &[u8]) -> bool {
+        value.len() <= Self::MOST_BYTES && words::is_text(value)
+    }
+
+    /// Learns from values that are [text](Self::is_text).
+    pub fn train<'a>(texts: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
+        let words = Vocabulary::train(texts.clone());
+        let (mut draft, mut literals, mut bytes) = (Box::<Draft>::default(), Vec::new(), 0);
+        for text in texts {
+            if bytes < MOST_SAMPLED_LITERALS && words.encode(text, &mut draft) {
+                bytes += draft.literals.len();
+                literals.push(draft.literals.clone());
+            }
+        }
+        let symbols = SymbolTable::train(&Vec::from_iter(literals.iter().map(Vec::as_slice)));
+        Self { words, table: Table::Symbols(symbols) }
+    }
+
+    /// Its stored form: the symbols in postcard, and then the words, end to end.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let symbols = postcard::to_stdvec(&self.table.symbols()).expect("it is plain data");
+        [symbols, self.words.to_bytes()].concat()
+    }
+
+    /// The inverse of [`Self::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (symbols, words) = postcard::take_from_bytes::<Vec<Symbol>>(bytes).ok()?;
+        Some(Self { words: Vocabulary::from_bytes(words), table: Table::new(&symbols, &[]) })
+    }
+
+    fn tables(&self) -> Tables<'_> {
+        Tables { table: Some(&self.table), words: Some(&self.words) }
+    }
+
+    /// Appends the codes of a [text](Self::is_text), unless too few of its words are known. Says whether it did.
+    #[inline]
+    pub fn encode(&self, text: &[u8], buffers: &mut TextBuffers, out: &mut Vec<u8>) -> bool {
+        buffers.0.compress_text(text, self.tables(), out)
+    }
+
+    /// Appends the text that `codes` stand for, unless they are not this coder's.
+    #[inline]
+    pub fn decode(&self, codes: &[u8], out: &mut Vec<u8>) -> Option<()> {
+        let text = Compressed { method: Method::Words, data: codes };
+        text.decode_words(Some(&self.table), &self.words, out).ok()
+    }
+}

@@ -1,0 +1,19 @@
+//! What all layers know of texts that are kept coded.
+//!
+//! The commands decide which headers may have a coded body, and mark those. The store [codes](crate::Writes::code_texts)
+//! and [decodes](crate::Objects::decode_texts) a body when they ask. To all else it is bytes like any others.
+
+use crate::RESERVED_PREFIX;
+
+/// The system table of the vocabularies. `FLUSHALL` deletes it, together with all that it has coded.
+pub const VOCABULARIES: &[u8] = &[RESERVED_PREFIX, 0x10, 3];
+/// No shorter text is coded.
+pub const LEAST_TEXT_BYTES: usize = 32;
+/// These bits are set in the last byte of a header whose body is coded. No text ends in such a byte.
+pub const CODED_TAG: u8 = 0xc0;
+
+/// Whether a header seems to be that of a coded string, which nothing could compress any further.
+#[inline]
+pub fn is_coded_string(header: &[u8]) -> bool {
+    header.last().is_some_and(|tag| tag & (CODED_TAG | 0x0f) == CODED_TAG)
+}
