@@ -37,7 +37,7 @@ At first any source that was a master at the cut-over counted as proven, even ag
 
 The mark keeps the first master's address and history, so a second run judges as the first did. A mark has at most 512 bytes, so an address of over 64 is not kept, and that master is not asked.
 
-**Limits.** An old master that has sent more than one ping since, to other replicas, looks as if it had more writes, and a marker is needed. One stray write on a detached replica whose old master cannot be asked passes for a failover.
+**Limits.** An old master that has sent more than one ping since, to other replicas, looks as if it had more writes, and a marker is needed. One stray write on a detached replica whose old master cannot be reached passes for a failover ([B746](../bugs/746-stray-write-passes-for-failover.md)).
 Only the first master is asked, however many follow. A source that was a master when each run began is not judged so, nor is a plain import, which cannot know that its source was a replica.
 
 ## A replica's own writes

@@ -185,7 +185,12 @@ def tap(port: int, look: Callable[[bytes], None]) -> int:
 
     def accept() -> None:
         while True:
-            ends = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+            near = listener.accept()[0]
+            try:
+                ends = near, socket.create_connection(("127.0.0.1", port))
+            except ConnectionRefusedError:
+                near.close()
+                continue
             for pair in ends, ends[::-1]:
                 threading.Thread(target=pass_on, args=pair, daemon=True).start()
 

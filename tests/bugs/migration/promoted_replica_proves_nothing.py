@@ -4,9 +4,11 @@
 # case: B738 mended -- repointed
 # case: B738 mended -- failover
 # case: B738 mended -- rejoined
+# case: B746 mended -- stray
+# case: B746 mended -- counted
 """A cut-over from a replica that has left its master exits with 0, without that master's last writes.
 
-usage: promoted_replica_proves_nothing.py ABREAST marker|asked|hidden|repointed|failover|rejoined
+usage: promoted_replica_proves_nothing.py ABREAST marker|asked|hidden|repointed|failover|rejoined|stray|counted
 
 The link to the followed replica stalls, the master takes 100 writes, and the replica is promoted.
 
@@ -16,6 +18,8 @@ The link to the followed replica stalls, the master takes 100 writes, and the re
 - repointed: the same, but it is another stalled replica that is promoted, and the source follows that.
 - failover: the old master dies, and the application writes to the new one. That must succeed.
 - rejoined: the old master becomes a replica of the new one, and nobody writes. That must succeed.
+- stray: the old master is there and does not tell, and the new one takes a write. It must be refused twice.
+- counted: the old master dies, and the new one serves only a PFCOUNT, which Redis passes on. The same.
 
 After two refusals, a marker on the new master must let it succeed.
 """
@@ -70,10 +74,12 @@ _, client = new_cluster(n=2)
 old = Redis(options=NO_PINGS)
 source = stalling_replica(REDIS_PORT + 1)
 new = stalling_replica(REDIS_PORT + 2) if SCENE == "repointed" else source
+if SCENE == "counted":
+    old("PFADD", "visitors", "one")
 old("SET", "first", 1)
 if not wait_for(lambda: source("GET", "first") and new("GET", "first")):
     no_scene("writes do not arrive")
-if SCENE in ("marker", "hidden", "repointed"):
+if SCENE in ("marker", "hidden", "repointed", "stray"):
     old("ACL", "SETUSER", "default", "-info")
 importer = follow(source, *(["--marker", MARKER] if SCENE == "marker" else []))
 
@@ -85,11 +91,14 @@ if SCENE == "repointed":
     repoint(source, new)
 elif SCENE == "rejoined":
     repoint(old, new)
-elif SCENE == "failover":
+elif SCENE in ("failover", "counted"):
     old.process.kill()
     old.process.wait()
-if SCENE in ("asked", "failover"):
+if SCENE in ("asked", "failover", "stray"):
     new("SET", "later", 1)
+if SCENE == "counted":
+    new("PFCOUNT", "visitors")
+    new("DEL", "visitors")  # Only Redis keeps the count among its bytes, which the end compares.
 
 if SCENE == "marker":
     expect_refusal(importer, "is not the last write")

@@ -17,8 +17,9 @@ const MAY_HAVE_EXPIRED: &str =
     "its keys may have expired here while the import was stopped (--flush copies all again)";
 /// After a broken hold these are named even if their keys are there: renewals, and what reads other keys.
 const ALWAYS_DOUBTED: &[&str] = &["EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST", "SORT"];
-/// A master sends these even once its clients' writes have stopped: messages, and the deletions of expired keys.
-const MAY_FOLLOW_MARKER: &[&str] = &["DEL", "UNLINK", "PUBLISH", "SPUBLISH"];
+/// A master sends these even once its clients' writes have stopped: messages, the deletions of expired
+/// keys, and the one read that Redis passes on.
+const MAY_FOLLOW_MARKER: &[&str] = &["DEL", "UNLINK", "PUBLISH", "SPUBLISH", "PFCOUNT"];
 
 pub(super) struct Blocks<'a> {
     /// What has yet to be parsed.

@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use redis::{InfoDict, cmd};
 use serde::{Deserialize, Serialize};
 
+use super::link::Link;
 use super::{Offset, Server, ask_if_allowed, host_and_port};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -122,6 +123,14 @@ impl Server {
             }
             // It follows the new master, and has given up whatever that lacks.
             Some((old, true)) if old.history == end.offset.history => true,
+            // It is there, and may be taking the application's writes.
+            None if origin
+                .master
+                .as_deref()
+                .is_some_and(|it| Link::is_answered(&self.access, it)) =>
+            {
+                false
+            }
             // It is gone. That is a failover only if the application has gone on without it.
             _ => origin.last_write >= fork.bytes,
         };
