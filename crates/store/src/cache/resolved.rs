@@ -14,7 +14,6 @@ use std::cell::RefCell;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use abreast_log::Position;
-use hashbrown::HashTable;
 
 use crate::Shared;
 use crate::key::{Key, are_equal};
@@ -23,6 +22,9 @@ use crate::mvcc::rows;
 /// A generation is full at either limit. A thread has two, so an answer outlasts several groups.
 const GENERATION_ANSWERS: usize = 192;
 const GENERATION_BYTES: usize = 48 << 10;
+const SLOTS: usize = 512;
+
+const _: () = assert!(GENERATION_ANSWERS < SLOTS && GENERATION_BYTES <= u16::MAX as usize);
 
 /// Which checkpoint of which store an engine holds.
 pub(crate) struct EngineVersion {
@@ -54,17 +56,13 @@ impl EngineVersion {
     }
 }
 
-/// Where an object's key, field and value lie, end to end, in its generation's bytes.
-struct Entry {
-    hash: u64,
-    edges: [u32; 4],
-    exists: bool,
-}
-
-#[derive(Default)]
+/// Answers end to end, under a hash table with linear probing. Each is the lengths of its key, its field
+/// and its value, and whether it exists, in two bytes each, and then those three.
 struct Generation {
-    entries: HashTable<Entry>,
+    /// Where an answer starts, below 16 bits of its hash that are not all zero. Or zero.
+    slots: [u32; SLOTS],
     bytes: Vec<u8>,
+    count: usize,
 }
 
 /// Tells an object from others well enough for a hash table.
@@ -73,33 +71,65 @@ pub(super) fn object_hash(key_hash: u64, field: &[u8]) -> u64 {
     key_hash ^ rows::head(field).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
 }
 
+/// An object's first slot, and the upper half of what it has there.
+#[inline]
+fn home(key: Key<'_>, field: &[u8]) -> (usize, u32) {
+    let hash = object_hash(key.hash, field) as u32;
+    (hash as usize % SLOTS, (hash >> 16).max(1))
+}
+
+impl Default for Generation {
+    fn default() -> Self {
+        Self { slots: [0; _], bytes: Vec::new(), count: 0 }
+    }
+}
+
 impl Generation {
     #[inline]
     fn get(&self, key: Key<'_>, field: &[u8]) -> Option<Option<&[u8]>> {
-        let part = |entry: &Entry, at: usize| {
-            &self.bytes[entry.edges[at] as usize..entry.edges[at + 1] as usize]
-        };
-        let is_it = |it: &Entry| are_equal(part(it, 0), key.bytes) && are_equal(part(it, 1), field);
-        let entry = self.entries.find(object_hash(key.hash, field), is_it)?;
-        Some(entry.exists.then(|| part(entry, 2)))
+        let (mut at, mark) = home(key, field);
+        while let slot @ 1.. = self.slots[at] {
+            if slot >> 16 == mark {
+                let (front, rest) = self.bytes[usize::from(slot as u16)..].split_first_chunk()?;
+                let number =
+                    |at: u32| usize::from((u64::from_le_bytes(*front) >> (16 * at)) as u16);
+                let (its_key, rest) = rest.split_at(number(0));
+                let (its_field, rest) = rest.split_at(number(1));
+                if are_equal(its_key, key.bytes) && are_equal(its_field, field) {
+                    return Some((number(3) == 1).then(|| &rest[..number(2)]));
+                }
+            }
+            at = (at + 1) % SLOTS;
+        }
+        None
+    }
+
+    /// It must not be full.
+    #[inline]
+    fn insert(&mut self, key: Key<'_>, field: &[u8], value: Option<&[u8]>) {
+        let (exists, value) = (usize::from(value.is_some()), value.unwrap_or_default());
+        if key.bytes.len() | field.len() | value.len() > u16::MAX.into() {
+            return;
+        }
+        let (mut at, mark) = home(key, field);
+        while self.slots[at] != 0 {
+            at = (at + 1) % SLOTS;
+        }
+        (self.slots[at], self.count) = (mark << 16 | self.bytes.len() as u32, self.count + 1);
+        let front = key.bytes.len() | field.len() << 16 | value.len() << 32 | exists << 48;
+        self.bytes.extend_from_slice(&(front as u64).to_le_bytes());
+        for part in [key.bytes, field, value].into_iter().filter(|part| !part.is_empty()) {
+            self.bytes.extend_from_slice(part);
+        }
     }
 
     #[inline]
-    fn insert(&mut self, key: Key<'_>, field: &[u8], value: Option<&[u8]>) {
-        let edges = [&[], key.bytes, field, value.unwrap_or_default()].map(|part| {
-            self.bytes.extend_from_slice(part);
-            self.bytes.len() as u32
-        });
-        let entry = Entry { hash: object_hash(key.hash, field), edges, exists: value.is_some() };
-        self.entries.insert_unique(entry.hash, entry, |entry| entry.hash);
-    }
-
     fn is_full(&self) -> bool {
-        self.entries.len() >= GENERATION_ANSWERS || self.bytes.len() >= GENERATION_BYTES
+        self.count >= GENERATION_ANSWERS || self.bytes.len() >= GENERATION_BYTES
     }
 
     fn clear(&mut self) {
-        self.entries.clear();
+        (self.slots, self.count) = ([0; _], 0);
         self.bytes.clear();
     }
 }
@@ -110,7 +140,7 @@ struct Resolved {
     /// What the [`EngineVersion`] was before any of them was looked up.
     version: (u64, Position),
     /// The newer comes first.
-    generations: [Generation; 2],
+    generations: [Box<Generation>; 2],
 }
 
 thread_local!(static RESOLVED: RefCell<Resolved> = RefCell::default());
@@ -129,7 +159,7 @@ pub(crate) fn resolve(store: &Shared, objects: &[(abreast_engine::Key<'_>, &[u8]
     let Some(engine) = engine.as_ref() else { return };
     RESOLVED.with_borrow_mut(|Resolved { version: last, generations }| {
         if std::mem::replace(last, version) != version {
-            generations.iter_mut().for_each(Generation::clear);
+            generations.iter_mut().for_each(|generation| generation.clear());
         }
         engine.try_read_group(objects, &mut |key, field, value| {
             if generations[0].is_full() {

@@ -131,3 +131,21 @@ fn an_answer_is_not_taken_for_another_stores() {
     prefetch(&one, b"key");
     assert_eq!([read(&other, b"key"), read(&one, b"key")], [Some(2), Some(1)]);
 }
+
+#[test]
+fn a_full_generation_tells_apart_objects_with_one_hash() {
+    let (mut generation, key) = (Generation::default(), |bytes| Key { bytes, hash: u64::MAX });
+    let names = Vec::from_iter((0..GENERATION_ANSWERS).map(|number| format!("{number:010}")));
+    let object = |number: usize| {
+        let (bytes, field) = names[number].as_bytes().split_at(number % 11);
+        (key(bytes), field, [None, Some(&[][..]), Some(field)][number % 3])
+    };
+    for (key, field, value) in (0..GENERATION_ANSWERS).map(object) {
+        assert!(!generation.is_full() && generation.get(key, field).is_none());
+        generation.insert(key, field, value);
+    }
+    assert!(generation.is_full());
+    for (key, field, value) in (0..GENERATION_ANSWERS).map(object) {
+        assert_eq!(generation.get(key, field), Some(value));
+    }
+}
