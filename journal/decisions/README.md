@@ -16,6 +16,7 @@
 - [A change feed that keeps no state](change-feed.md)
 - [A cheaper sorted set](cheap-sorted-sets.md)
 - [How cheap a lookup through the page cache can be](cheaper-lookups.md)
+- [Checkpoints and garbage follow the room on the disk](checkpoints-by-room.md)
 - [Slow acknowledgements while cores are idle](client-thread-balance.md)
 - [Invalidations are queued at the write, and sent at its commit](client-tracking.md)
 - [Large values and long histories](cliffs.md)

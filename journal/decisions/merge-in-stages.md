@@ -29,7 +29,7 @@ The vector instructions come from the `wide` crate, which has a portable form of
 
 ## What failed
 
-The templates' encoder is the largest single cost. Its steps depend on one another and its branches are hard to predict, so we tried eight other forms on 529,000 real records. All gave the same size.
+The templates' encoder is the largest single cost. Its steps depend on one another and its branches are hard to predict, so we tried other forms on 529,000 real records. All gave the same size.
 
 | ns a record | |
 | --- | --- |
@@ -37,10 +37,13 @@ The templates' encoder is the largest single cost. Its steps depend on one anoth
 | digits found and fragments compared with vector instructions | 172 to 188 |
 | that, and four fragments compared at once with no branch | 194 to 212 |
 | a step's first 6, 8 or 15 bytes all tested at once with no branch | 207 to 262 |
+| a second table that picks among the fragments that start alike, by one more byte | 197 |
 | no branch at all, with all of a block's records taking each step in turn | 282 to 331 |
 
 **The wrong guess** was that it waits. Time followed the number of instructions, at about 0.3 ns each, probably because the other thread of each core was busy. It is in the main job too.
 So hiding latency gains nothing here, and only less work does.
+
+XXH3 with AVX2, from `twox-hash`, checks a block in 57 ns where ours takes 70. That would be 10 ns a write, which is not worth a second library.
 
 ## Bursts at the disk
 

@@ -91,7 +91,7 @@ impl Store {
 
     /// How many bytes of log a primary with this store should put between checkpoints. Larger ones
     /// write less in all, but pin more memory and make a start longer. So they shrink as the
-    /// engine's indexes leave less.
+    /// engine's indexes leave less, and as a member's [disk fills](Self::note_room).
     pub fn checkpoint_bytes(&self) -> u64 {
         self.shared.checkpoint_bytes()
     }
@@ -101,10 +101,15 @@ impl Store {
         self.checkpoint_bytes().max(8 << 20) as usize
     }
 
-    /// About the most disk that checkpoints need for all that is readable. The log may take far less,
-    /// since it compresses values together.
+    /// The size of the log that is readable and in no checkpoint, before it is compressed.
     pub fn unsaved_bytes(&self) -> u64 {
         self.shared.queue.places().unsaved_bytes()
+    }
+
+    /// About the most disk that checkpoints have yet to take for all that is readable. The log may take
+    /// far less, since it compresses values together.
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.shared.queue.unwritten_bytes()
     }
 
     /// Tells the store the least `memory` that another member has. Every node has to hold all that
@@ -164,7 +169,9 @@ impl Shared {
 
     pub(crate) fn checkpoint_bytes(&self) -> u64 {
         let own = self.options.checkpoint_bytes(self.room.load(Ordering::Relaxed), self.budget);
-        own.min(options::most_checkpoint_bytes(self.smallest_peer.load(Ordering::Relaxed)))
+        let for_peers = options::most_checkpoint_bytes(self.smallest_peer.load(Ordering::Relaxed));
+        let room = self.least_room.load(Ordering::Relaxed);
+        own.min(for_peers).min(options::checkpoint_bytes_for_disk(room, self.queue.last_bytes()))
     }
 
     pub(crate) fn delay(&self, bucket: &mut Bucket, backlog: Backlog, bytes: u64) -> Duration {

@@ -28,6 +28,8 @@ pub(crate) struct Shared {
     pub(crate) room: AtomicU64,
     /// The least memory that any other member has, as the store's owner last said.
     pub(crate) smallest_peer: AtomicU64,
+    /// See [`Store::note_room`](crate::Store::note_room).
+    pub(crate) least_room: AtomicU64,
     pub(crate) prefixes: CachePadded<mvcc::prefix::Prefixes>,
     /// Gone once the store is closed, so that the folder is free even if the store lingers.
     pub(crate) engine: ArcSwapOption<Arc<dyn Engine>>,

@@ -63,6 +63,13 @@ impl Store {
         self.shared.spare_bytes.store(bytes, Ordering::Relaxed);
     }
 
+    /// Tells the store how much its `own` disk has for checkpoints, with their log and their reserve, and
+    /// the `least` that any member's has. Checkpoints are [spaced](Self::checkpoint_bytes) to fit that.
+    pub fn note_room(&self, own: u64, least: u64) {
+        self.shared.least_room.store(least, Ordering::Relaxed);
+        self.shared.engine.load().iter().for_each(|engine| engine.note_room(own));
+    }
+
     /// Tells the store whether its disk is short of room, as its owner should several times a
     /// second. If it is, the store frees what has been deleted, in the background.
     pub fn note_shortage(&self, is_short: bool) {

@@ -75,6 +75,7 @@ impl Store {
             withheld: 0.into(),
             room: budget.into(),
             smallest_peer: u64::MAX.into(),
+            least_room: u64::MAX.into(),
             prefixes: mvcc::prefix::Prefixes::new(mark).into(),
             engine: Some(Arc::new(engine.clone())).into(),
             oldest_readable: oldest_readable.into(),

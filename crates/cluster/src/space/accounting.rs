@@ -51,6 +51,9 @@ pub(crate) struct DiskSpace {
     /// checkpoint has as many deletions behind it as memory should hold.
     #[serde(default)]
     spares_merges: bool,
+    /// See [`Self::room_for_checkpoints`]. Earlier releases do not say.
+    #[serde(default)]
+    for_checkpoints: Option<u64>,
     /// The node's [count of log](crate::runtime::shared::Shared::received_bytes) when it began to measure.
     #[serde(skip)]
     received: u64,
@@ -108,6 +111,21 @@ impl DiskSpace {
     /// What is available, or would be given up.
     fn usable(self) -> u64 {
         self.available + self.kept + self.kept_by_neighbours
+    }
+
+    /// What the next checkpoints may take, with their log and their part of the reserve, before the node is
+    /// short. It does not depend on their size, since it counts the `unsaved_log` and all the reserve but that
+    /// for a `compaction`. The nodes on one disk share what is free.
+    fn room_for_checkpoints(self, unsaved_log: u64, compaction: u64) -> u64 {
+        let own = self.held + unsaved_log;
+        let all = self.usable().saturating_sub(self.held) / (self.neighbours + 1) + own;
+        all.saturating_sub(compaction + 2 * self.margin() / (self.neighbours + 1))
+    }
+
+    /// The least that this node or any of the `others` has for checkpoints. One that takes no log does not count.
+    fn least_for_checkpoints(self, others: impl Iterator<Item = Self>) -> u64 {
+        let in_use = others.filter(|other| !other.is_out()).chain([self]);
+        in_use.filter_map(|it| it.for_checkpoints).min().unwrap_or(u64::MAX)
     }
 
     /// What the log may grow by before a refusal takes effect, and then some.
@@ -176,9 +194,14 @@ impl DiskSpace {
     fn share_out(mut self, work: StoreWork) -> Shares {
         let StoreWork { holdups, merges, passing_bytes, .. } = work;
         let mut is_at_work = holdups.any();
-        if self.is_short() {
+        // What merges have written is room for one, since it comes back whether they end or fail.
+        let merged = passing_bytes.min(work.largest_merge_bytes);
+        let unmerged = Self { owed: self.owed.saturating_sub(merged), ..self };
+        if unmerged.is_short() {
             is_at_work |= passing_bytes > 0 || work.is_shrinking;
-            self = self.compacting(passing_bytes.min(work.largest_merge_bytes));
+            self = self.compacting(merged);
+        } else {
+            self = unmerged;
         }
         if work.is_on_this_disk && self.is_short() && !holdups.any() {
             self = self.outrun(merges);
@@ -531,6 +554,39 @@ mod tests {
             |is_wiping, is_held_up| room(0).lend(room(0).plan(true, is_wiping), is_held_up).floor;
         assert_eq!([floor(false, false), floor(false, true), floor(true, true)], [256, 128, 16]);
         assert_eq!([128, 127].map(|left| room(left).allowance()), [Deletions(2), Wipes]);
+    }
+
+    #[test]
+    fn a_merge_that_is_under_way_neither_stops_writes_nor_lets_them_in() {
+        let allowance = |left: u64, passing_bytes| {
+            let work =
+                StoreWork { passing_bytes, largest_merge_bytes: 50_000, ..Default::default() };
+            room(left - passing_bytes).share_out(work).space.allowance()
+        };
+        for written in [0, 1, 30_000, 50_000] {
+            assert!(allowance(68_192, written) == Ample && allowance(68_191, written) != Ample);
+        }
+        assert_ne!(allowance(68_192, 50_001), Ample);
+    }
+
+    #[test]
+    fn the_room_for_checkpoints_is_what_they_could_take_on_every_node_of_a_disk() {
+        // Each of four nodes has so much unsaved log, and keeps twice that for it in its reserve.
+        let of_disk = |log: u64| {
+            let (owed, free) = (50_000 + 2 * log, 128_192 - 4 * 3 * log);
+            DiskSpace { held: owed, owed, neighbours: 3, ..room(free + owed) }
+        };
+        for log in [0, 4000, 10_000] {
+            assert_eq!(of_disk(log).room_for_checkpoints(log, 50_000), 30_000);
+        }
+        assert!(!of_disk(10_000).is_short() && of_disk(10_001).is_short());
+    }
+
+    #[test]
+    fn checkpoints_suit_the_fullest_member_that_takes_the_log() {
+        let with = |left, for_checkpoints| DiskSpace { for_checkpoints, ..room(left) };
+        let others = [with(70_000, Some(500)), with(70_000, None), with(1000, Some(0))];
+        assert_eq!(with(70_000, Some(900)).least_for_checkpoints(others.into_iter()), 500);
     }
 
     #[test]

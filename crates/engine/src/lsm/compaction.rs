@@ -23,7 +23,7 @@ use super::crowding::CROWDED_RUNS;
 use super::outputs::Outputs;
 use super::paring::Paring;
 use super::partition::Partition;
-use super::plan::Plan;
+use super::plan::{self, Plan};
 use super::run::Run;
 use super::slices::{self, Progress, Slice};
 use super::{PARTITIONS, Tree};
@@ -35,6 +35,8 @@ const STEP_BYTES: u64 = 64 << 10;
 const STEPS_A_TURN: u64 = 16;
 /// Those must be this many times smaller than what it has left.
 const PREEMPTION_RATIO: u64 = 8;
+/// Merges that are under way together may take one part in this many of the disk's room.
+const ROOM_RATIO: u64 = 4;
 /// While there is room, data may grow by this share of a merge to move to the newest dictionary.
 const GROWTH_RATIO: u64 = 16;
 
@@ -46,6 +48,15 @@ pub(super) fn compact(tree: &Tree, is_short: bool, pacer: &mut Pacer<'_>) -> Res
         pacer(bytes)
     };
     job.run(pacer).map(|_| true)
+}
+
+/// The largest merge that may begin now. Each takes room for its output until it ends. One that is alone
+/// always may, and so may one that is small enough to preempt the others.
+fn most_beside_others(tree: &Tree, room: u64) -> u64 {
+    match tree.unread_bytes.load(Relaxed) + tree.output_bytes.load(Relaxed) {
+        0 => u64::MAX,
+        taken => (room / ROOM_RATIO).saturating_sub(taken).max(taken / PREEMPTION_RATIO),
+    }
 }
 
 /// A compaction that has claimed its inputs. Dropping it releases them.
@@ -72,9 +83,14 @@ impl<'a> Job<'a> {
         let live_bytes = tree.current().iter().map(|partition| partition.live_bytes()).sum();
         tree.live_bytes.store(live_bytes, Relaxed);
         let (state, current) = (tree.state.lock(), tree.current());
+        let disk_bytes = current.iter().flat_map(|it| &it.runs).map(|run| run.about.size).sum();
+        // A disk that is short has rules of its own.
+        let room = if is_short { u64::MAX } else { tree.room_bytes.load(Relaxed) };
+        let patience = plan::patience(disk_bytes, room);
+        let most_bytes = most_bytes.min(most_beside_others(tree, room));
         let largest = |at: usize, most_read, most_written| {
             let is_allowed = |it: Plan| it.bytes <= most_read && it.output_bytes() <= most_written;
-            Plan::of(at, &current[at], tree.pool.extent_bytes(), is_short, is_allowed)
+            Plan::of(at, &current[at], tree.pool.extent_bytes(), (is_short, patience), is_allowed)
         };
         let plan = |at: usize, most| {
             let unfit_bytes = Some(tree.unfit_bytes[at].load(Relaxed)).filter(|bytes| *bytes > 0);

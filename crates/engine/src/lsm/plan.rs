@@ -18,6 +18,8 @@
 //! among themselves. The exceptions are runs that are nearly all garbage, a disk that is short of
 //! room, and a crowded partition.
 //!
+//! As a disk fills, [less garbage](patience) makes a merge due, so that garbage does not take the last room.
+//!
 //! On a disk that is short of room, deletions take some before a merge gives any back. So a partition
 //! is merged whole as soon as they have taken a small part of the [room for them](room_for_deletions).
 //!
@@ -38,6 +40,15 @@ const FREED_PER_RESENT: u64 = 8;
 const SHORT_GARBAGE_RATIO: u64 = 32;
 /// It is merged sooner if newer runs, which have the deletions, have added this share to it.
 const SHORT_DELETIONS_RATIO: u64 = 256;
+
+/// A disk is filling up once it has room for less than one part in this many of the store.
+const FILLING_RATIO: u64 = 12;
+
+/// How much of the usual garbage a store of `disk_bytes` may keep, if the disk has `room` for so many more.
+/// Half as much takes nearly three times the merging.
+pub(super) fn patience(disk_bytes: u64, room: u64) -> f64 {
+    0.5 + 0.5 * (room as f64 / (disk_bytes / FILLING_RATIO + 1) as f64).min(1.0)
+}
 
 /// What deletions may add to a store of `disk_bytes` before their room comes back. It is four times
 /// what makes merges due, since more come while the partitions take their turns.
@@ -67,13 +78,13 @@ impl Plan {
         number: usize,
         partition: &Partition,
         extent_bytes: u64,
-        is_short: bool,
+        (is_short, patience): (bool, f64),
         is_allowed: impl Fn(Self) -> bool,
     ) -> Option<Self> {
         let runs = &partition.runs;
         let stagger = number as f64 / PARTITIONS as f64;
         let fanout = (LEAST_FANOUT * stagger.exp2()).min(most_fanout(runs.len()));
-        let garbage_share = 0.28 + 0.12 * (stagger * 5.0).fract();
+        let garbage_share = patience * (0.28 + 0.12 * (stagger * 5.0).fract());
         let total: u64 = runs.iter().map(|run| run.about.size).sum();
         let idle = runs.iter().take_while(|run| !run.is_compacting.load(Relaxed)).count();
         // Whatever the runs' sizes, or checkpoints would wait for ever.

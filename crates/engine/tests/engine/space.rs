@@ -9,8 +9,13 @@ fn open() -> Arc<dyn Engine> {
     Lsm::new(SimDisk::new(1).vfs()).open("/store".as_ref(), Arc::new(xxh3_64)).unwrap()
 }
 
-/// Gives each key a header of 100 random bytes, or deletes it.
 fn write(engine: &dyn Engine, keys: impl Iterator<Item = u32>, deletes: bool) {
+    write_unmerged(engine, keys, deletes);
+    compact_all(engine, false).unwrap();
+}
+
+/// Gives each key a header of 100 random bytes, or deletes it.
+fn write_unmerged(engine: &dyn Engine, keys: impl Iterator<Item = u32>, deletes: bool) {
     let change = |number: u32| {
         let value = (!deletes).then(|| rand::random_iter().take(100).collect());
         let key = (xxh3_64(&number.to_le_bytes()), number.to_le_bytes().into());
@@ -19,7 +24,6 @@ fn write(engine: &dyn Engine, keys: impl Iterator<Item = u32>, deletes: bool) {
     let mut changes: Vec<_> = keys.map(change).collect();
     changes.sort_by_key(|change| change.key.0);
     ingest(engine, &changes, 0, false, true).unwrap();
-    compact_all(engine, false).unwrap();
 }
 
 const KEYS: Range<u32> = 0..200_000;
@@ -36,6 +40,55 @@ fn overwritten_and_deleted_objects_give_their_space_back() {
     }
     write(&*engine, KEYS, true);
     assert_eq!(engine.stats().disk_bytes, 0);
+}
+
+#[test]
+fn less_garbage_is_kept_on_a_disk_that_is_filling_up() {
+    let engine = open();
+    write(&*engine, KEYS, false);
+    let live_bytes = engine.stats().disk_bytes;
+    write(&*engine, KEYS.filter(|key| key % 100 < 33), false);
+    let usual = engine.stats().disk_bytes;
+    engine.note_room(live_bytes / 100);
+    compact_all(&*engine, false).unwrap();
+    let (usual, filling) = (usual * 100 / live_bytes, engine.stats().disk_bytes * 100 / live_bytes);
+    assert!(usual > 120 && filling < 110, "{usual}% and {filling}%");
+}
+
+#[test]
+fn large_merges_take_turns_on_a_disk_that_has_no_room_for_several() {
+    for (room, expected) in [(u64::MAX, true), (1 << 20, false)] {
+        let (engine, mut could_begin) = (open(), None);
+        for _ in 0..2 {
+            write_unmerged(&*engine, KEYS, false);
+        }
+        engine.note_room(room);
+        let mut pacer = |_| {
+            let go_on = &mut |_| ControlFlow::Continue(());
+            could_begin.get_or_insert_with(|| engine.compact(false, go_on).unwrap());
+            ControlFlow::Continue(())
+        };
+        assert!(engine.compact(false, &mut pacer).unwrap());
+        assert_eq!(could_begin, Some(expected));
+    }
+}
+
+/// The log's syncs wait behind whatever the disk has been given.
+#[test]
+fn the_disk_is_given_a_large_run_a_little_at_a_time() {
+    let sizes = Arc::new(std::sync::Mutex::new(vec![0]));
+    let (disk, seen) = (SimDisk::new(1), Arc::clone(&sizes));
+    let unobserved = disk.vfs();
+    let disk = disk
+        .observed(move |_| seen.lock().unwrap().extend(unobserved.size("/store/pool".as_ref())));
+    let engine = Lsm::new(disk.vfs()).open("/store".as_ref(), Arc::new(|_| u64::MAX - 1)).unwrap();
+    let mut change = collection(0..0, false);
+    change.objects.push((Vec::new(), Some(rand::random_iter().take(5 << 20).collect())));
+    change.objects.extend((0..2_000_000_u32).map(|n| (n.to_be_bytes().into(), Some(Vec::new()))));
+    ingest(&*engine, &[change], 0, false, true).unwrap();
+    assert!(engine.stats().memory_bytes > 3 << 20, "its filter is large");
+    let most = sizes.lock().unwrap().windows(2).map(|pair| pair[1] - pair[0]).max();
+    assert_eq!(most, Some(1 << 20));
 }
 
 /// The bytes of each round of a transfer, when half as much is written during a round as it sends.

@@ -229,6 +229,11 @@ impl Changes {
         self.runs.last_mut().expect("a run has begun").place.end = self.bytes.len();
     }
 
+    /// The size of the keys, fields and values that it holds.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
     pub(crate) fn drain_into(
         &mut self,
         output: &mut Output<'_>,

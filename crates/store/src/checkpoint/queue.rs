@@ -45,6 +45,10 @@ pub(crate) struct Queue {
     copied: AtomicU64,
     /// What the engine has.
     saved: AtomicU64,
+    /// The size of the last checkpoint that the log has asked for.
+    last_bytes: AtomicU64,
+    /// The size, before they were compressed, of the objects that the set under way has on the disk.
+    written: AtomicU64,
     /// Counts progress that `copied` does not show: within one shard, or of a merge that is awaited.
     other_work: AtomicU64,
 }
@@ -58,7 +62,7 @@ impl Queue {
     /// Adds a checkpoint that ends at `place`.
     pub(crate) fn request(&self, place: u64) {
         self.due.fetch_add(1, Relaxed);
-        self.requested.store(place, Relaxed);
+        self.last_bytes.store(place.saturating_sub(self.requested.swap(place, Relaxed)), Relaxed);
     }
 
     /// Notes that the set under way begins, or begins again.
@@ -70,12 +74,30 @@ impl Queue {
         self.copied.fetch_add(bytes, Relaxed);
     }
 
+    pub(crate) fn note_written(&self, bytes: u64) {
+        self.written.fetch_add(bytes, Relaxed);
+    }
+
+    /// Notes that the files of the set under way are gone, or have become the engine's.
+    pub(crate) fn forget_written(&self) {
+        self.written.store(0, Relaxed);
+    }
+
+    pub(crate) fn unwritten_bytes(&self) -> u64 {
+        self.places().unsaved_bytes().saturating_sub(self.written.load(Relaxed))
+    }
+
+    pub(crate) fn last_bytes(&self) -> u64 {
+        self.last_bytes.load(Relaxed)
+    }
+
     pub(crate) fn note_other_work(&self) {
         self.other_work.fetch_add(1, Relaxed);
     }
 
     /// Removes `count` checkpoints, the last of which ends at `place`.
     pub(crate) fn note_saved(&self, count: usize, place: u64) {
+        self.forget_written();
         self.copied.store(place, Relaxed);
         self.saved.store(place, Relaxed);
         self.due.fetch_sub(count, Relaxed);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_engine::Lsm;
-use abreast_log::{Batch, Epoch, Mark, Point, Position, Record, Write};
+use abreast_log::{Batch, Epoch, Mark, Point, Position, Record, RecordBuilder, Write};
 use abreast_store::{Digest, Error, IoMode, Options, Piece, Store};
 use abreast_vfs::sim::SimDisk;
 use abreast_view::{ByName, HEADER, HashSecret, Interrupted};
@@ -171,6 +171,31 @@ fn a_store_with_deletions_ahead_is_never_taken_for_whole_and_its_log_completes_i
     store.close();
     let digest = Digest::of(&HashSecret::PUBLIC, b"new", HEADER, &noise);
     assert_eq!(saved(&disk).unwrap(), (Position(2), digest));
+}
+
+#[test]
+fn a_checkpoint_is_owed_only_what_is_not_on_the_disk() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let values = Vec::from_iter((0..2000).map(|_| rng.random::<[u8; 4000]>()));
+    let writes =
+        values.iter().map(|it| Write::Object { key: &it[..8], field: HEADER, value: Some(it) });
+    let mut record = RecordBuilder::default();
+    writes.clone().for_each(|write| record.push(write));
+    let end = Mark { position: Position(1), ..Mark::default() };
+    let batch = Batch::new([record.record()], end, Point::Checkpoint);
+    let disk = SimDisk::new(1);
+    let store = open(&disk);
+    disk.set_capacity(4 << 20);
+    // It waits for this reader once it has written its files.
+    let reader = store.snapshot(IoMode::Blocking);
+    let changes = Vec::from_iter(writes.map(|write| store.change(end.position, write)));
+    store.install(batch.header(), &changes);
+    store.publish(batch.header());
+    wait_until(|| store.is_out_of_space() && store.unwritten_bytes() >= 8_000_000);
+    disk.set_capacity(1 << 30);
+    wait_until(|| store.unwritten_bytes() < 100_000 && store.unsaved_bytes() >= 8_000_000);
+    drop(reader);
+    wait_until(|| store.unsaved_bytes() == 0);
 }
 
 #[test]

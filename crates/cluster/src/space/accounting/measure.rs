@@ -33,7 +33,7 @@ impl DiskSpace {
         let room = Self {
             available: available.saturating_sub(shared.claimed_bytes.load(Ordering::Relaxed)),
             received,
-            owed: unsaved.max(store.unsaved_bytes()).min(options.memory) + compaction,
+            owed: unsaved.max(store.unwritten_bytes()).min(options.memory) + compaction,
             // The last segment is never trimmed.
             kept: log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment) + spare_files,
             spare_files,
@@ -62,6 +62,10 @@ impl DiskSpace {
             Some(_) => Ok(()),
         })?;
         room.held = pretended.unwrap_or_else(|| shared.ballast.held());
+        let own = room.room_for_checkpoints(unsaved, compaction);
+        room.for_checkpoints = Some(own);
+        let least = shared.inspect(|driver| room.least_for_checkpoints(driver.reachable_rooms()));
+        store.note_room(own, least);
         room.for_copy = keep_for_copy(shared, room);
         // Nothing else has the log give up its spare files.
         log.set_short_of_space(room.is_tight())?;
