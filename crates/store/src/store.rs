@@ -259,11 +259,23 @@ impl Store {
     pub fn begin<'a>(
         &'a self,
         sequencer: &'a Sequencer,
-        lock_set: LockSet,
+        mut lock_set: LockSet,
         now_ms: u64,
         io_mode: IoMode,
     ) -> Result<Transaction<'a>, Interrupted> {
-        Transaction::begin(&self.shared, sequencer, Some(lock_set), (now_ms, io_mode))
+        self.transact(sequencer, &mut lock_set, (now_ms, io_mode), Ok)
+    }
+
+    /// The same, and it gives the transaction to `work`. That spares moving it and its lock set.
+    #[inline(always)]
+    pub fn transact<'a, T>(
+        &'a self,
+        sequencer: &'a Sequencer,
+        lock_set: &mut LockSet,
+        (now_ms, io_mode): (u64, IoMode),
+        work: impl FnOnce(Transaction<'a>) -> Result<T, Interrupted>,
+    ) -> Result<T, Interrupted> {
+        Transaction::begin(&self.shared, sequencer, Some(lock_set), (now_ms, io_mode), work)
     }
 
     /// Has a long install that has locked any of the keys of `lock_set` do their shards early.
@@ -279,7 +291,7 @@ impl Store {
         now_ms: u64,
         io_mode: IoMode,
     ) -> Result<Transaction<'a>, Interrupted> {
-        Transaction::begin(&self.shared, sequencer, None, (now_ms, io_mode))
+        Transaction::begin(&self.shared, sequencer, None, (now_ms, io_mode), Ok)
     }
 
     /// Must be called when this node becomes primary, before its first transaction. Until its sweeps

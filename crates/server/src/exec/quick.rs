@@ -58,23 +58,30 @@ pub(super) fn transact<J: Job>(
     let mut run = |in_stages: bool| {
         reply.rewind(start);
         attempt.begin_run();
-        let lock_set = undeclared.widen(job.lock_set(store));
-        let lock_set = if in_stages { lock_set.in_stages() } else { lock_set };
-        let mut transaction = store.begin(sequencer, lock_set, now_ms(), IoMode::NonBlocking)?;
-        transaction.count_from(limits.clock.count_from_ms());
-        transaction.swap_undeclared(&mut undeclared);
-        let ran = job.run_in_stages(&mut transaction, reply, attempt);
-        transaction.swap_undeclared(&mut undeclared);
-        let effect = match ran {
-            Err(Interrupted::WouldBlock) => {
-                return Ok(Outcome::Lacks(Lack::Disk(transaction.into_misses())));
-            }
-            ran => ran?,
-        };
-        if let Some(key) = transaction.obstacle() {
-            return Ok(Outcome::Lacks(Lack::Key(key)));
+        let mut lock_set = job.lock_set(store);
+        if !undeclared.is_empty() {
+            lock_set = undeclared.widen(lock_set);
         }
-        limits.commit(job, &mut transaction, effect, attempt, || true)
+        if in_stages {
+            lock_set.lock_in_stages();
+        }
+        let how = (now_ms(), IoMode::NonBlocking);
+        store.transact(sequencer, &mut lock_set, how, |mut transaction| {
+            transaction.count_from(limits.clock.count_from_ms());
+            transaction.swap_undeclared(&mut undeclared);
+            let ran = job.run_in_stages(&mut transaction, reply, attempt);
+            transaction.swap_undeclared(&mut undeclared);
+            let effect = match ran {
+                Err(Interrupted::WouldBlock) => {
+                    return Ok(Outcome::Lacks(Lack::Disk(transaction.into_misses())));
+                }
+                ran => ran?,
+            };
+            if let Some(key) = transaction.obstacle() {
+                return Ok(Outcome::Lacks(Lack::Key(key)));
+            }
+            limits.commit(job, &mut transaction, effect, attempt, || true)
+        })
     };
     for in_stages in IN_STAGES {
         match run(in_stages) {

@@ -99,14 +99,14 @@ impl Shard {
     }
 
     /// An object's value at `position`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get(
         &self,
         key: Key<'_>,
         field: &[u8],
         position: Position,
     ) -> Result<Option<&[u8]>, Miss> {
-        let (written, value) = if field == HEADER {
+        let (written, value) = if field.is_empty() {
             match self.headers.get(key, position) {
                 Some(version) => (version.position(), version.value()),
                 None if self.engine_may_hold(key.tag(), position) => return Err(self.miss()),

@@ -11,7 +11,7 @@ use abreast_log::{Parts, Position, Record, RecordBuilder, Span, Write};
 use abreast_view::HEADER;
 use hashbrown::HashTable;
 
-use crate::key::{Key, shard_of};
+use crate::key::{Key, are_equal, shard_of};
 use crate::mvcc::install::apply;
 use crate::mvcc::pages::Window;
 use crate::mvcc::rows::Context;
@@ -188,7 +188,8 @@ impl IndexedRecord {
 
     #[inline(always)]
     fn find(&self, key: Key<'_>) -> Option<usize> {
-        let is_it = |it: &KeyWrites| it.hash == key.hash && self.record[it.key] == *key.bytes;
+        let is_it =
+            |it: &KeyWrites| it.hash == key.hash && are_equal(&self.record[it.key], key.bytes);
         if self.key_count <= FEW_KEYS {
             return self.keys().iter().rposition(is_it);
         }

@@ -69,9 +69,9 @@ impl LockSet {
     /// others does not keep anybody waiting.
     ///
     /// [`lock_more`]: crate::Transaction::lock_more
-    #[must_use]
-    pub fn in_stages(self) -> Self {
-        Self { in_stages: true, ..self }
+    #[inline]
+    pub fn lock_in_stages(&mut self) {
+        self.in_stages = true;
     }
 
     /// Tells of any other set whether that shares a shard with this.
@@ -87,11 +87,11 @@ impl LockSet {
     }
 
     #[inline]
-    pub(crate) fn lock(
-        mut self,
-        memory: &Memory,
+    pub(crate) fn lock<'a>(
+        &mut self,
+        memory: &'a Memory,
         io_mode: IoMode,
-    ) -> Result<Locks<'_>, Interrupted> {
+    ) -> Result<Locks<'a>, Interrupted> {
         match (self.everything, io_mode) {
             (false, _) => self.shards.sort_unstable(),
             (true, IoMode::Blocking) => self.shards = (0..SHARDS as u16).collect(),

@@ -34,6 +34,12 @@ impl Undeclared {
         Ok(())
     }
 
+    /// Whether it would [widen](Self::widen) no lock set.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_none() && !self.everything
+    }
+
     /// Shows `visit` each key.
     #[inline]
     pub fn keys(&self, visit: &mut dyn FnMut(&[u8])) {

@@ -140,7 +140,7 @@ impl<'a> Transaction<'a> {
     /// named. If it may not commit, it must be dropped.
     pub fn lock_if_unchanged(
         &mut self,
-        lock_set: LockSet,
+        mut lock_set: LockSet,
         keys: impl FnOnce(&mut dyn FnMut(&[u8])),
     ) -> Result<bool, Interrupted> {
         assert!(self.reader.locks.is_none());

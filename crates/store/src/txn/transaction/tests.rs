@@ -42,8 +42,11 @@ fn a_stage_that_cannot_have_its_shard_lets_go_of_the_others() {
         keys.iter().for_each(|key| lock_set.add(key.as_bytes()));
         lock_set
     };
-    let in_stages =
-        |keys| store.begin(&sequencer, lock_set(keys).in_stages(), 0, IoMode::NonBlocking);
+    let in_stages = |keys| {
+        let mut lock_set = lock_set(keys);
+        lock_set.lock_in_stages();
+        store.begin(&sequencer, lock_set, 0, IoMode::NonBlocking)
+    };
     (0..100).for_each(|_| drop(in_stages(&["hot"])));
 
     let _holder = store.begin(&sequencer, lock_set(&["hot"]), 0, IoMode::Blocking).unwrap();
