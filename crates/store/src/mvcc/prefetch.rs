@@ -13,7 +13,7 @@ use abreast_view::prefetch::{FieldsOf, Intent, MemberHint};
 use abreast_view::{Expiry, HEADER, HashedKey};
 use arrayvec::ArrayVec;
 
-use self::members::Members;
+use self::members::{Guess, Members};
 use crate::Shared;
 use crate::cache::resolved;
 use crate::key::{IndexShard, Key, Tag, shard_of};
@@ -264,7 +264,8 @@ impl<'a> GroupPrefetch<'a> {
         let words = [self.name(&hint.words[0]), self.name(&hint.words[1])];
         (hint.fields)(header, &self.store.memory.secret, words, &mut |likely| {
             let key = self.key_of(&self.headers[usize::from(hint.header)]);
-            members.add(&self.store.memory, key, likely, hint.is_written);
+            let guess = Guess { is_written: hint.is_written, has_seen_header: !header.is_empty() };
+            members.add(&self.store.memory, key, likely, guess);
         });
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Epoch, Mark, Point, Record, Sequencer, Write};
+use abreast_view::prefetch::{FieldsOf, Likely, MemberHint};
 use abreast_view::{ByName, HEADER, HashedKey, View};
 
 use super::*;
@@ -74,6 +75,34 @@ fn a_miss_is_looked_up_once_and_enters_the_table_with_its_second_reader() {
     assert_eq!([read(&store, b"key"), read(&store, b"absent")], [Some(1), None]);
     assert!(is_in_table(&store));
     assert_eq!(store.stats().fills, 2);
+}
+
+/// A store that has been opened again cannot tell which keys have no members.
+#[test]
+fn a_member_is_looked_up_ahead_only_if_its_header_has_led_to_it() {
+    let fields: FieldsOf = |header, _, [field, _], each| {
+        if header != NEW {
+            each(Likely::Member(field));
+            each(Likely::Place(b"elsewhere"));
+        }
+    };
+    let lookups = |store: &Store| {
+        let (mut group, before) = (store.prefetch(), store.stats().fills);
+        let hint = MemberHint { words: [b"member", b""], fields };
+        group.add_with_members(HashedKey::new(store.hash_secret(), b"key"), false, hint);
+        group.fetch();
+        store.stats().fills - before
+    };
+    let (store, _dir) = cold(OLD, PLENTY);
+    assert_eq!(lookups(&store), 2, "the header, and then the member");
+
+    let (store, _dir) = cold(OLD, PLENTY);
+    let end = Mark { position: store.readable().position.next(), ..Mark::default() };
+    let batch = Batch::new([Record::default()], end, Point::Plain);
+    store.install(batch.header(), &[store.change(end.position, put(NEW))]);
+    assert_eq!(lookups(&store), 0, "the header cannot be read yet");
+    store.publish(batch.header());
+    assert_eq!(lookups(&store), 0, "the header leads to no member");
 }
 
 #[test]

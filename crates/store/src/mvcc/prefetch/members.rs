@@ -15,10 +15,18 @@ use crate::{Shared, expiry};
 /// Room for that many fields of the usual size.
 const FIELD_BYTES: usize = 48 * MOST_OBJECTS;
 
+/// What a guess at a member rests on.
+#[derive(Clone, Copy)]
+pub(super) struct Guess {
+    pub(super) is_written: bool,
+    /// If not, its key may well have no members.
+    pub(super) has_seen_header: bool,
+}
+
 /// What is fetched under a shard's lock.
 enum Wanted {
     /// A page, and the field that will be read there, if any.
-    Page(Goal, Option<Name>),
+    Page(Goal, Option<Name>, Guess),
     /// The pages of the expiry index that change when a key is given a deadline.
     IndexPages(ExpiryOf),
 }
@@ -47,7 +55,7 @@ impl<'a> Members<'a> {
         }
     }
 
-    pub(super) fn add(&mut self, memory: &Memory, key: Key<'a>, likely: Likely, is_written: bool) {
+    pub(super) fn add(&mut self, memory: &Memory, key: Key<'a>, likely: Likely, guess: Guess) {
         let (Likely::Member(field) | Likely::Place(field)) = likely;
         if self.last_key.0 != key.hash {
             self.last_key = (key.hash, is_recent(!key.hash));
@@ -59,11 +67,11 @@ impl<'a> Members<'a> {
         if is_busy && is_recent(key.hash ^ head.rotate_left(32)) {
             return;
         }
-        let goal = if is_written { Goal::Insert(head) } else { Goal::Member(head) };
+        let goal = if guess.is_written { Goal::Insert(head) } else { Goal::Member(head) };
         let is_read = matches!(likely, Likely::Member(_));
         let field = if is_read { append(&mut self.fields, field) } else { None };
         let list = if is_busy { &mut self.of_busy_keys } else { &mut self.of_usual_keys };
-        _ = list.try_push((key, Wanted::Page(goal, field)));
+        _ = list.try_push((key, Wanted::Page(goal, field, guess)));
     }
 
     /// Adds what changes when the keys with these hashes are given deadlines.
@@ -107,9 +115,10 @@ impl<'a> Members<'a> {
         }
         for (shard, members) in &locked {
             for (key, wanted) in *members {
-                let Wanted::Page(_, Some(field)) = wanted else { continue };
+                let Wanted::Page(_, Some(field), guess) = wanted else { continue };
                 let field = &self.fields[field.start.into()..field.end.into()];
-                if shard.is_likely_to_miss(*key, field) {
+                let has_members = guess.has_seen_header || shard.collections.find(*key).is_some();
+                if has_members && shard.is_likely_to_miss(*key, field) {
                     _ = missing.try_push(((*key).into(), field));
                 }
             }
@@ -121,7 +130,7 @@ fn begin_trails<'l>(store: &Shared, locked: &'l [Locked<'_>], trails: &mut Trail
     for (shard, members) in locked {
         for (key, wanted) in *members {
             match *wanted {
-                Wanted::Page(goal, _) => trails.add(shard, key.tag(), goal),
+                Wanted::Page(goal, ..) => trails.add(shard, key.tag(), goal),
                 Wanted::IndexPages(expiry_of) => {
                     let old = shard.headers.likely(key.tag()).and_then(|it| expiry_of(it.value()?));
                     let hash = store.expiry_bounds.key_hash(IndexShard(key.shard()));
