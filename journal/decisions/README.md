@@ -92,6 +92,7 @@
 - [Host names must not stop a failover](name-lookups.md)
 - [A workload with an old store](old-store-workload.md)
 - [ONCE: writes that are safe to send again](once.md)
+- [One cheap path for requests](one-cheap-path.md)
 - [One guard of files](one-guard-of-files.md)
 - [One handover, decided by the state machine](one-handover.md)
 - [One miss path](one-miss-path.md)

@@ -62,6 +62,8 @@ The statistics still read a reply's first word, to count errors by their code. A
 
 ## What the speed work should do next
 
+[One cheap path](one-cheap-path.md) says what became of the first two.
+
 1. **Make the handlers generic over the view.** They take `&mut dyn View`, and so do the layouts, so nothing is inlined across that line. The table holds one function pointer for each command, and needs one for each kind of view.
    Start with `Head::load` and the layouts. Keep one `dyn` instance for the observer of notifications and imports.
 2. **Let `quick::transact` take flat steps.** It needs only a lock set and something to run. `Block` now goes through its plan once for the locks, once for each stage and once more for the replies.
