@@ -29,7 +29,7 @@ The vector instructions come from the `wide` crate, which has a portable form of
 
 ## What failed
 
-The templates' encoder is the largest single cost. Its steps depend on one another and its branches are hard to predict, so we tried other forms on 529,000 real records. All gave the same size.
+The templates' encoder is the largest single cost. Its steps depend on one another and its branches are hard to predict, so we tried other forms on 529,000 real records. All gave the same size. [A patch](../patches/templates-encoders.patch) has them.
 
 | ns a record | |
 | --- | --- |
