@@ -33,9 +33,10 @@ fn wait_or_refuse(service: &Service, arrival: Moment) -> Result<Refusal, Pause> 
         Err(why) if !service.has_ended() && !service.is_worth_awaiting(why, arrival) => {
             Ok(Refusal::unavailable(why, false))
         }
-        _ => {
-            let deadline = Instant::now() + STALENESS_POLL;
-            Err(Pause::wait(Reason::Current, WakesOn::Current(arrival), Some(deadline)))
-        }
+        _ => Err(pause_until_current(arrival)),
     }
+}
+
+pub(crate) fn pause_until_current(arrival: Moment) -> Pause {
+    Pause::wait(Reason::Current, WakesOn::Current(arrival), Some(Instant::now() + STALENESS_POLL))
 }

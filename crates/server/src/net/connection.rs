@@ -31,7 +31,7 @@ use crate::net::link::{Link, Reading, earlier};
 use crate::net::state::State;
 use crate::net::stream::Stream;
 use crate::net::{closing, handshake};
-use crate::pause::Pause;
+use crate::pause::{Pause, Reason};
 use crate::session::Session;
 use crate::stats::counters::Event;
 
@@ -121,8 +121,8 @@ impl Connection {
 
     /// Parses its next requests, and adds what they will touch to `prefetch`.
     pub(super) fn plan(&mut self, prefetch: &mut GroupPrefetch<'_>) {
-        if let Some(State { input, session, pause: Pause::Input | Pause::Turn }) =
-            self.state.as_deref_mut()
+        if let Some(State { input, session, pause }) = self.state.as_deref_mut()
+            && (matches!(pause, Pause::Input | Pause::Turn) || pause.is_for(Reason::Current))
             && input.backlog() > 0
             && !self.link.takes_no_input()
         {

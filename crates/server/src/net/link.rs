@@ -32,6 +32,9 @@ const ORPHANED_CHECK_WAIT: Duration = Duration::from_secs(1);
 /// A write to the socket costs far more than giving way, so a deep pipeline's first replies wait for
 /// this many of its turns.
 const TURNS_A_SEND: u8 = 4;
+/// Behind fewer current reads than this, more are left in the socket. They need another answer from the primary,
+/// so they must not be planned with these. A deep pipeline gains more by reading ahead.
+const SHALLOW_BYTES: usize = 8 << 10;
 
 /// What the next visit does with input.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -246,8 +249,10 @@ impl Link {
         }
         let awaits_reserve = awaits_reserve(state);
         let deadline = earlier(deadline, awaits_reserve.then(|| visit.now + HOLD_POLL));
+        let awaits_answer =
+            state.pause.is_for(Reason::Current) && state.input.backlog() < SHALLOW_BYTES;
         self.reading = match self.takes_no_input() {
-            false if has_logged_out || awaits_reserve => Reading::Nothing,
+            false if has_logged_out || awaits_reserve || awaits_answer => Reading::Nothing,
             // A request that waits still listens a little, so as to notice when the client goes.
             false if has_room || state.input.backlog() < FREE_BYTES => Reading::Requests,
             true if !self.input_ended => Reading::Discard,
@@ -258,7 +263,7 @@ impl Link {
         if let Some(error) = self.failure.take().or(reset) {
             self.put_off(error, state)?;
         }
-        if self.reading == Reading::Requests && !self.stream.is_readable() {
+        if (self.reading == Reading::Requests || awaits_answer) && !self.stream.is_readable() {
             state.input.note_idle();
         }
         let is_leaving = self.is_deposed || has_logged_out;

@@ -258,6 +258,9 @@ impl Session {
                 return Pause::Output;
             }
             if input.needs_parsing() {
+                if let Some(pause) = self.await_planning(input) {
+                    return pause;
+                }
                 self.parse_group(input, flags.late);
             }
             let mut plan = input.plan();

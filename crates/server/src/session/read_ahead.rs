@@ -2,12 +2,14 @@
 //! miss from the disk in one batch.
 
 use abreast_budget::Account;
-use abreast_commands::ServerCommand;
+use abreast_cluster::{Moment, Service};
+use abreast_commands::{Command, ServerCommand};
 use abreast_store::{GroupPrefetch, Misses};
 
 use super::{Multi, QUICK_ARGS, QUICK_BLOCK_BYTES, QUICK_BYTES, Session};
 use crate::client::input::Input;
 use crate::client::memory;
+use crate::exec::current::{STALENESS_POLL, pause_until_current};
 use crate::exec::misses::{DryRuns, MAX_PARKS};
 use crate::exec::planner;
 use crate::exec::runner::QUICK_CPU;
@@ -81,11 +83,39 @@ impl Session {
     /// Plans the next group of requests, unless one is waiting, and adds its keys to `prefetch`. The
     /// caller can then fetch for several connections at once, before it has any of them work.
     pub(crate) fn plan_ahead(&self, input: &mut Input, prefetch: &mut GroupPrefetch<'_>) {
-        if input.needs_parsing() {
+        if input.needs_parsing() && !self.puts_off_planning() {
             self.output.prefetch();
             let open_block = (self.multi != Multi::No).then_some(&self.queue);
             planner::plan_group(input, &self.client, prefetch, open_block);
         }
+    }
+
+    /// Whether the next group probably has current reads that must wait. What was fetched for it would be lost
+    /// meanwhile, so it waits first. That is only a guess: each read is held again if it has to be, and any other
+    /// request is held only for a moment, and only on a connection that was reading.
+    #[inline]
+    fn puts_off_planning(&self) -> bool {
+        let reads = |it: &Command| it.uses_data() || it.server() == Some(ServerCommand::Exec);
+        let would_wait = |it: &Service| match self.arrived {
+            _ if it.sequencer.is_some() => false,
+            (0, _) => it.may_read().is_ok(),
+            (_, at) => !it.is_current_at(at) && !it.has_ended() && at.elapsed() < STALENESS_POLL,
+        };
+        self.client.entry.reads_current()
+            && self.multi == Multi::No
+            && self.last_command.is_some_and(reads)
+            && self.service.as_deref().is_some_and(would_wait)
+    }
+
+    /// Has the next group wait, if it [is put off](Self::puts_off_planning).
+    #[inline]
+    pub(super) fn await_planning(&mut self, input: &Input) -> Option<Pause> {
+        self.puts_off_planning().then(|| {
+            if self.arrived.0 == 0 {
+                self.arrived = (input.backlog(), Moment::now());
+            }
+            pause_until_current(self.arrived.1)
+        })
     }
 
     #[inline(never)]
