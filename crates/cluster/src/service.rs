@@ -374,7 +374,7 @@ impl Service {
 
     fn advance(&self, readable: Position) {
         if self.sequencer.is_none() {
-            self.current_reads.advance(readable);
+            self.current_reads.advance(clock::now, readable);
         }
         self.progress.send_if_modified(|progress| {
             let moves = !progress.ended && readable > progress.readable;
@@ -436,13 +436,13 @@ impl Services {
     /// See [`Output::Vouched`](abreast_replication::Output::Vouched).
     pub(crate) fn vouch(&self, as_of: Time, position: Position) {
         if let Some(service) = &*self.current.load() {
-            service.current_reads.vouch(as_of, position);
+            service.current_reads.vouch(clock::now(), as_of, position);
         }
     }
 
-    /// When the latest current read came, if it lacks an answer.
-    pub(crate) fn unanswered_read(&self) -> Option<Time> {
-        self.current.load().as_ref()?.current_reads.unanswered()
+    /// Asks something of the present service's current reads.
+    pub(crate) fn with_reads<T>(&self, ask: impl FnOnce(&CurrentReads) -> Option<T>) -> Option<T> {
+        ask(&self.current.load().as_ref()?.current_reads)
     }
 
     /// Serves nothing until the lease or the freshness is renewed.

@@ -3,6 +3,9 @@
 //! `abreast-replication` decides when to ask, and says what an answer is worth. This is the part that
 //! needs none of the driver's lock: a read that is current already costs one atomic load, and one that
 //! waits is woken once, by whichever comes last of the answer and the replay of its position.
+//!
+//! A question costs each side a wake, however many reads it serves. So while reads have to wait for replay
+//! anyway, the backup *rests* between two questions, for half as long as that takes.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,6 +17,9 @@ use parking_lot::Mutex;
 
 /// Of the answers that wait for replay. Beyond that the newest is dropped, and a later one stands in.
 const MAX_ANSWERS: usize = 256;
+/// Fewer questions than one in this time would save little more. A rest that is shorter than a round trip saves none.
+const LONGEST_REST: Time = Time::from_millis(1);
+const SHORTEST_REST: Time = Time::from_micros(100);
 
 #[derive(Default)]
 pub(crate) struct CurrentReads {
@@ -25,8 +31,14 @@ pub(crate) struct CurrentReads {
 #[derive(Default)]
 struct State {
     readable: Position,
-    /// When each was asked for, and its position, which is not readable yet.
-    answers: Vec<(Time, Position)>,
+    /// Their positions are not readable yet.
+    answers: Vec<Answer>,
+    /// A moving average of how long answers have stayed there.
+    replay_wait: Time,
+    /// No question is due before this.
+    rests_until: Time,
+    /// One has been taken since the last answer.
+    is_asked: bool,
     /// When the latest answer was asked for.
     answered: Time,
     /// When the latest read came that has had to wait.
@@ -35,19 +47,33 @@ struct State {
     waiters: Vec<(Time, Waker)>,
 }
 
+#[derive(Clone, Copy)]
+struct Answer {
+    /// When it was asked for, and when it came.
+    as_of: Time,
+    came: Time,
+    position: Position,
+}
+
 /// What became of a read that was to wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Joined {
     /// It is current by now.
     Needless,
-    /// No other read lacks an answer, so nobody is going to ask for one.
-    First,
-    Others,
+    /// Its caller must have the primary asked.
+    Asks,
+    Waits,
 }
 
 impl State {
     fn unanswered(&self) -> Option<Time> {
         self.wanted.filter(|wanted| *wanted >= self.answered)
+    }
+
+    fn take_question(&mut self, now: Time) -> Option<Time> {
+        let arrival = self.unanswered().filter(|_| !self.is_asked && now >= self.rests_until)?;
+        self.is_asked = true;
+        Some(arrival)
     }
 }
 
@@ -65,9 +91,19 @@ impl CurrentReads {
             return Joined::Needless;
         }
         state.waiters.push((arrival, waker.clone()));
-        let is_first = state.unanswered().is_none() && arrival >= state.answered;
         state.wanted = state.wanted.max(Some(arrival));
-        if is_first { Joined::First } else { Joined::Others }
+        state.take_question(arrival).map_or(Joined::Waits, |_| Joined::Asks)
+    }
+
+    /// When the latest read came, if the caller must have the primary asked for it.
+    pub(crate) fn take_question(&self, now: Time) -> Option<Time> {
+        self.state.lock().take_question(now)
+    }
+
+    /// When to [look for a question](Self::take_question), in case no read comes to end the present rest.
+    pub(crate) fn rests_until(&self) -> Option<Time> {
+        let state = self.state.lock();
+        (state.rests_until > state.answered && !state.is_asked).then_some(state.rests_until)
     }
 
     /// When the latest read came, if it lacks an answer.
@@ -76,26 +112,40 @@ impl CurrentReads {
     }
 
     /// See [`Output::Vouched`](abreast_replication::Output::Vouched).
-    pub(crate) fn vouch(&self, as_of: Time, position: Position) {
-        self.change(|state| {
-            state.answered = state.answered.max(as_of);
-            state.answers.truncate(MAX_ANSWERS);
-            state.answers.push((as_of, position));
-        });
+    pub(crate) fn vouch(&self, now: Time, as_of: Time, position: Position) {
+        self.change(
+            || now,
+            |state| {
+                if as_of > state.answered {
+                    let rest = Some(LONGEST_REST.min(state.replay_wait / 2))
+                        .filter(|it| *it >= SHORTEST_REST);
+                    let is_busy = state.wanted.is_some_and(|wanted| wanted + LONGEST_REST >= as_of);
+                    state.rests_until = as_of + rest.filter(|_| is_busy).unwrap_or_default();
+                    (state.answered, state.is_asked) = (as_of, false);
+                }
+                state.answers.truncate(MAX_ANSWERS);
+                state.answers.push(Answer { as_of, came: now, position });
+            },
+        );
     }
 
-    pub(crate) fn advance(&self, readable: Position) {
-        self.change(|state| state.readable = state.readable.max(readable));
+    pub(crate) fn advance(&self, now: impl FnOnce() -> Time, readable: Position) {
+        self.change(now, |state| state.readable = state.readable.max(readable));
     }
 
-    fn change(&self, change: impl FnOnce(&mut State)) {
+    fn change(&self, now: impl FnOnce() -> Time, change: impl FnOnce(&mut State)) {
         let mut guard = self.state.lock();
         change(&mut guard);
-        let State { readable, answers, waiters, .. } = &mut *guard;
-        let reached = answers.extract_if(.., |(_, position)| position <= readable);
-        let Some(as_of) = reached.map(|(as_of, _)| as_of).max() else { return };
+        let State { readable, answers, waiters, replay_wait, .. } = &mut *guard;
+        let reached = answers.extract_if(.., |answer| answer.position <= *readable);
+        let Some((as_of, came)) =
+            reached.map(|it| (it.as_of, it.came)).reduce(|a, b| (a.0.max(b.0), a.1.min(b.1)))
+        else {
+            return;
+        };
+        *replay_wait = (*replay_wait * 7 + now().saturating_sub(came).min(LONGEST_REST * 8)) / 8;
         // After an accepted loss, their positions may never come.
-        answers.retain(|(asked, _)| *asked > as_of);
+        answers.retain(|answer| answer.as_of > as_of);
         self.as_of.fetch_max(as_of.as_nanos() as u64, SeqCst);
         let due = Vec::from_iter(waiters.extract_if(.., |(arrival, _)| *arrival < as_of));
         drop(guard);
@@ -124,25 +174,48 @@ mod tests {
         let (reads, count, ms) =
             (CurrentReads::default(), Arc::<Count>::default(), Time::from_millis);
         let join = |arrival| reads.join(ms(arrival), &Arc::clone(&count).into());
-        assert_eq!([10, 12, 20].map(join), [Joined::First, Joined::Others, Joined::Others]);
-        reads.vouch(ms(12), Position(5));
-        reads.advance(Position(4));
+        assert_eq!([10, 12, 20].map(join), [Joined::Asks, Joined::Waits, Joined::Waits]);
+        reads.vouch(ms(20), ms(12), Position(5));
+        reads.advance(|| ms(20), Position(4));
         assert_eq!((count.0.load(SeqCst), reads.covers(ms(10))), (0, false));
-        reads.advance(Position(5));
+        reads.advance(|| ms(20), Position(5));
         assert_eq!((count.0.load(SeqCst), reads.covers(ms(10))), (1, true));
         assert_eq!((reads.covers(ms(12)), reads.unanswered()), (false, Some(ms(20))));
-        reads.vouch(ms(21), Position(5));
+        reads.vouch(ms(22), ms(21), Position(5));
         assert_eq!((count.0.load(SeqCst), reads.unanswered()), (3, None));
-        assert_eq!([20, 21].map(join), [Joined::Needless, Joined::First]);
+        assert_eq!([20, 21].map(join), [Joined::Needless, Joined::Asks]);
     }
 
     #[test]
     fn answers_that_keep_running_ahead_of_replay_starve_no_read() {
         let reads = CurrentReads::default();
         for step in 1..2000 {
-            reads.vouch(Time::from_millis(step), Position(step + 500));
-            reads.advance(Position(step));
+            let now = Time::from_millis(step);
+            reads.vouch(now, now, Position(step + 500));
+            reads.advance(|| now, Position(step));
         }
         assert!(reads.covers(Time::from_millis(1000)) && !reads.covers(Time::from_millis(1500)));
+    }
+
+    /// How many questions 0.1 s of reads cause, one every 20 µs, if each answer takes 0.1 ms and then waits for `replay`.
+    fn questions(replay: Time) -> usize {
+        let (reads, step) = (CurrentReads::default(), Time::from_micros(20));
+        let mut asked = Vec::new();
+        for now in (1..5000).map(|count| step * count) {
+            let position = |time: Time| Position(time.as_micros() as u64);
+            reads.advance(|| now, position(now.saturating_sub(replay)));
+            if let Some(&as_of) = asked.last().filter(|as_of| now == **as_of + step * 5) {
+                reads.vouch(now, as_of, position(now));
+            }
+            asked
+                .extend((reads.join(now - step / 2, Waker::noop()) == Joined::Asks).then_some(now));
+        }
+        asked.len()
+    }
+
+    #[test]
+    fn questions_are_fewer_only_while_reads_wait_for_replay() {
+        let counts = [0, 100, 1000, 5000].map(|micros| questions(Time::from_micros(micros)));
+        assert!(matches!(counts, [1000, 1000, 180..220, 100..160]), "{counts:?}");
     }
 }

@@ -19,6 +19,7 @@ use tokio::time::MissedTickBehavior;
 
 pub(crate) use self::lock::DriverLock;
 use crate::admin::failovers::Failovers;
+use crate::backup::current::CurrentReads;
 use crate::backup::relay::circles::{Circle, Circles};
 use crate::backup::relay::routes::{Observation, Route};
 use crate::coordinator::Call;
@@ -202,7 +203,7 @@ impl Driver {
             Output::Fresh(time) => self.set_fresh(shared, Some(time)),
             Output::Vouched { as_of, position } => {
                 shared.events.services.vouch(as_of, position);
-                self.ask_for_reads(shared);
+                self.ask_for_reads(shared, |reads| reads.take_question(clock::now()));
             }
             Output::StopServing => self.set_fresh(shared, None),
             Output::Probe(probe) => self.probe = Some(probe),
@@ -228,8 +229,13 @@ impl Driver {
         }
     }
 
-    fn ask_for_reads(&mut self, shared: &Shared) {
-        if let Some(arrival) = shared.events.services.unanswered_read() {
+    /// Has the primary asked for the read that `choose` gives, if any.
+    pub(crate) fn ask_for_reads(
+        &mut self,
+        shared: &Shared,
+        choose: impl FnOnce(&CurrentReads) -> Option<Time>,
+    ) {
+        if let Some(arrival) = shared.events.services.with_reads(choose) {
             self.machine.handle(clock::now(), Input::ReadWaits(arrival));
         }
     }
@@ -487,7 +493,7 @@ impl Driver {
             self.machine.handle(clock::now(), input);
             self.dispatch(shared, None);
         }
-        self.ask_for_reads(shared);
+        self.ask_for_reads(shared, CurrentReads::unanswered);
         let observe = |name| Observation {
             confirmed: self.machine.confirmed(name),
             round_trip: self.machine.round_trip(name),

@@ -233,7 +233,7 @@ impl Node {
     /// already. Nothing announces that the service has become stale meanwhile.
     pub fn await_current(&self, service: &Service, arrival: crate::Moment, waker: &Waker) -> bool {
         let joined = service.current_reads.join(arrival.end(), waker);
-        if joined == Joined::First {
+        if joined == Joined::Asks {
             self.shared.handle(Input::ReadWaits(arrival.end()));
         }
         joined == Joined::Needless

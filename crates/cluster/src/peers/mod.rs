@@ -14,9 +14,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_replication::{Input, Name};
+use abreast_replication::{Input, Name, Time};
 use tokio::sync::mpsc;
 
+use crate::backup::current::CurrentReads;
 use crate::backup::log_receiver;
 use crate::clock;
 use crate::link::Flow;
@@ -113,12 +114,17 @@ pub(crate) async fn receive_notes(
 ) -> io::Result<()> {
     // If the peer has only just started, this node's next call will get through.
     let mut ask_at = clock::now() + 4 * REDIAL_PAUSE;
-    let mut watched = Watched::default();
+    let (mut watched, mut rests_until) = (Watched::default(), None);
     loop {
         let (stamp, note): Stamped = tokio::select! {
             biased;
             never = watched.keep_telling(shared, from) => never,
             stamped = link.receiver.receive_note() => stamped?,
+            Some(()) = end_of_rest(rests_until) => {
+                rests_until = None;
+                shared.drive(|it| it.ask_for_reads(shared, |reads| reads.take_question(clock::now())));
+                continue;
+            }
         };
         shared.clock.hear(from, stamp);
         shared.control_lines.ask_again(&shared.clock, from);
@@ -130,7 +136,13 @@ pub(crate) async fn receive_notes(
                 shared.with_peers(|it| it.note_readable(from, position));
                 shared.events.holding_news.note();
             }
-            Note::Protocol(envelope) => shared.handle(Input::Message(envelope)),
+            Note::Protocol(envelope) => {
+                let may_answer = envelope.is_awaited();
+                shared.handle(Input::Message(envelope));
+                if may_answer {
+                    rests_until = shared.events.services.with_reads(CurrentReads::rests_until);
+                }
+            }
             Note::CallBack(flow) => call_back_for(shared, from, flow),
             Note::DigestReport { gossip, digests } => shared.hear_gossip(from, *gossip, digests),
             Note::Digests(digests) => {
@@ -147,6 +159,12 @@ pub(crate) async fn receive_notes(
             }
         }
     }
+}
+
+/// Waits until a backup's [rest](crate::backup::current) between two questions is over, if it has one.
+async fn end_of_rest(until: Option<Time>) -> Option<()> {
+    tokio::time::sleep(until?.saturating_sub(clock::now())).await;
+    Some(())
 }
 
 /// Calls a peer that has asked for that, and takes what it has to send.
