@@ -39,9 +39,31 @@ Four nodes and the client on two cores of a busy machine, one request at a time,
 | `WAIT 3` | 48.5, 63 | 0.46, 3.3 |
 | `WAITAOF 1 3` | 1.16, 10.8 | 0.18, 1.9 |
 
+## What they cost under load
+
+The default stays `fresh` until the main job has been run with both at full size. Two cores cannot show that cost, since most of it is for each question and each wake, and not for each read.
+
+**A question** costs the backup about 18 µs and the primary 14, mostly in the kernel's sending and waking, with 12,000 a second from one client. Three backups that asked without a break would take about a core.
+So a backup rests between two questions for half as long as answers have lately waited for replay, and for 1 ms at most. A fixed gap would have capped clients that wait for each reply at 1,000 reads a second each.
+In a model with 5 ms of replay, that leaves under a sixth of the questions. On real nodes it changed nothing at 5,000 writes a second, where the generator's own ticks already allow only about 1,000. It has not been measured at a load where it matters.
+
+**The wait.** At first a group's keys were fetched, then it waited, and by then they had left the CPU's caches. Now a connection that was reading waits before its requests are parsed, and leaves later ones in the socket meanwhile.
+The guess that cold keys were also looked up twice was wrong: the count of lookups is the same.
+
+| a backup's client threads, µs for a write's 5.7 reads | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| fresh reads | 86 | 83 | 87 |
+| current, waiting after the plan | 106 | 103 | 106 |
+| current, waiting before it | 98 | 96 | 99 |
+
+Those are release builds, three clusters at once on two cores of a busy machine, at 1,500 writes a second on a store beyond memory. In all, current reads cost that setup 11 to 14% more CPU, most of it for the questions.
+Three earlier runs with the `quick` profile, at a load that those cores could not carry, showed no order at all.
+
 ## Checks
 
 The simulator sends every read as a current one too, in 1,000 seeds of their own, so that no other seed has moved. It notices both an answer from a primary without a lease, and one that was already on its way when the read came.
 `abreast-check --current-reads` holds half of its connections to linearizability on every node.
+
+One test met a stale read: after a reload of the users, `CLIENT READS` said `current` up to 0.1 s before the connection's reads were. It now puts in force what it says.
 
 The first simulated reads took two round trips: a question that leaves at the very reading of the clock at which the read came does not count for it. A real clock has moved on by then, and the simulator now lets a microsecond pass.
