@@ -24,6 +24,12 @@ Both builds ran at the same time on the same five cores, each with a primary of 
 
 At 30,000 writes a second, where there is next to no contention, they cost 24.8 and 25.0.
 
+## Giving up the core between connections
+
+A backlog keeps a client thread from ever sleeping, so it loses its core at a tick, wherever it then is. In a trial it yielded every 0.5 ms, between two groups of connections, where it has no lock.
+In three pairs of 6 s at the ceiling, on five cores that were short of time, waits of over 0.1 ms then took 1.4, 2.0 and 2.0 s in all, against 4.1, 4.9 and 5.3. The rates differed threefold from run to run, and showed nothing.
+It is not in, since a yield may hand the core to a thread of the idle class. It needs a run on a quiet machine.
+
 ## Options that lost
 
 These were judged by reading, and not built.

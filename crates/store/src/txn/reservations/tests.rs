@@ -155,3 +155,25 @@ fn a_block_that_waits_too_long_for_a_busy_key_lets_go_of_the_others_and_keeps_it
     assert_eq!(primary.take_the_rest(&younger), Err(Interrupted::Retry));
     assert!(primary.obtain(&mut block) && primary.obstacle("hot", None).is_some());
 }
+
+/// That transaction may have looked at the reservations already, and so will write the key.
+#[test]
+fn a_key_is_not_had_before_a_transaction_that_is_committing_has_unlocked_it() {
+    let primary = &Primary::new();
+    let [block, script] = ["a", "b"].map(|key| primary.reserve(&[key, "late"], &["late"]));
+    let takes: [(&str, &(dyn Fn() + Sync)); 3] = [
+        ("listed", &|| drop(primary.reserve(&["listed"], &[]))),
+        ("late", &|| primary.take_the_rest(&block).unwrap()),
+        ("added", &|| primary.widen(&script, "added").unwrap()),
+    ];
+    for (key, take) in takes {
+        let committing = primary.store.shared.memory.write(shard_of(primary.hash(key)));
+        std::thread::scope(|threads| {
+            let taker = threads.spawn(take);
+            while !committing.is_wanted() {
+                assert!(!taker.is_finished(), "it has {key}");
+            }
+            drop(committing);
+        });
+    }
+}
