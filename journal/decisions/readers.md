@@ -29,6 +29,9 @@ Readers never back the lease, so they cannot fence the old primary.
 The first version guarded only elections. A region that is frozen and wakes holds none: its backups simply renew the lease. So a lapsed lease is guarded too.
 It also took the confirmation that `abreast recover` stores for a word about the standby, which nobody had been asked for.
 
+A tester then got two writers with a true word. The old region came back between the command and the readers' restart, heard them, and led; then the link failed again, and the readers were restarted. That race had been seen, and wrongly left to the rule that an old voter must not be heard.
+Having the command tell the readers would miss one that is not running. So now voters that return change the value, and count only readers that have that change on disk. Such a reader refuses a promotion that was made before it.
+
 The promoted value is a recovered one with an accepted loss, so the leap of positions and the rebuilding of returning nodes needed no code.
 
 ## Numbers

@@ -420,6 +420,13 @@ pub enum Halt {
          that region's --coordinator, and it joins as a reader"
     )]
     Promoted,
+    /// The promotion would go on beside a primary of the old region.
+    #[error(
+        "the old region has run since this one was promoted, and may be serving: start this region's \
+         nodes with the old --coordinator. Or else stop the old region, and run `abreast region promote` \
+         again on this machine"
+    )]
+    PromotionOvertaken,
     /// This build does not support the cluster's format level.
     #[error(transparent)]
     Level(LevelError),

@@ -7,7 +7,9 @@
 //! one, on a new coordinator. Its nodes have never backed the lease, so they cannot fence the old primary. Instead:
 //!
 //! - A promotion takes most of the region's readers. Voters that may have missed one elect nobody, and renew no lease, until they
-//!   have heard so many readers of each standby region that one of those would have been taken.
+//!   have changed the value, and so many readers of each standby region have that on disk that one of those would
+//!   have been taken.
+//! - A reader does not start on a promoted value that was made before such a change.
 //! - The promoted region elects nobody while it hears a former voter run.
 //! - A node of the old cluster stops once it hears that the promoted region has a primary.
 //!
@@ -129,8 +131,26 @@ impl Config {
         })
     }
 
+    /// This promoted value, as the successor of an `unused` one.
+    pub fn replacing(mut self, unused: &Self) -> Self {
+        let epoch = self.epoch.max(unused.epoch.next());
+        (self.epoch, self.version) = (epoch, self.version.max(unused.version + 1));
+        self.losses = self.losses.into_values().map(|after| (epoch, after)).collect();
+        self.accepted_loss.iter_mut().for_each(|loss| loss.epoch = epoch);
+        self.promotion.iter_mut().for_each(|promotion| promotion.epoch = epoch);
+        self
+    }
+
+    /// Whether this value is being promoted, and a disk's `copy` shows that the old cluster has run since it was made.
+    pub(crate) fn is_overtaken_by(&self, copy: &Self) -> bool {
+        self.is_being_promoted()
+            && !copy.is_being_promoted()
+            && copy.promoted_in() < self.promoted_in()
+            && self.recovery.is_some_and(|recovery| copy.edition() > recovery.last_known())
+    }
+
     /// Whether a promotion has made this value, and nobody has taken office since.
-    pub(crate) fn is_being_promoted(&self) -> bool {
+    pub fn is_being_promoted(&self) -> bool {
         self.is_blank() && self.promotion.is_some() && self.losses.contains_key(&self.promoted_in())
     }
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 use crate::common::{
-    Cluster, Connection, Finished, RaiseOnDrop, Value, cli, eventually, wait_until,
+    Cluster, Connection, Finished, RaiseOnDrop, Value, cli, eventually, run, wait_until,
 };
 use crate::current_reads::reads_its_writes;
 
@@ -138,9 +138,6 @@ fn after_a_disaster_the_old_region_can_return_only_as_readers() {
     assert!(promote(&cluster, &[]).failure().contains("add --old-region-is-stopped"));
     assert!(promote(&cluster, &["--without", "n3,n5"]).failure().contains("at least 2"));
     promote(&cluster, &["--old-region-is-stopped"]).success();
-    assert!(
-        promote(&cluster, &["--old-region-is-stopped"]).failure().contains("must be a new one")
-    );
 
     // The old region comes back by itself, and the two meet before either has a primary.
     let (old, new) = (cluster.coordinator(), new_coordinator(&cluster));
@@ -177,4 +174,28 @@ fn an_old_region_that_was_only_frozen_takes_no_write_and_stops() {
     for node in EAST {
         wait_until("it stops", || cluster.log(node).contains("another region has been promoted"));
     }
+}
+
+#[test]
+fn a_promotion_is_void_if_the_old_region_returns_before_the_readers_have_left_it() {
+    let mut cluster = two_regions();
+    let (old, new) = (cluster.coordinator(), new_coordinator(&cluster));
+    EAST.into_iter().for_each(|node| cluster.kill(node));
+    promote_at_last(&cluster);
+    start(&mut cluster, &EAST, &old);
+    assert_eq!(cluster.connect_primary().pipeline(&["SET late 1", "WAIT 5 0"]), "[OK 5]");
+
+    // To the west, this is as if the link had failed again.
+    EAST.into_iter().for_each(|node| cluster.pause(node));
+    for node in WEST {
+        cluster.kill(node);
+        cluster.options = ["--coordinator", &new].map(str::to_owned).into();
+        let refusal = run(&mut cluster.node_command(node)).failure();
+        assert!(refusal.contains("the old region has run since"), "{refusal}");
+    }
+    EAST.into_iter().for_each(|node| cluster.kill(node));
+    promote_at_last(&cluster);
+    start(&mut cluster, &WEST, &new);
+    assert_eq!(cluster.connect_primary().ask("GET late"), "1");
+    assert!(promote(&cluster, &["--old-region-is-stopped"]).failure().contains("not in a standby"));
 }

@@ -4,11 +4,13 @@
 
 use std::path::Path;
 
+use abreast_coordinator::{Coordinator, Swap};
 use abreast_log::Position;
 use abreast_replication::{Config, Member, Name};
 use abreast_view::HashSecret;
 
 use crate::data_dir::Remains;
+use crate::runtime::worker::block_on;
 use crate::{Error, Storage, Url};
 
 /// A standby region, as one of its readers' folders knows it.
@@ -49,9 +51,25 @@ impl Standby {
         self.promoted.accepted_loss.map_or(Position::ZERO, |loss| loss.kept.position)
     }
 
-    /// Writes the value, unless the coordinator at `url` has any. Blocks, as [`init`](super::init) does.
+    /// Writes the value, unless the coordinator at `url` has any but an unused promotion's. Blocks, as
+    /// [`init`](super::init) does.
     pub fn promote(self, url: Url) -> Result<(), Error> {
-        super::create(url, self.promoted, self.hash_secret)
+        let coordinator = Coordinator::new(url.clone());
+        loop {
+            let (version, mut stored) = match super::decode(&url, block_on(coordinator.read())?) {
+                Err(Error::NoCluster(_)) => {
+                    return super::create(url, self.promoted, self.hash_secret);
+                }
+                found => found?,
+            };
+            if stored.config.cluster != self.old.cluster || !stored.config.is_being_promoted() {
+                return Err(Error::AlreadyExists);
+            }
+            stored.config = self.promoted.clone().replacing(&stored.config);
+            if let Swap::Done(_) = block_on(coordinator.swap(version, stored.encode()))? {
+                return Ok(());
+            }
+        }
     }
 }
 

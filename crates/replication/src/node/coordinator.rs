@@ -267,6 +267,7 @@ impl Node {
     pub(super) fn on_config_swapped(&mut self) {
         let Request::Swap(_, config) = self.take_request(false) else { panic!("that was a read") };
         (self.coordinator.swapped, self.coordinator.refused.0) = (config.version, 0);
+        self.note_own_change(self.coordinator.asked_at, config.version);
         if self.phase != Phase::Starting {
             self.adopt(*config);
         } else if config.outdated_by.contains_key(&self.name) {
@@ -295,6 +296,9 @@ impl Node {
         }
         if let Some(error) = self.level_error(&config) {
             return self.halt(Halt::Level(error));
+        }
+        if config.takes_part(self.name) && copy.is_some_and(|copy| config.is_overtaken_by(copy)) {
+            return self.halt(Halt::PromotionOvertaken);
         }
         // The coordinator has gone back. It would give out used epochs, and name an old sync set.
         // The nodes of that set may know no better, so this one leaves word for them.

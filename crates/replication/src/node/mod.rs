@@ -308,6 +308,7 @@ impl Node {
             self.advance_election();
             self.advance_acceptance();
             self.advance_touch();
+            self.advance_standby();
             self.advance_leader();
             self.heed_advice();
             self.judge_own_trail();

@@ -1,6 +1,7 @@
 //! A node's part in the rules for [readers and regions](crate::region).
 
 use super::Node;
+use super::elect::Voice;
 use crate::mutation::Mutation;
 use crate::{CommandError, Config, Contact, FormatLevel, Halt, Name, Trouble};
 
@@ -42,9 +43,24 @@ impl Node {
         if self.is_vouched_for_by(&voices) || self.is_resumed_by(&voices) {
             return Ok(());
         }
-        let is_heard = |name| voices.iter().any(|it| it.0 == name && self.agrees(it));
+        let has_noted =
+            |it: &Voice| self.touch.changed_to.is_some_and(|version| it.1.noted >= Some(version));
+        let is_heard =
+            |name| voices.iter().any(|it| it.0 == name && self.agrees(it) && has_noted(it));
         let unheard = self.config.unheard_standby(is_heard);
         unheard.map_or(Ok(()), |unheard| Err(Trouble::StandbyUnheard { unheard }))
+    }
+
+    /// Changes the value, if the standby regions have to note that this node is back.
+    pub(super) fn advance_standby(&mut self) {
+        let is_held_up = self.is_leaderless() || self.leader().is_some() && !self.has_lease();
+        if is_held_up
+            && self.touch.changed_to.is_none()
+            && self.config.takes_part(self.name)
+            && !self.may_serve_again()
+        {
+            self.swap(|_| {});
+        }
     }
 
     /// Whether this leader may take up a lease that it lacks. If its whole region was frozen, its backups would

@@ -33,6 +33,8 @@ pub(super) struct Touch {
     is_shown: bool,
     /// An operator has said so since then, and there has been no primary.
     is_confirmed: bool,
+    /// The first version that this process has made since then.
+    pub(super) changed_to: Option<u64>,
     /// The end of the last pause, before which its peers may have sent what it reads now.
     awake_since: Time,
     /// Since when this node has led, and could not go on with the nodes that it hears.
@@ -54,6 +56,14 @@ impl Node {
     /// The process may have missed anything.
     pub(super) fn lose_touch(&mut self) {
         (self.touch.since, self.touch.is_shown, self.touch.is_confirmed) = (self.now, false, false);
+        self.touch.changed_to = None;
+    }
+
+    /// A swap that was `asked` for then has made this `version`.
+    pub(super) fn note_own_change(&mut self, asked: Time, version: u64) {
+        if asked >= self.touch.since {
+            self.touch.changed_to.get_or_insert(version);
+        }
     }
 
     pub(super) fn note_waking(&mut self) {

@@ -1,10 +1,10 @@
 //! Readers cost no availability, and a region of them can be promoted without a second writer.
 
 use abreast_log::Position;
-use abreast_replication::{Command, CommandError, Mutation, Trouble};
+use abreast_replication::{Command, CommandError, Halt, Mutation, Trouble};
 use abreast_sim::Fault::*;
 use abreast_sim::{
-    FORGETFUL_SEEDS, Promise, Settings, World, ZONED_SEEDS, name_of, run_seeds_with,
+    FORGETFUL_SEEDS, Loss, Promise, Settings, World, ZONED_SEEDS, name_of, run_seeds_with,
 };
 
 use crate::defects::{Outcome, expect, inject, ms, recovers_within};
@@ -133,6 +133,23 @@ fn so_do_voters_that_were_all_frozen() {
     };
     story(tell);
     assert!(tell(&mut two_regions(0, Some(Mutation::IgnoreStandby))).is_err());
+}
+
+#[test]
+fn a_promotion_from_before_the_voters_woke_elects_nobody() {
+    story(|world| {
+        inject(world, VOTERS.map(Pause));
+        world.run_for(ms(7000))?;
+        inject(world, [CopyDisk(4), Resume(0), Resume(1), Resume(2)]);
+        let writes = world.counts.writes;
+        world.run_until(|world| world.counts.writes > writes)?;
+        inject(world, (0..6).map(PowerCut));
+        inject(world, [LoseDisk(4, Loss::Old), Promote(4)]);
+        inject(world, READERS.map(Start));
+        world.run_for(ms(8000))?;
+        let objects = |it| world.halted(it) == Some(Halt::PromotionOvertaken);
+        expect(world.primary().is_none() && (objects(3) || objects(5)), "no reader has objected")
+    });
 }
 
 #[test]
