@@ -165,6 +165,8 @@ pub enum Mutation {
     KeepLapsedLeader,
     /// Rank a node like any other, though it has just failed to hold a lease, or would.
     ElectShaky,
+    /// Rank a node like any other, though it is far from them all.
+    ElectDistant,
     /// Leave a backup as the only one that counts, however far behind it is.
     RelyOnLaggard,
     /// While the zones change, commit without the backup that is to count afterwards.
@@ -334,6 +336,7 @@ impl Mutation {
         Self::ElectWithoutZones,
         Self::KeepLapsedLeader,
         Self::ElectShaky,
+        Self::ElectDistant,
         Self::RelyOnLaggard,
         Self::OutrunNextBackup,
         Self::CountUntilTick,

@@ -10,6 +10,8 @@ use crate::Name;
 const SLOW_SYNC: Duration = Duration::from_millis(20);
 /// As `SLOW_SYNC`, for a store's writes, which are far larger.
 const SLOW_STORE: Duration = Duration::from_millis(50);
+/// As `SLOW_SYNC`, for a round trip.
+const SLOW_TRIP: Duration = Duration::from_millis(20);
 /// How many times as long as a backup's they must take. Disks that share a load are all slow.
 const RATIO: u32 = 10;
 
@@ -100,6 +102,11 @@ pub enum Probe {
     Disk(Name, Duration),
     /// This node tries to call every peer, and reaches none.
     Calls,
+}
+
+/// Whether a node at the [distance](crate::Report::distance) `own` would be a far slower primary than one at `other`.
+pub(crate) fn is_far_beside(own: Option<Duration>, other: Option<Duration>) -> bool {
+    own.zip(other).is_some_and(|(own, other)| own >= SLOW_TRIP.max(other * RATIO))
 }
 
 impl DiskTimes {

@@ -162,6 +162,9 @@ pub struct Report {
     pub steady: bool,
     /// Whether its links would let it hold a lease.
     pub reach: Reach,
+    /// The round trip to its nearest possible backup, which each of its writes would take.
+    #[serde(default)]
+    pub distance: Option<Duration>,
     /// Whether its leader seems to lose packets.
     pub reception: Reception,
     /// Its leader has had more for it for seconds, and nothing has come.

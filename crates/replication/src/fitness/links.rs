@@ -15,6 +15,9 @@ use super::{Peer, View};
 use crate::message::Echo;
 use crate::{Reach, Time, Timing};
 
+/// A link's distance grows by at most this fraction of the time that passes.
+const DISTANCE_RISE: u32 = 25;
+
 /// It is kept with the peer, and so forgotten with it.
 #[derive(Debug, Default)]
 pub(crate) struct Link {
@@ -24,6 +27,8 @@ pub(crate) struct Link {
     returned_at: Time,
     /// How long that was under way.
     round_trip: Duration,
+    /// The least of the recent ones. A busy machine delays some echoes, and distance delays them all.
+    distance: Duration,
     /// For how long of late a lease over this link would have been about to lapse: a leaky bucket.
     late: Duration,
     /// The bucket has been full, and is not yet half empty.
@@ -55,6 +60,8 @@ impl Link {
         self.stalls = self.stalls(now, timing);
         self.is_slow = self.late >= limit(timing) / if self.is_slow { 2 } else { 1 };
         self.round_trip = now.saturating_sub(sent + held);
+        let risen = self.returned.map(|_| self.distance + (now - self.returned_at) / DISTANCE_RISE);
+        self.distance = risen.map_or(self.round_trip, |risen| risen.min(self.round_trip));
         (self.returned, self.returned_at) = (Some(sent), now);
     }
 
@@ -105,10 +112,20 @@ impl Link {
     }
 }
 
+/// The links to the peers on which this node could save a write now.
+fn backers(view: &impl View) -> impl Iterator<Item = &Link> {
+    let could_back = |peer: &Peer| peer.live_report.is_some_and(|it| !it.stalled && !it.rebuilding);
+    view.possible_backers().filter(could_back).map(|peer| peer.link)
+}
+
+/// See [`Report::distance`](crate::Report::distance).
+pub(super) fn distance(view: &impl View) -> Option<Duration> {
+    backers(view).filter(|link| link.returned.is_some()).map(|link| link.distance).min()
+}
+
 /// See [`Report::reach`](crate::Report::reach).
 pub(super) fn reach(view: &impl View) -> Reach {
-    let could_back = |peer: &Peer| peer.live_report.is_some_and(|it| !it.stalled && !it.rebuilding);
-    let links = || view.possible_backers().filter(could_back).map(|peer| peer.link);
+    let links = || backers(view);
     let quick = || links().filter(|link| link.is_quick(view.timing()));
     if quick().any(|link| link.is_in_time(view.now(), view.timing())) {
         Reach::Near

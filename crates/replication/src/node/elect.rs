@@ -18,6 +18,7 @@ use super::log::Work;
 use super::{Node, State};
 use crate::message::Want;
 use crate::mutation::Mutation;
+use crate::readings::is_far_beside;
 use crate::{
     Degradation, Footing, LogId, Name, Placement, Reach, Report, Role, StoreHealth, Time, Trouble,
 };
@@ -187,9 +188,14 @@ impl Node {
     /// The one order in which nodes should lead, in an election or a handover: the fittest first.
     pub(super) fn ranked(&self, mut voices: Vec<Voice>) -> Vec<Voice> {
         voices.retain(|voice| self.could_lead(voice));
+        // A node that is behind with its replay would be no better for being near.
+        let current =
+            voices.iter().filter(|(_, it)| it.lag.is_some_and(|lag| lag < self.timing.disk));
+        let nearest = current.filter_map(|(_, report)| report.distance).min();
+        let nearest = nearest.filter(|_| !self.is_weakened(Mutation::ElectDistant));
         voices.sort_by_key(|&(name, report)| {
             let merit = (report.readable, report.durable, self.config.sync_set.contains(&name));
-            (faults(&report), Reverse(merit), name)
+            (faults(&report), is_far_beside(report.distance, nearest), Reverse(merit), name)
         });
         voices
     }

@@ -247,7 +247,7 @@ impl Node {
     }
 
     pub(super) fn report(&self) -> Report {
-        let Opinion { ailment, steady, reach, reception, starved, lapsed, shaky } =
+        let Opinion { ailment, steady, reach, distance, reception, starved, lapsed, shaky } =
             self.fitness.opinion(&NodeView(self));
         let Prospects { searching, search_failed, search_held_up_by, goes_back_to } =
             self.custody.prospects();
@@ -268,6 +268,7 @@ impl Node {
             ailment,
             steady,
             reach,
+            distance,
             reception,
             starved,
             coordinated: !self.coordinator.failing && !self.are_swaps_refused(),
@@ -309,6 +310,7 @@ impl Node {
                 readable,
                 lag,
                 reach,
+                distance,
                 reception,
                 trails,
                 unwitnessed,
@@ -324,6 +326,7 @@ impl Node {
                     readable,
                     lag,
                     reach,
+                    distance,
                     reception,
                     trails,
                     unwitnessed,

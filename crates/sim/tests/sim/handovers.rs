@@ -158,3 +158,14 @@ fn a_node_that_keeps_getting_the_role_back_hands_over_ever_more_rarely() {
     let pauses: Vec<_> = handovers.windows(2).map(|pair| (pair[1] - pair[0]) / 10).collect();
     assert_eq!((handovers[0] / 10, pauses), (3, vec![60, 120, 240, 480]));
 }
+
+#[test]
+fn a_distant_backup_is_not_elected_while_a_near_one_can_be() {
+    needs((Mutation::ElectDistant, Promise::Recovers), 4, |world| {
+        world.inject(SlowLink(1, ms(40), ms(40)));
+        world.run_for(ms(3000))?;
+        world.inject(Kill(0));
+        world.run_for(ms(2000))?;
+        expect(world.primary().is_some_and(|it| it > 1), "the distant node leads")
+    });
+}
