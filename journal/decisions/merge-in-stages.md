@@ -24,6 +24,9 @@ One recorded log of nine million writes was replayed into a real store in `tmpfs
 - **A lone header's key is not kept.** It was copied only to be compared with the next, and that has another hash.
 - **A member is compared with the last once,** for its order and its shared prefix together.
 
+Two later changes took checkpoints from 2,314 ns to 2,105 in one more such run, which had more and smaller ones. Part of that may be the compiler's choices.
+The encoder takes all of a block's entries at once, and a deletion is tested against the oldest run's filter before the others.
+
 The prototype was a second writer and a second merge, with raw pointers, and left out colliding keys, large values and divided merges. We changed the one that has all those, in safe code.
 The vector instructions come from the `wide` crate, which has a portable form of each.
 
@@ -56,4 +59,5 @@ In a control with no store, four processes wrote 21 MiB each, while a fifth wrot
 | **1 MiB at a time, each waited for** | 5, 9, 8, 33, 7, 5, 6 |
 
 So no write is now over 1 MiB. That grows with the store as the slow acknowledgements did, but **we have not shown that it was their cause.**
-A checkpoint's eight threads also filled their buffers in step, so each run's first write now has a random size. That was not measured.
+A checkpoint's eight threads also filled their buffers in step, so each run's first write now is larger by a random amount. That was not measured.
+At first it could be smaller too, which cut small runs in two. On a slow disk each write waits behind a sync of the log, so that halves a checkpoint's share.

@@ -12,7 +12,7 @@ pub(super) enum Table {
 /// What either kind needs in order to encode.
 #[derive(Default)]
 pub(super) struct Scratch {
-    buffers: Buffers,
+    pub(super) buffers: Buffers,
     pub(super) parser: Parser,
     pub(super) codes: Vec<u8>,
 }

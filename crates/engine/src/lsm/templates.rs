@@ -21,6 +21,7 @@
 mod training;
 
 use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use bytemuck::cast;
 use serde::{Deserialize, Serialize};
@@ -122,6 +123,17 @@ pub(super) struct Buffers {
     output: Padded,
 }
 
+impl Buffers {
+    /// Takes `bytes` as the input, and says whether they fit.
+    #[inline]
+    pub(super) fn load(&mut self, bytes: &[u8]) -> bool {
+        self.input.0[..ROOM]
+            .get_mut(..bytes.len())
+            .map(|room| room.copy_from_slice(bytes))
+            .is_some()
+    }
+}
+
 /// Cuts input into steps.
 struct Matcher {
     /// The empty fragment comes first.
@@ -207,12 +219,18 @@ impl Matcher {
         None
     }
 
-    /// Shows `visit` the steps of the first `len` bytes of `input`, with fragments of up to `most_len`.
+    /// Shows `visit` the steps of a `piece` of `input`, with fragments of up to `most_len`.
     #[inline(always)]
-    fn parse(&self, input: &Padded, len: usize, most_len: usize, mut visit: impl FnMut(Step)) {
+    fn parse(
+        &self,
+        input: &Padded,
+        piece: Range<usize>,
+        most_len: usize,
+        mut visit: impl FnMut(Step),
+    ) {
         const MATCH_BITS: u64 = (1 << (8 * LEAST_MATCH)) - 1;
+        let (Range { start: mut at, end: len }, mut found) = (piece, None);
         let find = |at: usize| self.find(input.get(at), most_len.min(len - at));
-        let (mut at, mut found) = (0, None);
         while at < len {
             let (fragment, fragment_len) = found.take().or_else(|| find(at)).unwrap_or((0, 0));
             at += fragment_len;
@@ -272,23 +290,28 @@ impl TemplateTable {
     /// The stored steps of `bytes`.
     #[inline]
     pub(super) fn encode<'b>(&self, bytes: &[u8], buffers: &'b mut Buffers) -> &'b [u8] {
-        assert!(bytes.len() <= MOST_BYTES, "the output fits in its buffer");
+        assert!(buffers.load(bytes), "the input fits in its buffer");
+        self.encode_piece(0..bytes.len(), buffers)
+    }
+
+    /// The stored steps of a `piece` of what `buffers` have [loaded](Buffers::load).
+    #[inline(always)]
+    pub(super) fn encode_piece<'b>(
+        &self,
+        piece: Range<usize>,
+        buffers: &'b mut Buffers,
+    ) -> &'b [u8] {
+        assert!(piece.len() <= MOST_BYTES, "the output fits in its buffer");
         let (Buffers { input, output }, mut end) = (buffers, 0);
-        input.0[..bytes.len()].copy_from_slice(bytes);
-        self.matcher.parse(
-            input,
-            bytes.len(),
-            usize::MAX,
-            |Step { fragment, tail, tail_start }| {
-                let code = self.codes[fragment][usize::from(tail.0)];
-                output.set(end, [code, tail.0]);
-                end += 1 + usize::from(usize::from(code) == fragment);
-                output.set(end, input.window(tail_start));
-                let digits = pack_digits(input.window(tail_start + tail.literals()), tail.digits());
-                output.set(end + tail.literals(), digits.to_le_bytes());
-                end += tail.stored_bytes();
-            },
-        );
+        self.matcher.parse(input, piece, usize::MAX, |Step { fragment, tail, tail_start }| {
+            let code = self.codes[fragment][usize::from(tail.0)];
+            output.set(end, [code, tail.0]);
+            end += 1 + usize::from(usize::from(code) == fragment);
+            output.set(end, input.window(tail_start));
+            let digits = pack_digits(input.window(tail_start + tail.literals()), tail.digits());
+            output.set(end + tail.literals(), digits.to_le_bytes());
+            end += tail.stored_bytes();
+        });
         &output.0[..end]
     }
 

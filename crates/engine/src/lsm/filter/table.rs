@@ -74,7 +74,17 @@ impl FilterTable {
         super::matching(self.row(item), move |segment| segment.bucket(item).has(wanted))
     }
 
-    /// The same for a clear of a key's members, among the `newest` so many runs.
+    /// Whether any run may hold `item`. The oldest is asked first, since it has the most.
+    #[inline]
+    pub(in crate::lsm) fn may_hold(&self, item: Item) -> bool {
+        let wanted = bits(item.hash);
+        let holds = |segment: &Segment| segment.bucket(item).has(wanted);
+        self.row(item).split_last().is_some_and(|(oldest, others)| {
+            holds(oldest) || others.iter().fold(false, |any, segment| any | holds(segment))
+        })
+    }
+
+    /// As [`Self::candidates`], for a clear of a key's members, among the `newest` so many runs.
     #[inline]
     pub(in crate::lsm) fn clears(
         &self,

@@ -64,7 +64,7 @@ fn parse_all(matcher: &Matcher, pieces: &[&[u8]], most_len: usize, mut visit: im
     let mut input = Padded::default();
     for piece in pieces {
         input.0[..piece.len()].copy_from_slice(piece);
-        matcher.parse(&input, piece.len(), most_len, &mut visit);
+        matcher.parse(&input, 0..piece.len(), most_len, &mut visit);
     }
 }
 

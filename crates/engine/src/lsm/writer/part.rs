@@ -25,8 +25,8 @@ impl RunWriter<'_> {
     /// A writer for objects that will come after all that this one has by the time of [`Self::append`].
     /// They may go on with its last key's members, and then do not repeat that key's clear.
     pub(in crate::lsm) fn part(&self) -> Self {
-        let writer = Self::new(self.tree, self.purpose, &self.older).using(self.dictionary.clone());
-        Self { part: Some(Contents::default()), ..writer }
+        let writer = Self::new(self.tree, self.purpose, &[]).using(self.dictionary.clone());
+        Self { part: Some(Contents::default()), older: self.older.clone(), ..writer }
     }
 
     /// Adds the blocks of `part` as they are.
