@@ -14,7 +14,7 @@ There was no way to go on in such a region without the first.
 
 A change of role reuses both existing procedures. A voter becomes a reader as it would be removed. A reader becomes a voter as it would be added, and is pending until two voters have that on disk.
 
-Readers still take part in the cluster clock, which tolerates one wrong machine and not a wrong region.
+Their clocks have no vote either. The cluster clock tolerates one wrong machine, and a region often shares one source of time.
 
 ## Promotion
 

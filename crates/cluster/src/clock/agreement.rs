@@ -104,6 +104,8 @@ pub(super) struct Agreement {
     /// The latest time that the primary may have logged, which an idle log does not show.
     primary_time: Micros,
     peers: BTreeMap<Name, Peer>,
+    /// The members that only serve reads. They are answered and have no vote, since a whole region of them may be wrong.
+    pub(super) readers: Vec<Name>,
     /// The times at which running scripts have stopped the log's.
     stops: Vec<Micros>,
     /// What it says of peers' clocks stays as it is while none has a vote.
@@ -124,6 +126,7 @@ impl Agreement {
             log,
             primary_time: 0,
             peers: BTreeMap::new(),
+            readers: Vec::new(),
             stops: Vec::new(),
             estimate: Estimate::alone(local.monotonic, log.time, log.offset),
             #[cfg(test)]
@@ -159,6 +162,10 @@ impl Agreement {
         if self.has(Mutation::NoRoundTrip) {
             peer.asked_at = Some(local.monotonic);
         }
+        if self.readers.contains(&from) {
+            self.peers.insert(from, peer);
+            return self.settle(elapsed);
+        }
         let earlier = self.peers.get(&from);
         let has_started = earlier.is_none_or(|earlier| earlier.stamp.run != stamp.run);
         let last_lag = earlier.and_then(|earlier| earlier.lag);
@@ -169,7 +176,7 @@ impl Agreement {
         let own_correction = stamp.echo.and_then(|echo| echo.correction);
         // The peer would bear the clock out without a small one too, and then forget it.
         if let Some(small) = own_correction.filter(|it| it.abs() <= SURELY_WRONG)
-            && self.peers.is_empty()
+            && self.partners().next().is_none()
             && (self.steady - self.wall()).abs() <= JITTER
         {
             self.steady = self.wall() + small;
@@ -281,7 +288,7 @@ impl Agreement {
 
     fn settle(&mut self, elapsed: Micros) {
         let (now, offset) = (self.local.monotonic, self.estimate.offset);
-        let heard = self.peers.values().filter(|peer| self.is_heard(peer));
+        let heard = self.partners().filter(|peer| self.is_heard(peer));
         let walls = self.vote(self.wall(), heard.map(|peer| peer.wall(now, offset)));
         self.correct_steady_clock(walls.map(Vote::bounds), elapsed);
         (self.estimate.origin, self.estimate.hidden_lead) =
@@ -411,11 +418,15 @@ impl Agreement {
 
     /// The peers whose steady clocks count. One whose log has another offset is on another time scale.
     fn voters(&self) -> impl Iterator<Item = &Peer> + Clone {
-        self.peers.values().filter(|peer| {
+        self.partners().filter(|peer| {
             self.is_heard(peer)
                 && peer.asked_at.is_some()
                 && peer.stamp.offset == self.estimate.offset
         })
+    }
+
+    fn partners(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.peers.iter().filter(|(name, _)| !self.readers.contains(name)).map(|(_, peer)| peer)
     }
 
     fn is_heard(&self, peer: &Peer) -> bool {

@@ -206,6 +206,11 @@ impl ClusterClock {
         self.on_heard.notify_waiters();
     }
 
+    /// Says which members' clocks have no vote.
+    pub(crate) fn set_readers(&self, readers: Vec<Name>) {
+        self.agreement.lock().readers = readers;
+    }
+
     /// Call it at every tick, and when the log's clock offset changes.
     pub(crate) fn note_log(&self, end: Mark, is_primary: bool) {
         self.change(|agreement, local| agreement.note_log(local, log_state(end, is_primary)));

@@ -151,6 +151,8 @@ impl Driver {
                     (self.senders.notes)(shared, to, notes)
                 });
                 self.leadership.iter_mut().for_each(|it| it.raise_level(config.level));
+                let readers = config.members.iter().filter(|member| member.is_reader);
+                shared.clock.set_readers(readers.map(|member| member.name).collect());
                 shared.evidence.note_config(config);
             }
             Output::RaiseWatermark(to) => {

@@ -328,6 +328,6 @@ pub(super) fn ttl(length: Micros) -> ClockUse {
     ClockUse { shortest_ttl_ms: NonZeroU64::new((length / MILLISECOND) as u64), ..ClockUse::NONE }
 }
 
-fn name(node: usize) -> Name {
+pub(super) fn name(node: usize) -> Name {
     ["n0", "n1", "n2", "n3", "n4"][node].parse().unwrap()
 }

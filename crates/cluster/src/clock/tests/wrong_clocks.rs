@@ -4,7 +4,7 @@ use abreast_view::ClockUse;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::world::{TIME_OF_DAY, ttl};
+use super::world::{TIME_OF_DAY, name, ttl};
 use super::*;
 use crate::clock::to_ms;
 
@@ -38,6 +38,20 @@ fn a_first_primary_with_a_wrong_clock_is_outvoted() {
         let mut world = World::new(errors);
         world.assert_error(0);
         world.assert_serves(0, SECOND);
+    }
+}
+
+#[test]
+fn readers_move_no_clock_though_they_are_most_of_the_nodes() {
+    for error in [DAY, -DAY] {
+        let mut world = World::right(5);
+        for clock in world.nodes.iter_mut().flat_map(|node| &mut node.clock) {
+            clock.readers = (2..5).map(name).collect();
+        }
+        (2..5).for_each(|node| world.set_wall(node, error));
+        world.run(5 * SECOND);
+        world.assert_error(0);
+        world.all().for_each(|node| world.assert_serves(node, 0));
     }
 }
 
