@@ -54,19 +54,21 @@ impl Standby {
     /// Writes the value, unless the coordinator at `url` has any but an unused promotion's. Blocks, as
     /// [`init`](super::init) does.
     pub fn promote(self, url: Url) -> Result<(), Error> {
+        match block_on(self.replace_unused(&url)) {
+            Err(Error::NoCluster(_)) => super::create(url, self.promoted, self.hash_secret),
+            outcome => outcome,
+        }
+    }
+
+    async fn replace_unused(&self, url: &Url) -> Result<(), Error> {
         let coordinator = Coordinator::new(url.clone());
         loop {
-            let (version, mut stored) = match super::decode(&url, block_on(coordinator.read())?) {
-                Err(Error::NoCluster(_)) => {
-                    return super::create(url, self.promoted, self.hash_secret);
-                }
-                found => found?,
-            };
+            let (version, mut stored) = super::decode(url, coordinator.read().await?)?;
             if stored.config.cluster != self.old.cluster || !stored.config.is_being_promoted() {
                 return Err(Error::AlreadyExists);
             }
             stored.config = self.promoted.clone().replacing(&stored.config);
-            if let Swap::Done(_) = block_on(coordinator.swap(version, stored.encode()))? {
+            if let Swap::Done(_) = coordinator.swap(version, stored.encode()).await? {
                 return Ok(());
             }
         }
