@@ -7,6 +7,8 @@ use super::words::{self, Draft, Vocabulary};
 
 /// The symbols are trained on no more than this. It takes most of the time, and more gains little.
 const MOST_SAMPLED_LITERALS: usize = 256 << 10;
+/// Fewer literals stay plain. They would save a few bytes, and cost each read the misses in the table.
+const LEAST_CODED_LITERALS: usize = 12;
 
 /// A vocabulary, and a table of symbols for the words that it lacks.
 pub struct TextCoder {
@@ -61,7 +63,7 @@ impl TextCoder {
     /// Appends the codes of a [text](Self::is_text), unless too few of its words are known. Says whether it did.
     #[inline]
     pub fn encode(&self, text: &[u8], buffers: &mut TextBuffers, out: &mut Vec<u8>) -> bool {
-        buffers.0.compress_text(text, self.tables(), out)
+        buffers.0.compress_text(text, self.tables(), LEAST_CODED_LITERALS, out)
     }
 
     /// Appends the text that `codes` stand for, unless they are not this coder's.

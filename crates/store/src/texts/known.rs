@@ -89,8 +89,14 @@ impl Known {
         }
         self.shown = self.shown.wrapping_add(1);
         store.texts.sampler.offer(store, value, self.shown);
-        let list = store.texts.vocabularies.list();
-        let Some(newest) = list.last().filter(|it| it.is_live(store)) else { return };
+        store.texts.vocabularies.with_list(|list| {
+            list.last()
+                .filter(|it| it.is_live(store))
+                .inspect(|newest| self.try_to_code(newest, value));
+        });
+    }
+
+    fn try_to_code(&mut self, newest: &Vocabulary, value: &[u8]) {
         if std::mem::replace(&mut self.newest, newest.id) != newest.id {
             self.credit = MOST_CREDIT;
         }
@@ -107,12 +113,12 @@ pub(super) fn forget_decoded() {
     KNOWN.with_borrow_mut(|known| known.decoded.clear());
 }
 
-pub(super) fn note_decoded(vocabulary: &Vocabulary, text: &[u8], codes: &[u8]) {
+pub(super) fn note_decoded(vocabulary: u64, text: &[u8], codes: &[u8]) {
     let put_codes = |out: &mut Vec<u8>| {
         out.extend_from_slice(codes);
         true
     };
-    KNOWN.with_borrow_mut(|known| known.decoded.add(vocabulary.id, text, put_codes));
+    KNOWN.with_borrow_mut(|known| known.decoded.add(vocabulary, text, put_codes));
 }
 
 /// Where `text` first is in `body`. A body is little more than its texts, so there are few places to try.
@@ -147,10 +153,11 @@ impl Known {
         for (List { texts, bytes }, reward) in [(&self.ahead, REWARD), (&self.decoded, 0)] {
             for text in texts {
                 let Some(start) = find(body, &bytes[text.plain.clone()]) else { continue };
-                let list = store.texts.vocabularies.list();
-                let vocabulary = list.iter().rfind(|it| it.id == text.vocabulary);
-                if let Some(number) = vocabulary.filter(|it| it.is_live(store)).map(|it| it.number)
-                {
+                let number = store.texts.vocabularies.with_list(|list| {
+                    let vocabulary = list.iter().rfind(|it| it.id == text.vocabulary)?;
+                    vocabulary.is_live(store).then_some(vocabulary.number)
+                });
+                if let Some(number) = number {
                     let place = start..start + text.plain.len();
                     all.push(Found { place, number, codes: &bytes[text.codes.clone()] });
                     self.credit = (self.credit + reward).min(MOST_CREDIT);

@@ -41,7 +41,6 @@ pub(crate) fn decode(
     if may_write {
         known::forget_decoded();
     }
-    let list = vocabularies.list();
     BODY.with_borrow_mut(|body| {
         body.clear();
         while let Some(&head) = coded.split_off_first() {
@@ -54,9 +53,13 @@ pub(crate) fn decode(
                 body.extend_from_slice(bytes);
                 continue;
             }
-            let found = list.iter().rfind(|it| it.number == source && it.position <= position);
-            let vocabulary = found.ok_or(Interrupted::SnapshotTooOld)?;
-            cache::decode(vocabulary, bytes, body).expect(WHOLE);
+            let vocabulary = vocabularies.with_list(|list| {
+                let found =
+                    list.iter().rfind(|it| it.number == source && it.position <= position)?;
+                cache::decode(found, bytes, body).expect(WHOLE);
+                Some(found.id)
+            });
+            let vocabulary = vocabulary.ok_or(Interrupted::SnapshotTooOld)?;
             if may_write {
                 known::note_decoded(vocabulary, &body[start..], bytes);
             }

@@ -105,8 +105,7 @@ impl Store {
     pub fn train_vocabulary(&self) -> Option<Trained> {
         let (store, texts) = (&*self.shared, &self.shared.texts);
         let sample = texts.sampler.take(store.memory.last_wipe())?;
-        let list = texts.vocabularies.list().to_vec();
-        let live = Vec::from_iter(list.iter().filter(|it| it.is_live(store)));
+        let live = texts.vocabularies.live(store);
         let least_gain = match live.len() {
             0 => LEAST_FIRST_GAIN_PERCENT,
             count if count >= MOST_VOCABULARIES.into() => return None,
@@ -138,7 +137,7 @@ impl Store {
         }
         // Only the table can show that a number is free, since a wipe may have been rolled back.
         let table = HashedKey::new(self.hash_secret(), VOCABULARIES);
-        let live = vocabularies.list().iter().filter(|it| it.is_live(store)).count();
+        let live = vocabularies.live(store).len();
         let is_free = |number: &u8| transaction.read(table, &[*number], &mut |_| {}) == Ok(false);
         let number = (live as u8..MOST_VOCABULARIES).find(is_free)?;
         transaction.put(VOCABULARIES, &[number], &stored);

@@ -3,13 +3,14 @@
 //! Each is the member of [`VOCABULARIES`] whose field is its one-byte *number*. A number is given out again
 //! only after a wipe, so a reader needs the last vocabulary that was written with it by the reader's position.
 
+use std::cell::RefCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use abreast_engine::{Found, Lookup, Snapshot, Target, TextBuffers, TextCoder};
 use abreast_log::{FormatLevel, Mark, Position, Write};
 use abreast_view::{Direction, HashSecret, VOCABULARIES};
-use arc_swap::{ArcSwap, Guard};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::Shared;
@@ -19,6 +20,11 @@ use crate::key::Key;
 pub(super) const MOST_VOCABULARIES: u8 = 16;
 /// A text is left to the engine unless its codes are at most this share of it.
 const MOST_CODED_PERCENT: usize = 60;
+
+fn new_id() -> u64 {
+    static LAST: AtomicU64 = AtomicU64::new(0);
+    LAST.fetch_add(1, Relaxed) + 1
+}
 
 pub(super) struct Vocabulary {
     /// No other in this process has it, not even in another store.
@@ -31,8 +37,7 @@ pub(super) struct Vocabulary {
 
 impl Vocabulary {
     pub(super) fn new(number: u8, position: Position, coder: TextCoder) -> Arc<Self> {
-        static LAST_ID: AtomicU64 = AtomicU64::new(0);
-        Arc::new(Self { id: LAST_ID.fetch_add(1, Relaxed) + 1, number, position, coder })
+        Arc::new(Self { id: new_id(), number, position, coder })
     }
 
     fn parse(field: &[u8], position: Position, stored: &[u8]) -> Arc<Self> {
@@ -68,7 +73,9 @@ type List = Vec<Arc<Vocabulary>>;
 
 pub(crate) struct Vocabularies {
     /// In the order of their positions. It keeps those that have been wiped, for older snapshots.
-    list: ArcSwap<List>,
+    list: Mutex<List>,
+    /// Threads keep copies of the list, which are good while this is the same. Changed only under its lock.
+    list_id: AtomicU64,
     changing: Mutex<()>,
 }
 
@@ -91,18 +98,31 @@ impl Vocabularies {
             list.extend(found.iter().map(|(field, it)| Vocabulary::parse(field, position, it)));
             next = found.range.end;
         }
-        Ok(Self { list: ArcSwap::from_pointee(list), changing: Mutex::default() })
+        Ok(Self { list: list.into(), list_id: new_id().into(), changing: Mutex::default() })
     }
 
+    /// It is called for each text, and so writes nothing that threads share. `look` must not call it.
     #[inline]
-    pub(super) fn list(&self) -> Guard<Arc<List>> {
-        self.list.load()
+    pub(super) fn with_list<T>(&self, look: impl FnOnce(&[Arc<Vocabulary>]) -> T) -> T {
+        thread_local!(static COPY: RefCell<(u64, List)> = RefCell::default());
+        COPY.with_borrow_mut(|(id, copy)| {
+            if *id != self.list_id.load(Acquire) {
+                let list = self.list.lock();
+                (*id, *copy) = (self.list_id.load(Relaxed), list.clone());
+            }
+            look(copy)
+        })
+    }
+
+    /// Those that no wipe has deleted, oldest first.
+    pub(super) fn live(&self, store: &Shared) -> List {
+        self.list.lock().iter().filter(|it| it.is_live(store)).cloned().collect()
     }
 
     /// Keeps others from changing them. Whoever commits a new one holds this until that is added, so
     /// that no roll-back comes in between.
     pub(super) fn change(&self) -> Change<'_> {
-        Change { list: &self.list, _turn: self.changing.lock() }
+        Change { of: self, _turn: self.changing.lock() }
     }
 
     /// Drops those that were written after `position`.
@@ -112,15 +132,15 @@ impl Vocabularies {
 }
 
 pub(super) struct Change<'a> {
-    list: &'a ArcSwap<List>,
+    of: &'a Vocabularies,
     _turn: MutexGuard<'a, ()>,
 }
 
 impl Change<'_> {
     fn edit(&self, edit: impl FnOnce(&mut List)) {
-        let mut list = List::clone(&self.list.load());
+        let mut list = self.of.list.lock();
         edit(&mut list);
-        self.list.store(list.into());
+        self.of.list_id.store(new_id(), Release);
     }
 
     /// Also drops those whose numbers had been given out again by the `readable` position.
