@@ -149,6 +149,7 @@
 - [Templates for keys, ids and counters](templates.md)
 - [Tests that failed now and then](tests-that-raced.md)
 - [Bug scripts that see a crash, and cannot miss their fault](tests-that-see-crashes.md)
+- [Each text is coded once, on the primary](texts-coded-once.md)
 - [Three workers at one claim](three-workers-at-one-claim.md)
 - [The receiver of a copy checks it against the operator's verdict](verdicts.md)
 - [A request is judged by what it does](what-a-request-does.md)
