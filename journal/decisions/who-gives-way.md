@@ -27,7 +27,7 @@ The targets for the bulk load (a p99 of 20 ms) and for overload (100 ms) are **m
 
 | part | what it does | what was tried first |
 | --- | --- | --- |
-| a queue at the gate | Each seal, commit and tick wakes the oldest waiters, as many as there is room for. | Each polled every 5 ms. |
+| a queue at the gate | Each seal, commit and tick wakes the oldest waiters, as many as there is room for. | Each polled every 5 ms. Then each write queued by itself, so 64 pipelines on a slow disk advanced together, and none ended for up to 7 s. A pipeline now keeps its place. |
 | two lanes, one quota | Prompt writers may borrow half a window from later ticks, and backlogged ones pay it back. | By reasoning only: giving each lane its own range of the pressure would triple the loop's gain. |
 | a limit on the log's queue | It shrinks by 30% for each commit over the target, and grows by 5% otherwise. | Counted in whole batches, and without the first, it left a median of 21 ms. Charging each turn at once made that 10. |
 | two backlogged turns a round | The rest wait for later rounds. | Turns eight times as long for prompt connections gained nothing: a round of 64 backlogged ones was still 50 ms and more. |

@@ -141,9 +141,9 @@ impl Pause {
         Self::until(reason, Instant::now() + HOLD_POLL)
     }
 
-    /// For a write that has been held back `since` then, and is looked at again when that has lasted `limit`.
-    pub(crate) fn for_gate(lane: Lane, since: Instant, limit: Duration) -> Self {
-        Self::wait(Reason::Overload, WakesOn::Gate(lane, since), Some(since + limit))
+    /// For a write that has been held back `since` then, and is looked at again at `deadline`.
+    pub(crate) fn for_gate(lane: Lane, since: Instant, deadline: Instant) -> Self {
+        Self::wait(Reason::Overload, WakesOn::Gate(lane, since), Some(deadline))
     }
 
     pub(crate) fn for_memory() -> Self {

@@ -61,7 +61,8 @@ impl HeldBack {
         match may_wait(&mut self.overload, tries) {
             Some(since) => {
                 let limit = if self.is_overload_lasting() { MAX_HOLD } else { USUAL_HOLD };
-                Err(Pause::for_gate(Lane::Prompt, since, limit))
+                let place = self.standing.pipeline_began().map_or(since, |began| began.min(since));
+                Err(Pause::for_gate(Lane::Prompt, place, since + limit))
             }
             None => Ok(Refusal::Overloaded),
         }

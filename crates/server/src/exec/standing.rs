@@ -65,6 +65,12 @@ impl Standing {
         self.backlog >= LATE && self.debt > self.catch_up_rate() * MAX_GIVING_WAY.as_secs_f32()
     }
 
+    /// When work on its present requests began, unless it is backlogged. Its writes keep that place at the gate.
+    /// If pipelines took turns write by write, each would end only when all do.
+    pub(super) fn pipeline_began(&self) -> Option<Instant> {
+        Instant::now().checked_sub(self.backlog).filter(|_| !self.is_backlogged())
+    }
+
     fn catch_up_rate(&self) -> f32 {
         CATCH_UP * self.usual_bytes / self.age.max(LEAST_AGE)
     }
@@ -81,7 +87,7 @@ impl Standing {
             return Ok(());
         }
         let since = *self.gives_way_since.get_or_insert_with(Instant::now);
-        Err(Pause::for_gate(Lane::Backlogged, since, since.elapsed() + GIVING_WAY_POLL))
+        Err(Pause::for_gate(Lane::Backlogged, since, Instant::now() + GIVING_WAY_POLL))
     }
 
     #[inline]
