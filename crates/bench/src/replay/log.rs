@@ -1,6 +1,6 @@
 //! Turns generated records into the log that a backup receives.
 
-use abreast_log::{Batch, Epoch, Mark, Packer, Point, Record, RecordBuilder, Write};
+use abreast_log::{Batch, Epoch, FormatLevel, Mark, Packer, Point, Record, RecordBuilder, Write};
 use abreast_store::Digest;
 use abreast_view::{HEADER, HashSecret};
 use bytes::Bytes;
@@ -25,7 +25,7 @@ pub(super) struct Placer {
 impl Placer {
     /// Continues the log that ends at `end`, which is checkpointed.
     pub(super) fn new(end: Mark, checkpoint_bytes: u64) -> Self {
-        let end = Mark { epoch: Epoch(1), ..end };
+        let end = Mark { epoch: Epoch(1), level: FormatLevel::NEWEST, ..end };
         Self { end, checkpoint_bytes, since_checkpoint: 0, packer: Packer::start() }
     }
 
