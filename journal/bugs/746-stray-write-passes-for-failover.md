@@ -9,6 +9,7 @@ A followed replica whose link had stalled was promoted. Its old master was alive
 ## Cause
 
 An old master that did not tell its offset counted as gone, and then any write on the new one was taken to show that the application had moved. Redis passes `PFCOUNT` on as a write, since it caches the count.
+And a replica that had been sent nothing since its snapshot left at offset 0, where "no write yet" was kept as 0 too.
 
 ## Fix
 
@@ -18,4 +19,4 @@ The guess remains for an old master that cannot be reached, since otherwise ever
 
 ## Test
 
-`tests/bugs/migration/promoted_replica_proves_nothing.py stray` and `counted`.
+`tests/bugs/migration/promoted_replica_proves_nothing.py stray`, `counted` and `new`.

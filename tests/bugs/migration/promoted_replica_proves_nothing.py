@@ -6,9 +6,10 @@
 # case: B738 mended -- rejoined
 # case: B746 mended -- stray
 # case: B746 mended -- counted
+# case: B746 mended -- new
 """A cut-over from a replica that has left its master exits with 0, without that master's last writes.
 
-usage: promoted_replica_proves_nothing.py ABREAST marker|asked|hidden|repointed|failover|rejoined|stray|counted
+usage: promoted_replica_proves_nothing.py ABREAST marker|asked|hidden|repointed|failover|rejoined|stray|counted|new
 
 The link to the followed replica stalls, the master takes 100 writes, and the replica is promoted.
 
@@ -20,6 +21,7 @@ The link to the followed replica stalls, the master takes 100 writes, and the re
 - rejoined: the old master becomes a replica of the new one, and nobody writes. That must succeed.
 - stray: the old master is there and does not tell, and the new one takes a write. It must be refused twice.
 - counted: the old master dies, and the new one serves only a PFCOUNT, which Redis passes on. The same.
+- new: the old master dies before any of its stream has come, and nobody writes. The same.
 
 After two refusals, a marker on the new master must let it succeed.
 """
@@ -72,11 +74,14 @@ def stalling_replica(port: int) -> Redis:
 
 _, client = new_cluster(n=2)
 old = Redis(options=NO_PINGS)
+if SCENE == "new":
+    old("SET", "first", 1)
 source = stalling_replica(REDIS_PORT + 1)
 new = stalling_replica(REDIS_PORT + 2) if SCENE == "repointed" else source
 if SCENE == "counted":
     old("PFADD", "visitors", "one")
-old("SET", "first", 1)
+if SCENE != "new":
+    old("SET", "first", 1)
 if not wait_for(lambda: source("GET", "first") and new("GET", "first")):
     no_scene("writes do not arrive")
 if SCENE in ("marker", "hidden", "repointed", "stray"):
@@ -91,7 +96,7 @@ if SCENE == "repointed":
     repoint(source, new)
 elif SCENE == "rejoined":
     repoint(old, new)
-elif SCENE in ("failover", "counted"):
+elif SCENE in ("failover", "counted", "new"):
     old.process.kill()
     old.process.wait()
 if SCENE in ("asked", "failover", "stray"):

@@ -166,7 +166,7 @@ impl<'a> Blocks<'a> {
             return;
         }
         if let Some(origin) = &mut self.state.origin {
-            origin.last_write = offset;
+            origin.last_write = offset + 1;
         }
         if let Some(marker) = self.marker {
             self.marker_offset = (words.get(1) == Some(&marker.as_bytes())).then_some(offset);

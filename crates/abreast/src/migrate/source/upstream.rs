@@ -47,7 +47,7 @@ pub(in crate::migrate) struct Origin {
     /// A hash of its replication id.
     #[serde(rename = "h")]
     history: u32,
-    /// Where the last write that has come starts, whoever took it.
+    /// The offset after the first byte of the last write that has come, whoever took it, or 0.
     #[serde(rename = "w")]
     pub(in crate::migrate) last_write: u64,
 }
@@ -132,7 +132,7 @@ impl Server {
                 false
             }
             // It is gone. That is a failover only if the application has gone on without it.
-            _ => origin.last_write >= fork.bytes,
+            _ => origin.last_write > fork.bytes,
         };
         is_covered.then_some(()).context(FAILED_OVER)
     }
