@@ -52,6 +52,7 @@
 - [What is left in the storage path](storage-path-what-is-left.md)
 - [The simulator's stories under the fault model](stories-under-the-fault-model.md)
 - [An outside test of the fault model](test-of-the-fault-model.md)
+- [A test of the first speed work](test-of-the-first-speed-work.md)
 - [Leads that the testers of `2db40dcb` and its fixes had no time for](testers-later-leads.md)
 - [Leads that the testers of 0.3.0 and its fixes had no time for](testers-leads.md)
 - [Two billion objects on the LSM engine](two-billion-objects.md)
