@@ -33,6 +33,22 @@ fn times(count: usize, request: &str) -> impl Iterator<Item = String> {
     std::iter::repeat_n(request.to_owned(), count)
 }
 
+/// It runs that key's command last, and keeps the other replies aside meanwhile.
+#[test]
+fn a_block_with_a_hot_key_may_have_as_long_a_reply_as_any() {
+    let cluster = Cluster::start(2);
+    let (mut primary, mut other) = (cluster.connect_primary(), cluster.connect_primary());
+    write(&mut primary, &[b"SET", &b"pic"[..], &noise(1, MIB)]);
+    std::thread::scope(|threads| {
+        let commands = times(220, "GET pic").chain(times(1, "INCR hot"));
+        let sender = threads.spawn(|| block(&mut primary, commands));
+        while !sender.is_finished() {
+            other.pipeline(&["INCR hot"; 100]);
+        }
+        assert_eq!(sender.join().unwrap().list().len(), 221);
+    });
+}
+
 #[test]
 fn a_block_that_goes_over_the_budget_writes_nothing() {
     let cluster = Cluster::start(2);

@@ -55,7 +55,8 @@ impl Job for Block<'_> {
     }
 
     fn economize(&self) -> bool {
-        !self.all(|command| !command.has(Flags::MAY_REWRITE)) && !self.queue.is_frugal.replace(true)
+        let may_rewrite = || !self.all(|command| !command.has(Flags::MAY_REWRITE));
+        (self.queue.has_copied_much.get() || may_rewrite()) && !self.queue.is_frugal.replace(true)
     }
 
     fn only_wipes(&self) -> bool {
@@ -120,6 +121,7 @@ impl Job for Block<'_> {
 
     fn has_stages(&self) -> bool {
         self.watched.keys.is_empty()
+            && !self.queue.is_frugal.get()
             && self.queue.packed_count() == 0
             && self.all(|command| command.access != Access::Server)
     }
@@ -147,7 +149,11 @@ impl Job for Block<'_> {
         early.places.clear();
         early.places.resize(self.plan.steps.len(), None);
         while !transaction.has_locked_all() {
-            self.run_early(transaction, &mut early)?;
+            let ran = self.run_early(transaction, &mut early);
+            self.queue
+                .has_copied_much
+                .set(early.bytes.len() > KEEP_BYTES || ran == Err(Interrupted::OverBudget));
+            ran?;
             transaction.lock_more()?;
         }
         let ran =

@@ -160,6 +160,8 @@ pub(crate) struct Queue {
     has_script: bool,
     /// An attempt has been too large, perhaps for what a command wrote before it could know.
     pub(super) is_frugal: Cell<bool>,
+    /// An attempt has run commands ahead of their turn, whose long replies then counted twice.
+    pub(super) has_copied_much: Cell<bool>,
 }
 
 impl Queue {
@@ -236,7 +238,7 @@ impl Queue {
 
     #[inline]
     pub(crate) fn clear(&mut self) {
-        (self.writes, self.has_script, self.is_frugal) = Default::default();
+        (self.writes, self.has_script, self.is_frugal, self.has_copied_much) = Default::default();
         if self.count() > 0 {
             self.drop_commands();
         }
