@@ -4,8 +4,10 @@ Why things are as they are. The README and docs/ say what holds now. An entry he
 
 | folder | what it holds |
 | --- | --- |
-| [decisions](decisions/README.md) | one file for each key decision: the problem, the options that lost, and their numbers |
+| [decisions](decisions/README.md) | one file for each key decision, by topic: the problem, the options that lost, and their numbers |
 | [measurements](measurements/README.md) | runs, reviews and checks |
+| [studies](studies/README.md) | the surveys of `9608effa` on which the later work on speed, safety and structure rests |
+| [patches](patches) | the prototypes and tools that entries cite. None of it is built or maintained. |
 | [bugs](bugs) | `NNN-name.md` for each numbered bug: how it showed, its cause and its outcome |
 
 ## Where to start
@@ -24,4 +26,5 @@ Why things are as they are. The README and docs/ say what holds now. An entry he
 
 B1 to B79 come from a review of a240445. The later ones were found while those were mended and tested. B142 turned out to be B138.
 
-`scripts/index-journal.py` writes the indexes of decisions and measurements from the entries' first lines. With `--bugs` it prints every bug with its state, which it takes from the scripts in `tests/bugs`.
+`scripts/index-journal.py` writes the indexes from the entries' first lines. Give a new decision its topic in that script. When another replaces it, begin it with **No longer in force.** or **Partly in force.**, and a link.
+With `--bugs` the script prints every bug with its state, which it takes from the scripts in `tests/bugs`.

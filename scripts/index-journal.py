@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes the indexes of the journal's decisions and measurements, from the entries' titles."""
+"""Writes the indexes of the journal's decisions, measurements and studies, from the entries' titles."""
 
 import argparse
 import re
@@ -8,11 +8,84 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 
+# The decisions of each topic, the broadest first.
+TOPICS = {
+    "The goal, and the shape of the code": """
+        main-job one-primary-or-shards structure last-tidying open-bugs-by-design switches
+    """,
+    "Replication and failover": """
+        failover replication driver driver-lock shipping zones readers current-reads one-handover fitness
+        lapsed-leaders lapsed-lease slow-primary close-backups failover-under-load name-lookups etcd-defaults
+    """,
+    "Recovery and integrity": """
+        fault-model witness latest-value coordinator-recovery custody epoch-ids copied-folders
+        positions-never-repeat log-checks one-guard-of-files scrub quick-digests verdicts
+    """,
+    "Parallel replay": """
+        replay-analyser replay-viral replay-snapshots append-buffers replay-paced-by-memory
+    """,
+    "The path of a request": """
+        request-path write-path request-structure one-cheap-path plan-then-run rounds client-thread-balance
+        resp-parser handlers-interface what-a-request-does sealing disk-log hot-locks large-writes-among-hot-keys
+    """,
+    "The table and the cache": """
+        storage memory-layer log-structured-headers lock-free-headers keyed-hash one-miss-path group-lookups
+        cost-of-a-miss misses second-miss hit-density block-cache cheaper-lookups
+    """,
+    "The engine": """
+        engine engine-bake-off lsm-engine extent-pool block-codec fewer-bytes records-and-words templates
+        texts-coded-once garbage-estimate hot-partition-starved divided-merges merge-in-stages cold-caches
+        copies-and-compaction
+    """,
+    "Memory, disks and backpressure": """
+        admission straggler-credit who-gives-way one-verdict background-work io-governor short-disk-queue slow-disk
+        scheduling checkpoints-by-room room disk-reserve rebuild-rate memory-budget fair-shares resident-memory
+        arenas
+    """,
+    "Time": """
+        steady-clocks cluster-clock one-rule-for-time clock-check-round-trip expiry deadline-costs
+    """,
+    "Data types and commands": """
+        collections cliffs cheap-sorted-sets streams bits-and-hyperloglog geo-and-lcs long-keys rename databases
+        scripts scripts-as-data blocking-commands a-turn-for-all-keys once
+    """,
+    "Clients and messages": """
+        sentinel-failover cluster-port pubsub keyspace-notifications client-tracking invalidations-in-time
+        change-feed
+    """,
+    "Operating": """
+        packaging security reloading monitor statistics rolling-upgrades format-level-in-the-log backup log-archive
+        follower-knows-how-far-it-is import-and-export import-goes-on-only-on-proof import-owners
+        proof-of-the-last-write
+    """,
+    "Building, testing and measuring": """
+        build pgo quick-strict-ci outside-check crash-tests engine-tests fuzzer strict-tests tests-that-raced
+        tests-that-see-crashes three-workers-at-one-claim load-generator old-store-workload every-family
+    """,
+}
+STATE = re.compile(r"^\*\*(No longer in force|Partly in force)\.\*\*", re.MULTILINE)
+
 
 def entries(folder: str) -> list[tuple[str, str]]:
     """Each entry's file name and title."""
     paths = sorted(path for path in (ROOT / "journal" / folder).glob("*.md") if path.name != "README.md")
     return [(path.name, path.read_text("utf-8-sig").partition("\n")[0].lstrip("# ")) for path in paths]
+
+
+def decisions_by_topic() -> list[str]:
+    unplaced = dict(entries("decisions"))
+
+    def section(topic: str, names: list[str]) -> list[str]:
+        lines = ["", f"## {topic}", ""]
+        for name in names:
+            state = STATE.search((ROOT / "journal/decisions" / name).read_text("utf-8-sig"))
+            lines.append(f"- [{unplaced.pop(name)}]({name})" + (f": *{state[1].lower()}*" if state else ""))
+        return lines
+
+    lines = ["A decision is marked if a later one has replaced it. The details of the others are of their time."]
+    for topic, stems in TOPICS.items():
+        lines += section(topic, [f"{stem}.md" for stem in stems.split()])
+    return lines + (section("Other", list(unplaced)) if unplaced else [])
 
 
 def print_bugs() -> None:
@@ -35,5 +108,6 @@ if __name__ == "__main__":
     if parser.parse_args().bugs:
         print_bugs()
     else:
-        for topic in "decisions", "measurements":
-            write_index(topic, [f"- [{title}]({name})" for name, title in entries(topic)])
+        write_index("decisions", decisions_by_topic())
+        for kind in "measurements", "studies":
+            write_index(kind, [f"- [{title}]({name})" for name, title in entries(kind)])

@@ -1,5 +1,7 @@
 # Admission control
 
+**Partly in force.** The controller stays. [A credit](straggler-credit.md) has replaced its allowance for slow backups, and [another rule](who-gives-way.md) says whom it holds back.
+
 **Decision, in force: one proportional controller closes the primary's gate for a share of its 10 ms ticks. The share is the worst of the primary's own pressure and its median backup's.**
 [The code](../../crates/cluster/src/primary/admission/mod.rs) has no clock, and is tested in simulated time. Its limits in bytes [came later](../measurements/saturated-disks.md).
 A backup that needs more than the median is now [waited for out of a credit](straggler-credit.md), which replaced the probed allowance below.

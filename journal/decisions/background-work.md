@@ -1,5 +1,7 @@
 # Checkpoints and merges beside the log
 
+**No longer in force.** One [I/O governor](io-governor.md) has replaced its throttles, and [our own engine](lsm-engine.md) RocksDB.
+
 **Problem.** No run of 55 s was fresh, even at 150,000 writes a second: [syncs stalled](../measurements/slowest-requests.md) on the disk that four nodes share. And replay at 1.2 million
 records a second stood still for 20 s. Both came largely from how the engine's background work was timed. Every figure is one run on a 32-core virtual machine.
 The hosts differ a great deal, so **only rows that name the same machine compare**.

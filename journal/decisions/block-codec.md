@@ -1,5 +1,7 @@
 # Which codec for blocks
 
+**Partly in force.** The symbols remain, beside [words](records-and-words.md) and [templates](templates.md).
+
 **Decision, in force: blocks are compressed with a trained table of symbols, which is our own code. Anything over 2 KiB goes to Zstandard, with no dictionary.**
 The table had 4,096 symbols and 12-bit codes, as below; [both have changed since](fewer-bytes.md).
 A block decodes ten times as fast as before and encodes twice as fast. Prose and the main job's data take a little less disk, and small JSON documents take 20 to 65% more.

@@ -1,6 +1,6 @@
 # The time that keys expire by
 
-The rules here were replaced by [steady clocks](steady-clocks.md). The log's time, the clock offset and the refusal of keys in doubt remain.
+**No longer in force.** The rules here were replaced by [steady clocks](steady-clocks.md). The log's time, the clock offset and the refusal of keys in doubt remain.
 
 Decision, as it was: the log is stamped from a cluster clock. It runs by the monotonic clock, slews by 5% towards the majority's wall clocks, and steps
 forward only to a time that a majority have reached. A write that sets a deadline is refused while the clock may have to step, and a time of day also while

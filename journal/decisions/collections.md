@@ -1,6 +1,6 @@
 # How a collection is stored
 
-Ranks and changes in the middle of a list have since been [made cheap](cliffs.md). The rest is in force.
+**Partly in force.** Ranks and changes in the middle of a list have since been [made cheap](cliffs.md). The rest is in force.
 
 **Problem.** Each object written is logged, shipped, replayed three times and checkpointed four times; we reckon about 2 µs in all. Most
 collections are small (a picture's row, most albums' likes), and a few have millions of members. One layout must serve both.

@@ -1,5 +1,7 @@
 # Noticing a restored coordinator, and recovering its value
 
+**Partly in force.** [The fault model](fault-model.md) has tightened these rules, and holds wherever the two differ.
+
 ## The problem
 
 The coordinator's value says which nodes hold the saved writes. Three bugs came from an old or lost one.

@@ -1,5 +1,7 @@
 # Which engine under the memory layer
 
+**No longer in force.** The contest is over, and [our own engine](lsm-engine.md) won it.
+
 **Decision: build a thin format for checkpoints, beside RocksDB at its best, and keep the one that wins on the cluster. A tie goes to RocksDB.**
 
 **Problem.** Beyond memory, 0.1 keeps a fifth of its rate even when every file is in the page cache. A miss costs 18 to 26 µs of CPU from there, and about 80 from disk.

@@ -1,5 +1,7 @@
 # RocksDB, once the data outgrows memory
 
+**No longer in force.** [Our own engine](lsm-engine.md) has replaced RocksDB.
+
 **Decision, superseded by [our own engine](lsm-engine.md): RocksDB with eight column families and tiered compaction.**
 
 **Problem.** 250,000 writes a second fell to 100,000 when memory filled, and nobody had profiled it. Merges also needed as much free disk as there was data,

@@ -1,5 +1,7 @@
 # An import goes on only on proof
 
+**Partly in force.** Its lists of keys [have been replaced](import-owners.md).
+
 **Problem.** The review of 0.3.0 found 23 bugs in import and export. Most were guesses: any error was taken for a missing feature, an offset for a place in one history,
 an address for a cluster, and a count of keys or a live hold for "nothing has changed". Each guess was right in the ordinary case, and ended in exit code 0 when it was wrong.
 

@@ -1,5 +1,7 @@
 # Showing that the coordinator's value is the latest
 
+**Partly in force.** [The fault model](fault-model.md) has tightened these rules, and holds wherever the two differ.
+
 ## The problem
 
 A coordinator that is rolled back below its file system shows no sign of it ([B85](../bugs/085-unaware-nodes.md)), and other users' leases can hide even a restore ([B460](../bugs/460-frozen-node-hides-restored-etcd.md)).

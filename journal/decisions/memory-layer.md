@@ -1,5 +1,7 @@
 # How objects lie in memory
 
+**Partly in force.** Headers [lie end to end](log-structured-headers.md) now, and the engine is [our own](lsm-engine.md).
+
 **Problem.** [storage.md](storage.md) chose versions and cache in memory over RocksDB, and left open the cache itself, deletes, and how
 collections lie in memory. Its figures showed the trap: B-trees sharded by object make a range read five times slower, and sharded by
 album they let a viral album halve the replay rate. These choices were made by reasoning, before there was anything to measure;

@@ -1,6 +1,6 @@
 # Fewer misses, on data ten times the memory
 
-The sketch and the ranges below have since been replaced by [caching on the second miss](second-miss.md).
+**No longer in force.** The sketch and the ranges below have since been replaced by [caching on the second miss](second-miss.md).
 
 **Problem.** With the page cache limited, the disks bound us at about nine reads a write over four nodes, and 7 to 8% of the in-memory rate.
 A third would take at most two. **No cache of this size gets there on this workload.** We got nearly a third fewer blocks.

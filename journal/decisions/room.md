@@ -1,6 +1,6 @@
 # Rebuilds that end, and disks that fill
 
-This is 0.1. What it says of full disks has since been replaced by [a reserve that is really held](disk-reserve.md).
+**Partly in force.** This is 0.1. What it says of full disks has since been replaced by [a reserve that is really held](disk-reserve.md).
 
 **Problem.** A rebuild [repeated for ever](../measurements/two-billion-objects.md#version-01-on-rocksdb) when the primary had no room for the log that was written
 meanwhile. A receiver with no room for two copies kept trying. And a node whose disk filled up exited.

@@ -1,6 +1,6 @@
 # A backup on a disk that is short of operations
 
-**No longer in force:** the wait for a full set and the rest between syncs [have been removed](admission.md#the-two-slow-disk-throttles). Checkpoints that have piled up still share a set.
+**No longer in force.** The wait for a full set and the rest between syncs [have been removed](admission.md#the-two-slow-disk-throttles). Checkpoints that have piled up still share a set.
 
 **Problem.** [Seeds 304 and 311](outside-check.md#catching-up-on-a-slow-disk) failed `Recovers`: a backup with 48 MiB, on a disk capped at 400 operations a second,
 took its checkpoints more slowly than the log came. That was about 18 MB of log a second (inferred from the checkpoints' positions).

@@ -1,5 +1,7 @@
 # Each backup is waited for out of a credit
 
+**Partly in force.** A lone slow backup is now [left behind](who-gives-way.md) as soon as it makes a writer late. The credit remains for loads that adapt.
+
 **Decision, in force: every backup's pressure closes the primary's gate, out of a credit that the backup earns by keeping up.** The median backup needs none.
 [The rule](../../crates/cluster/src/primary/admission/straggler.rs) replaces the probed allowance of [the first controller](admission.md). It is `9a447c6`.
 Its share is 15% again since [B508](../bugs/508-slow-backup-costs-a-quarter.md), and only a store gets the burst. The figures below are of the first form.

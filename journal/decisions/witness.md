@@ -1,5 +1,7 @@
 # A third record before each acknowledgement
 
+**Partly in force.** [The fault model](fault-model.md) has tightened these rules, and holds wherever the two differ.
+
 ## The problem
 
 A write was acknowledged once it was on two disks. If both went back to just before it, or both lost their last group without a trace, the cluster was in the state of a power cut just before the write.
