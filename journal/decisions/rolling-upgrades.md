@@ -61,3 +61,8 @@ Both builds of the test come from one source, so it shows that the mechanism wor
 That matters only once level 8 is released. The next release must then run the same test against the released program.
 
 **Measured.** Three nodes in memory, eight writers and a reader, five restarts and four switchovers, on a machine with a load of 60: no write was lost, and the longest gap between two answers was 78 ms for a writer and 65 ms for the reader.
+
+## Development builds from before 0.2
+
+A development build from before 0.2 may advise a loss meanwhile: do not accept it. Such builds also did not record accepted losses, so a node that still holds the writes of one stops the cluster when it first returns.
+Empty its folder beforehand, or accept the loss again, which costs nothing more.

@@ -58,6 +58,7 @@
 - [Two billion objects on the LSM engine](two-billion-objects.md)
 - [Two hours with a fault each minute](two-hours-of-faults.md)
 - [Upgrades from the real 0.3.0, and back](upgrade-from-0.3.0.md)
+- [Why tests of Valkey's own suite fail here](valkey-suite.md)
 - [Waiters and subscribers, after their fixes](waiters-and-subscribers-after-their-fixes.md)
 - [The simulator's tests that the witness had weakened, and the leads about it](weakenings-beside-the-witness.md)
 - [Where the main job's time goes, on `909122d5`](where-the-time-goes.md)

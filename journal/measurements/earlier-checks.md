@@ -52,7 +52,7 @@ The five machines had real power loss, partitions, lost packets, full disks, a c
 - After every node lost power, writes stopped for 1.8 to 3.3 s, of which the nodes were down for about one. With one disk capped, they stopped for up to 8.6 s.
 - On the saturated machines the worst kill took 1,108 ms and the worst switchover 545, where the aims are 1,000 and 200.
 
-**Not checked:** pacing, and stores over 1.3 GiB. Torn blocks and lost renames are left to the [crash tests](../../docs/guarantees.md#crash-tests).
+**Not checked:** pacing, and stores over 1.3 GiB. Torn blocks and lost renames are left to the [crash tests](../../docs/testing.md#crash-tests).
 
 ## Version 0.1
 
@@ -72,7 +72,7 @@ Killing a node at that moment stopped the generator 9 times in 12 before, and ne
 The round covered all 27 faults, every replay strategy, 16 MiB to 24 GiB of memory, stores of up to 40 times that, and four and seven nodes. On the five machines, nodes lost power 101 times while taking in a checkpoint.
 It found two weaknesses. Two switchovers took 309 and 217 ms, where the aim is 200. And a primary whose disk was capped at 100 operations a second did not hand over, though acks took 110 to 400 ms at p99; at 40 it did.
 Nodes whose disks were filled to the last byte exited within 1.3 s, and lost nothing.
-**Not checked:** pacing. Torn blocks and lost renames are left to the [crash tests](../../docs/guarantees.md#crash-tests).
+**Not checked:** pacing. Torn blocks and lost renames are left to the [crash tests](../../docs/testing.md#crash-tests).
 
 Two runs failed in the round before.
 

@@ -298,7 +298,7 @@ With every node held to 1 Gbit/s, the write-only ceiling was 337,000 with three 
 | a backup killed and started on an empty folder | It copied a checkpoint of 1.5 million writes, and was up to date 10 s later. Meanwhile no write was missed, acks took 11 to 19 ms at p99, against 8 to 27 in the other seconds, and the other backups lagged 41 ms at most. |
 | 5 of 15 backups stopped for 3 s, being all those that the primary was feeding itself | The longest gap between acks was 34 ms. Nine of the other ten lagged 190 ms at most; the tenth was slow before and after too. `verify` then found all 16 nodes identical. |
 
-**The operations guide.** [operations.md](../../docs/operations.md) was followed on four of the machines, with its own files for etcd and
+**The operations guide.** [operations.md](../../docs/upgrading.md) was followed on four of the machines, with its own files for etcd and
 the nodes: `init`, `status`, `verify`, the health checks, a restart of the primary, `switchover`,
 `backup`, `check-backup`, `restore` and `member remove`. The machines did not run systemd, so the
 nodes were started by hand, as the user `abreast`, and `abreast.service` only passed `systemd-analyze verify`.

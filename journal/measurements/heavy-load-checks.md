@@ -40,7 +40,7 @@ These ran on eight cores of a machine with a load of 25 to 90, but for 104 and 1
 
 | what a new scene found | why | what changed |
 | --- | --- | --- |
-| `BLPOP` in a script gave nil, and Redis 7.0 an error | [queues.md](../../docs/queues.md) promises nil, but the page on scripts did not list that difference. | It does now, and the scene wants nil. |
+| `BLPOP` in a script gave nil, and Redis 7.0 an error | [queues.md](../../docs/features.md#queues-and-blocking-commands) promises nil, but the page on scripts did not list that difference. | It does now, and the scene wants nil. |
 | `DBSIZE` after an import differed from the source's, in two runs | The scene's helpers write two keys of their own. | The source gets them too. |
 | A waiter on a backup was told of a cut after 6.9 s, and not the documented 5 | Probably the 5 s begin when the node stops serving, 2 s after the cut. | The manual says about 7 s. The scene allows 10. |
 
@@ -84,3 +84,18 @@ That run also showed that `restore`, just after a flush in the background, count
 
 A review then found that `PING` could overtake a burst of messages, which the scene `message_before_ping` had missed by sending one at a time. The scene now sends bursts too, and fails on `5421c0b1`.
 On a release build of `70071b30`, which has the fix, it held. So did the seven other short scenes of `client_checks.py`, and 22 s of `promise_check.py` (seed 50120). The rest was not repeated.
+
+## In sum
+
+The runs recorded 4.1 million requests through 218 faults, on one overloaded 32-core machine. No saved write was lost, and no reply to a client was wrong. **Two runs failed:** one by B276, which is mended, and one by a mistake of the check itself (B274).
+
+| load | runs | faults | result |
+| --- | --- | --- | --- |
+| 200,000 writes a second offered, and 171,000 to 198,000 carried through the faults | 3 | 27 | two passed. In one, a healthy primary handed over. |
+| data of 4.6 to 8.7 times `--memory`, at 10,000 to 60,000 writes a second | 3 | 42 | passed |
+| light, with every kind of fault and a rolling upgrade | 5 | 149 | four passed. In one, `check-backup` named a flush that never happened. |
+| 58 staged scenes | | | all held |
+
+The runs at 200,000 began on empty stores, and played only some kinds of fault. All runs but one kept their files in RAM, so they say little about slow reads of a disk.
+
+A later build has had [one lighter run of every check](promise-checks.md#after-the-last-fix-b709), and all held.

@@ -16,7 +16,7 @@ The 32-core runs then left a second question of the same kind. [A rebuild under 
 **With the data in memory, a write costs the primary 13 to 17 µs, 430 bytes received and about 600 sent. The fresh rate is still unknown:** the primary's host took 12 to 21% of its CPU time in every step.
 The cluster started late and was held for five minutes. So the longest run took 75 s and not ten minutes, it did not have a new store, and **no rebuild was made.**
 
-The build was `5421c0b1` with PGO. [The manual](../../docs/separate-machines.md) has the setup, and the medians and p99s. These are all the runs but the power loss, in order, on one store, which was not verified afterwards.
+The build was `5421c0b1` with PGO. [The manual](../../docs/benchmarking.md#on-separate-machines) has the setup, and the medians and p99s. These are all the runs but the power loss, in order, on one store, which was not verified afterwards.
 CPU times are from `/proc`, sampled each second. "The machine" adds the tunnel and the rest of the kernel. Bytes include TCP's headers, with packets of up to 60,000 bytes.
 
 | offered | seed | acks, ms: p99.9; max | stolen, %: the primary; the worst backup; the load | the primary's idle share, % | µs a write: its process; its machine | its bytes a write: in; out |
