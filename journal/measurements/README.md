@@ -20,6 +20,7 @@
 - [A review of the edits to tests and promises since 0.3.0](edited-tests-since-0.3.0.md)
 - [The review's leads about failover](failover-leads.md)
 - [The features of 0.3 tested together](features-together.md)
+- [The first speed work, at full size](first-speed-work-at-full-size.md)
 - [What the first outside tests found](first-user.md)
 - [Outside checks of 0.3.0, at half of the peak load and beyond memory](heavy-load-checks.md)
 - [Imports against real servers, after their redesign](imports-against-real-servers.md)
