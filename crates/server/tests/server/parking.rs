@@ -137,8 +137,8 @@ fn a_run_of_reads_is_answered_in_order_whatever_interrupts_it() {
         client.ask_until(&format!("HSET b{key} field {}", "x".repeat(key + 2)), ":");
     }
     evict(&nodes[0].service().unwrap().store, &mut client, 2 * KEYS);
-    wait_until_checkpointed(&nodes);
-    assert_eq!(client.ask(&["WATCH watched", "SET watched 1"]), "+OK");
+    assert_eq!(client.ask(&["WATCH watched"]), "+OK");
+    client.ask_until("SET watched 1", "+OK");
 
     let mut requests = "EXISTS watched\r\nMULTI\r\nEXISTS watched\r\nEXEC\r\n".to_owned();
     let mut replies = Vec::from([":1", "+OK", "+QUEUED", "*-1"].map(String::from));
