@@ -12,7 +12,7 @@ The nodes had four cores of a machine whose load average was 80 to 235, so nothi
 | A cut-over from a promoted replica exited with 0, and 100 keys were missing. It took a `PFCOUNT` there, or an offset that was still 0. | yes | mended: [B746](../bugs/746-stray-write-passes-for-failover.md) |
 | The old region returned between `region promote` and the readers' restart. Both regions led, and 194 acknowledged writes were lost. | yes | mended in `53306fd0`; never released |
 | A second `region promote` always failed on a real etcd, though it passed with a file. | no | mended; never released |
-| That second promotion is refused while a reader runs that had already moved. Stopping it works, and no message says so. | no | open at `8a244df4` |
+| That second promotion is refused while a reader runs that had already moved. Stopping it works, and no message says so. | no | the manual says so since `9c0d43e6` |
 
 Two limits went into [the manual](../../docs/regions.md): `accept-loss` lets a replaced region lead, and a primary that is alone cannot make a reader a voter.
 
@@ -26,13 +26,13 @@ The faults were kills, stops, freezes, cuts, switchovers, emptied disks and the 
 
 | kind of run | runs | on `8a244df4` | faults and restarts | replies compared | writes under `ONCE` | hot blocks |
 | --- | --- | --- | --- | --- | --- | --- |
-| plain | 9 | 1 | 145 | 7.0 million | 1,028,000 | 751,000 |
-| upgrade from `9608effa`, rollback, upgrade, and `finish-upgrade` with a node down, rebuilding or killed | 11 | 2 | 217 | 8.4 million | 1,240,000 | 946,000 |
+| plain | 11 | 3 | 179 | 9.5 million | 1,341,000 | 1,012,000 |
+| upgrade from `9608effa`, rollback, upgrade, and `finish-upgrade` with a node down, rebuilding or killed | 12 | 3 | 238 | 11.4 million | 1,591,000 | 1,261,000 |
 | two regions, with moves that a kill interrupts | 6 | 2 | 123 | 3.9 million | 443,000 | 483,000 |
-| disks that another program fills | 4 | 1 | 43 | 3.8 million | 522,000 | 408,000 |
-| a real disk, with the page cache dropped twice a second, and folders of 6 to 7 times `--memory` | 2 | 1 | 41 | 3.0 million | 387,000 | 318,000 |
+| disks that another program fills | 5 | 2 | 51 | 5.2 million | 703,000 | 533,000 |
+| a real disk, with the page cache dropped twice a second, and folders of 3 to 7 times `--memory` | 3 | 2 | 65 | 4.3 million | 548,000 | 464,000 |
 
-Seven more runs checked sums and checksums through 117 faults, flushes and swaps. They had about 10,000 blocks of 64 to 12,000 keys, and 1.6 million texts in 41 vocabularies. Each ended with a restore to a random position.
+Eleven more runs checked sums and checksums through 199 faults, flushes and swaps. They had about 22,000 blocks of 64 to 12,000 keys, and 3.3 million texts in 70 vocabularies. Each ended with a restore to a random position.
 Five early runs are not counted, since the test was wrong: it did not expect `POSITION` to be refused, or an export's warning.
 
 ## Staged scenes
@@ -52,7 +52,7 @@ Five early runs are not counted, since the test was wrong: it did not expect `PO
 
 ## The promise checks, on `8a244df4`
 
-Each ran once with seed 41, and every promise held.
+Each ran once, with seed 41 unless it says otherwise, and every promise held.
 
 | check | requests | faults |
 | --- | --- | --- |
@@ -62,6 +62,12 @@ Each ran once with seed 41, and every promise held.
 | `keyspace_check.py` | 22,085 | 20 |
 | `zone_check.py`, one layout | 45,269 | 6 |
 | `forgetful_check.py` | 2,828 acknowledged writes | 3 episodes |
+| `feed_check.py --next`, from `9608effa`, seed 42 | 290,480 | 22 |
+| `data_checks.py`, `client_checks.py` and `feature_checks.py` | 107 checks in staged scenes | |
+
+The tester's own time limit cut off `ten_minutes_of_once`, which then reported P41 as broken and its nodes as unreachable. Run by itself with enough time, it held.
+
+These runs missed [B747](../bugs/747-hot-key-halves-a-blocks-reply.md), which was found otherwise. After its fix, on `75daaa4b`, `abreast-check` (147,977 requests, 8 faults) and one plain random run passed.
 
 ## Tests that changed
 
@@ -81,4 +87,4 @@ Each ran once with seed 41, and every promise held.
 - B740 on real processes, since the kernel could not delay packets.
 - Full size, the PGO build, and stores of over about 1 GB.
 - Power losses outside the promise checks, wrong clocks on readers, and current reads on the cluster port.
-- Data from 0.2, and the four scripts of staged scenes that `make promises` also runs.
+- Data from 0.2, and `spot_checks.py`.
