@@ -1,8 +1,8 @@
 # The first speed work, at full size
 
-**In the fifth minute at 300,000 writes a second, a write costs 66 µs where 9608effa's cost 85. But 400,000 still overloads the machine by minute nine, at 78 to 92 µs.**
+**In the fifth minute at 300,000 writes a second, a write costs 66 µs where 9608effa's cost 85. But no rate was fresh for ten minutes, and 400,000 still overloads the machine by minute nine, at 78 to 92 µs.**
 
-Four nodes and the generator shared an otherwise idle virtual machine with 32 AMD EPYC cores and 128 GiB. Each benchmark had a new one. These are all the runs that were made, and only their summaries were kept.
+Four nodes and the generator shared an otherwise idle virtual machine with 32 AMD EPYC cores and 128 GiB. Each benchmark had a new one. These are all the runs of these builds, and only their summaries were kept.
 
 ## Beside 9608effa
 
@@ -35,6 +35,28 @@ Both builds had four codegen units and no PGO, and default options. The newer is
 | the generator | 9.6; 9.9; 9.9 | 8.7; 8.4; 8.3 |
 
 The generator hardly changed, and costs 14% less. So about a tenth of every figure's gain is probably that of a machine that is less full. Each change's own gain is in its entry among [the decisions](../decisions/README.md).
+
+## Ten minutes
+
+`75daaa4b` from `make release`, with default options and `WINDOW=480-540`. Each rate had one run, in this order. No answer was wrong, no request was missed, and the nodes ended identical.
+
+| writes a second | 300,000 | 280,000 |
+| --- | --- | --- |
+| fresh | **no** | **no** |
+| acks in ms: p50; p99; p99.9; max | 6.8; **175**; 798; 1,174 | 5.8; **21.5**; 99; 200 |
+| lag, likewise | 6.6; 30; 68; 143 | 6.0; 16; 45; 95 |
+| reads, likewise | 2.3; 14; 61; 788 | 2.3; 6.5; 9.5; 79 |
+| thousand slow writes a second, by minute | 1 0 0 2 2 7 9 16 55 74 | 0 0 0 0 4 9 5 3 4 8 |
+| % idle in the ninth minute; the most stolen in any | 25; 1 | 40; 0 |
+| **µs a write in the ninth minute** | **78.7** | **67.8** |
+| the primary; its client threads; its lookups, a count | 26.9; 19.5; 1.2 | 23.4; 17.0; 1.0 |
+| a backup; its client threads | 14.3; 6.2 | 12.2; 5.1 |
+| the generator | 8.8 | 7.8 |
+| MB written a second; GiB on disk at the end | 302; 55 | 279; 49 |
+
+[Before this work](where-the-time-goes.md), on another machine, 300,000 had a p99 of 881 ms and cost 85 µs, and 260,000 had 55 ms and cost 83.
+At 280,000 cores were to spare and reads were quick, so the slow writes are probably the disk's. They began in the fifth minute. These runs had no probes.
+In each of these three benchmarks, the first run on a new machine was the dearest, so its untouched memory may cost something.
 
 ## At 400,000
 
