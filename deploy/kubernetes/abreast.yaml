@@ -12,6 +12,8 @@ data:
   ABREAST_USERS_FILE: /etc/abreast/users
   ABREAST_PEER_SECRET_FILE: /etc/abreast/peer-secret
   ABREAST_LOG_FORMAT: json
+  # Change it with the pods' limit, below. A node needs 1.1 times this, and more for very large requests.
+  ABREAST_MEMORY: 11GiB
 ---
 apiVersion: v1
 kind: Service
@@ -81,7 +83,6 @@ spec:
             - { name: clients, containerPort: 7000 }
             - { name: peers, containerPort: 7100 }
             - { name: http, containerPort: 7300 }
-          # A fifth of the limit becomes --memory, and the rest caches files.
           # There is no CPU limit, since a throttled primary misses its heartbeats.
           resources:
             requests: { cpu: "4", memory: 16Gi }
