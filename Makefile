@@ -1,5 +1,5 @@
 # The tests are built in the release profile, as the program is.
-# docs/testing.md describes the tests, and quicker ways to run some of them.
+# docs/develop/testing.md describes the tests, and quicker ways to run some of them.
 
 .PHONY: up build release deb test test-programs released promises lint lint-text tools python test-tools
 

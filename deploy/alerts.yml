@@ -1,4 +1,4 @@
-# Prometheus rules. Each `see` is a heading in docs/runbooks.md.
+# Prometheus rules. Each `see` is a heading in docs/operate/runbooks.md.
 # Also alert on abreast_disk_free_bytes, at a level that suits the disk, on etcd's health and on abreast-backup.service.
 groups:
   - name: abreast

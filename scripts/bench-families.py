@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Times every family of commands on a cluster of two nodes, beside Redis with a replica. Both sync every write.
 
-It prints a line for each case, and then the table of docs/performance.md. Redis's writes are timed twice: followed by
-WAIT 1, and without. The first is our durability, since a replica with `appendfsync always` syncs before it answers.
+It prints a line for each case, and then the table of docs/develop/performance.md. Redis's writes are timed twice:
+followed by WAIT 1, and without. The first is our durability, since a replica with `appendfsync always` syncs before it
+answers.
 WAITAOF would flatter us, since it stalls for up to a second. BullMQ never waits, and needs
 scripts/install-test-clients.sh. Other options go to `abreast bench commands`. The data is kept in $TMPDIR.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Reruns the measurements of docs/replay.md, and redraws its plots. All of them take about a quarter
+# Reruns the measurements of docs/design/replay.md, and redraws its plots. All of them take about a quarter
 # of an hour, and want 32 idle cores, 32 GB of memory and 40 GB of disk under TMPDIR.
 #
 #   scripts/bench-replay.sh            everything

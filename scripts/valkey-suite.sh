@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs units of Valkey 8.0.1's own test suite against a primary on this machine, AND EMPTIES IT.
 # Usage: scripts/valkey-suite.sh VALKEY_SOURCE_FOLDER [PORT [UNIT...]]
-# Prints the counts for docs/compatibility.md, and then each failure that needs explaining.
+# Prints the counts for docs/reference/compatibility.md, and then each failure that needs explaining.
 set -euo pipefail
 
 source=${1:?the folder of a checkout of Valkey 8.0.1}

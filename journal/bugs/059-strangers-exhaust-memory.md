@@ -28,7 +28,7 @@ mid-handshake are kept. Both fail with 37dc8b3. With TLS the second took that to
 ## What the attack found
 
 Run with `FLOOD_FROM=127.0.0.1` on a machine with a load of 80, 4,000 good ClientHellos a second from the users' own address made some new users time out or be hung up on.
-Nothing tells those callers apart before the signature is paid for. `docs/security.md` says so. From other addresses, none was.
+Nothing tells those callers apart before the signature is paid for. `docs/operate/security.md` says so. From other addresses, none was.
 
 Descriptors of guests that had been told to go were allowed an eighth of the places on top, which could have used up what is kept for the store at a limit of about 4,000. It is a sixty-fourth.
 

@@ -36,7 +36,7 @@ A client that is slow between its question and its connection, or that connects 
 Sentinel's rules for clients have them check `ROLE` for this reason.
 
 This breaks no promise. P108 is of connections that were made to the primary, and this one is made to a node that is a backup, says so in `ROLE`, and keeps a backup's promises: one prefix, and no more than 2 s behind.
-Its writes are refused. The two kinds of client send the very same bytes, so no rule in the node can turn away one and serve the other. `docs/clients.md` tells such clients to check, and the Python package does.
+Its writes are refused. The two kinds of client send the very same bytes, so no rule in the node can turn away one and serve the other. `docs/use/clients.md` tells such clients to check, and the Python package does.
 
 ## Attack
 

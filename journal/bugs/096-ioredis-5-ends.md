@@ -8,7 +8,7 @@ After the primary was killed, every command of ioredis 5.8.2 failed with "Connec
 
 ## Cause
 
-docs/clients.md advised `failoverDetector` for any version, and the tests ran it only with version 6. In version 5 a `+switch-master` that comes while the client is asking for the master cancels its reconnection.
+docs/use/clients.md advised `failoverDetector` for any version, and the tests ran it only with version 6. In version 5 a `+switch-master` that comes while the client is asking for the master cancels its reconnection.
 Version 6.2 mends that. Our nodes make it likely, since they hold that question through the election.
 
 ## Fix

@@ -9,7 +9,7 @@ node-redis repeated six values in ten.
 
 ## Cause
 
-ioredis reconnects in silence, and sends the block on a connection that watches nothing. It does so on Redis too. docs/clients.md gave a recipe with `WATCH` for all clients, and warned only of resending.
+ioredis reconnects in silence, and sends the block on a connection that watches nothing. It does so on Redis too. docs/use/clients.md gave a recipe with `WATCH` for all clients, and warned only of resending.
 
 ## Fix
 

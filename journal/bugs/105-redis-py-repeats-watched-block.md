@@ -9,7 +9,7 @@ Forty threads called `transaction`, and the primary was killed. In three runs of
 ## Cause
 
 redis-py raises `WatchError` when a connection that watches keys breaks, even after `EXEC` has been sent. `transaction` takes that for a conflict, and runs the block again. It does so on Redis too.
-docs/clients.md said that its settings turned such repeats off.
+docs/use/clients.md said that its settings turned such repeats off.
 
 ## Fix
 

@@ -25,4 +25,4 @@ One more connection for each check-and-set at a time.
 ## Attack
 
 A tester had eight such clients raise two shared counters through nine freezes, switchovers and kills. None hung for good, and no update was lost or made twice.
-A watcher does wait for a frozen primary until it thaws, since the advice gives it no timeout. docs/clients.md warns of that in general.
+A watcher does wait for a frozen primary until it thaws, since the advice gives it no timeout. docs/use/clients.md warns of that in general.

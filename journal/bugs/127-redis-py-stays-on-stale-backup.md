@@ -27,5 +27,5 @@ A new connection after each such refusal.
 ## Attack
 
 The client left the stale backup after one refusal with a plain read, `AT`, `SCAN`, a pipeline, a block and a watched block, in both protocols.
-It stays if it only ever calls `execute(raise_on_error=False)`, since redis-py then hands the refusals to the application and does nothing. docs/clients.md now says so.
+It stays if it only ever calls `execute(raise_on_error=False)`, since redis-py then hands the refusals to the application and does nothing. docs/use/clients.md now says so.
 That breaks no promise: every such read is refused, none is answered wrongly, and an application that asks for its errors has taken on what the library would do with them. The one line that it needs is among the documented settings.

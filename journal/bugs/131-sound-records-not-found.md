@@ -155,5 +155,5 @@ A group's padding could hold stronger checks for nothing, and that would mend th
 
 ## A limit, and no longer an open bug
 
-Every copy is damaged, so this lies outside [the fault model](../../docs/guarantees.md#the-fault-model)'s promise to keep the write, and inside its promise to stop and say why. A write with no witness is now refused, which ends the one silent case.
+Every copy is damaged, so this lies outside [the fault model](../../docs/reference/contract.md#the-fault-model)'s promise to keep the write, and inside its promise to stop and say why. A write with no witness is now refused, which ends the one silent case.
 `join_is_missed.py shredded` now passes only if the cluster stops, names a position just before the write, and has all that came before it once the loss is accepted.

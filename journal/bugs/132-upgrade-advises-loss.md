@@ -15,7 +15,7 @@ A member that refused the handshake counted as unreachable, and after 5 s as gon
 ## Fix
 
 One that refuses for its protocol or its secret is running. It counts as one that is [opening its data](011-forced-election-too-soon.md#attack), so no election is forced. `status` names it, in the place of the advice to accept a loss.
-`docs/upgrading.md` has [the procedure](../../docs/upgrading.md#from-02).
+`docs/operate/upgrading.md` has [the procedure](../../docs/operate/upgrading.md#from-02).
 
 ## Test
 

@@ -14,7 +14,7 @@ Only a refusal in the peer protocol showed that a member runs, and these calls f
 ## Fix
 
 An error of TLS itself counts as such a refusal, and so does TLS's alert in answer to a plain call. A node without TLS now answers a TLS greeting with a refusal, which is an error of TLS to the caller.
-A connection that is only closed still counts for nothing, since a proxy does that for a node that is gone. `docs/security.md` says how to change the authority.
+A connection that is only closed still counts for nothing, since a proxy does that for a node that is gone. `docs/operate/security.md` says how to change the authority.
 
 ## Test
 
@@ -26,7 +26,7 @@ No loss can be accepted while a member runs whose certificate is not accepted, o
 
 ## Attack
 
-The change of authority in `docs/security.md` lost nothing, and gave no advice of a loss. With TLS on, `accept-loss` worked when two nodes were killed, and after the two with the old authority were stopped.
+The change of authority in `docs/operate/security.md` lost nothing, and gave no advice of a loss. With TLS on, `accept-loss` worked when two nodes were killed, and after the two with the old authority were stopped.
 While those ran it did nothing, though its reason, "the cluster can go on without a loss", says less than the status above it. `docs/operations.md` still said that they count as gone, and was corrected.
 
 ## An upgrade that turns TLS on

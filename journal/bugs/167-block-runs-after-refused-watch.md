@@ -26,6 +26,6 @@ If a client gives up after a refused `WATCH` and sends no `UNWATCH`, the next bl
 ## Attack
 
 It held in 13 sequences, 11 of them compared with Redis. But after two different refusals `EXEC` was aborted even if both had since succeeded, since the session remembered only one.
-It now keeps a hash for each of up to 64. Beyond that the block is aborted whatever follows, as docs/compatibility.md says. The test has both cases.
+It now keeps a hash for each of up to 64. Beyond that the block is aborted whatever follows, as docs/reference/compatibility.md says. The test has both cases.
 
 A tester attacked the second mend, and found nothing: 3,156 blocks matched a model.

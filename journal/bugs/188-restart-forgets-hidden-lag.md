@@ -23,7 +23,7 @@ New seeded schedules of slow links, one-way cuts, restarts and one wrong wall cl
 
 After that no key ended early in 5,000 schedules.
 
-A trial also added pauses that both of one node's clocks miss, which [no node can notice](../../docs/failover.md) until a later message comes. Keys ended early in 28 schedules of 700, against 65 before, but mostly in other ones.
+A trial also added pauses that both of one node's clocks miss, which [no node can notice](../../docs/design/failover.md) until a later message comes. Keys ended early in 28 schedules of 700, against 65 before, but mostly in other ones.
 In the three that were traced, the deadline was set before such a message had come over a slow link. The old rules sometimes slewed over that by luck. Without either of the two new bounds on the utmost nearly all 28 remained. That is [B205](205-unseen-pause-ends-keys-early.md).
 
 ## Test

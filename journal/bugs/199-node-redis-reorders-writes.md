@@ -1,6 +1,6 @@
 # B199: node-redis swaps commands that were not awaited in turn
 
-Found by a tester of the clients. The fault is the library's, so [the manual](../../docs/clients.md#settings-for-each-client) lists it, and not the known issues.
+Found by a tester of the clients. The fault is the library's, so [the manual](../../docs/use/clients.md#settings-for-each-client) lists it, and not the known issues.
 
 ## How it shows
 
@@ -16,7 +16,7 @@ The node applies them in the order in which they reach it, and nothing in them s
 - No setting of the library bypasses that code.
 - A handler of `client-error` can send a `PING`, so that this is the command that starts the scan (the script's `ping`). It passed three runs. But an application that retries at once can still come first, and one run of three then had a wrong pair.
   It also scans without a pause while there is no primary, so it is not advised.
-- One `multi()` is one unit for that code. None of 1,681 such pairs was wrong (`multi`), and docs/clients.md now advises it. That avoids the bug, and does not mend it.
+- One `multi()` is one unit for that code. None of 1,681 such pairs was wrong (`multi`), and docs/use/clients.md now advises it. That avoids the bug, and does not mend it.
 
 ## Why no server can mend it
 

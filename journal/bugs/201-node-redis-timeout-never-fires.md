@@ -4,7 +4,7 @@ Found by a tester who attacked the second mend of [B168](168-node-redis-stops-wi
 
 ## How it showed
 
-The primary and a backup froze, so that there was no failover. A write had neither an answer nor an error in 25 s, though docs/clients.md said that it fails after 5 s.
+The primary and a backup froze, so that there was no failover. A write had neither an answer nor an error in 25 s, though docs/use/clients.md said that it fails after 5 s.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by a tester who attacked the fix for [B201](201-node-redis-timeout-never-f
 
 ## How it showed
 
-The primary froze, and the Sentinel client wrote to its successor within about 5 s. A loop on the connection that docs/clients.md advises for `WATCH` had neither an answer nor an error in 30 s.
+The primary froze, and the Sentinel client wrote to its successor within about 5 s. A loop on the connection that docs/use/clients.md advises for `WATCH` had neither an answer nor an error in 30 s.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 **Outcome.** Mended by [the steady clocks](../decisions/steady-clocks.md). There is no allowance any more. The lock of 1 s lasts 1.01 s. [B252](252-hidden-lead-lengthens-lock.md) is a narrower relative. The rest of this page describes the clock that they replaced.
 
-Found by a second reader of the fix for [B188](188-restart-forgets-hidden-lag.md), which caused it. That fix had also weakened the promise in docs/guarantees.md to match, and the promise is back as it was.
+Found by a second reader of the fix for [B188](188-restart-forgets-hidden-lag.md), which caused it. That fix had also weakened the promise in docs/reference/contract.md to match, and the promise is back as it was.
 
 ## How it shows
 

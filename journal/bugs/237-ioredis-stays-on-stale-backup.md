@@ -4,7 +4,7 @@ Found by a tester of the clients. With `role: "slave"` and its backup cut off, a
 
 **Cause.** ioredis asks a Sentinel only when it reconnects, and a stale backup keeps its connections.
 
-**Fix.** docs/clients.md gives settings for a backup, with `reconnectOnError`. The cost is a reconnection for each such error.
+**Fix.** docs/use/clients.md gives settings for a backup, with `reconnectOnError`. The cost is a reconnection for each such error.
 
 **Test.** `tests/bugs/clients/ioredis_stays_on_stale_backup.py`, which reads that setting from the page.
 

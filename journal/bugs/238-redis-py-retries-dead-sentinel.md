@@ -4,7 +4,7 @@ Found by a tester of the clients. With the first node of its list frozen, findin
 
 **Cause.** The page gave `retry` only to data connections. In those versions the Sentinels' clients retry by default, with pauses. The tests' 8.2.1 does not.
 
-**Fix.** docs/clients.md has `retry` in `sentinel_kwargs` too. The cost is that a Sentinel which fails once is passed over.
+**Fix.** docs/use/clients.md has `retry` in `sentinel_kwargs` too. The cost is that a Sentinel which fails once is passed over.
 
 **Test.** `tests/bugs/clients/redis_py_retries_dead_sentinel.py`, which reads that setting from the page.
 

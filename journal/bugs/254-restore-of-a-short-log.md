@@ -26,7 +26,7 @@ This happens once in a life of etcd.
 | Pad before taking the stamp | A write that etcd refuses takes an entry and no revision. Nodes that lack the permission would hide a restore by checking for it. |
 | Pad after the swap (chosen) | The value has been replaced by then. |
 
-A restore still hides behind 256 or more such entries if the old log was no longer, and no node has looked meanwhile. It is then [a rollback that shows nothing](../../docs/recovery.md#an-old-or-lost-coordinator), which is B85's open case.
+A restore still hides behind 256 or more such entries if the old log was no longer, and no node has looked meanwhile. It is then [a rollback that shows nothing](../../docs/design/recovery.md#an-old-or-lost-coordinator), which is B85's open case.
 
 ## Test
 

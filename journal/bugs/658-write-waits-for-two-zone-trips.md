@@ -1,6 +1,6 @@
 # B658: With one node in each of three zones, a write can take over two round trips
 
-Found by a tester of the core and its promises. It is the price of the third record, and [the manual](../../docs/zones.md) now states it as a limit.
+Found by a tester of the core and its promises. It is the price of the third record, and [the manual](../../docs/operate/deploying.md#zones) now states it as a limit.
 
 ## How it showed
 

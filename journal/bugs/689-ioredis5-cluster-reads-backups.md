@@ -16,7 +16,7 @@ It has sent `READONLY` to those, so they serve the read, and no `-MOVED` ever co
 
 None is possible in a node: the connection sends the same bytes as one that means to read from backups. To leave the old primary's connection open would help at a switchover, but not when that node is killed.
 
-One line in the application keeps the library from sending `READONLY`, so that backups answer `-MOVED`. [The manual](../../docs/clients.md#clients-for-redis-cluster) gives it.
+One line in the application keeps the library from sending `READONLY`, so that backups answer `-MOVED`. [The manual](../../docs/use/clients.md#clients-for-redis-cluster) gives it.
 
 ## Test
 

@@ -13,7 +13,7 @@ By reading: on a hit, the library drains the connection that cached the entry, e
 ## Fix
 
 None is possible in a node, which has sent the invalidation. The same script gets old values from Redis 8.
-[The manual](../../docs/features.md#client-side-caching) now says to give each thread its own client. With that, none of 145,000 reads was old.
+[The manual](../../docs/use/features.md#client-side-caching) now says to give each thread its own client. With that, none of 145,000 reads was old.
 
 ## Test
 

@@ -16,7 +16,7 @@ One was built: a node that may have been left out answered `MOVED`, to a member 
 It was not kept, because a node cannot tell a cut from the death of the others. With two nodes of three killed, the last sent its clients to a dead one.
 The manual promises `CLUSTERDOWN` there, and programs that wait on that error would break.
 
-An application can make a new client after `CLUSTERDOWN`, or use Sentinel mode. [The manual](../../docs/clients.md#clients-for-redis-cluster) says so.
+An application can make a new client after `CLUSTERDOWN`, or use Sentinel mode. [The manual](../../docs/use/clients.md#clients-for-redis-cluster) says so.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # The round trip before a write with a time to live
 
-**Decision: the check of the clock stays before the write is logged, because no way was found to overlap it with the commit and keep the promises of [docs/time.md](../../docs/time.md). It now wakes three threads instead of five, which makes it about a third shorter.**
+**Decision: the check of the clock stays before the write is logged, because no way was found to overlap it with the commit and keep the promises of [docs/design/time.md](../../docs/design/time.md). It now wakes three threads instead of five, which makes it about a third shorter.**
 
 **Problem.** One client that does not pipeline waited 400 µs for a write on `tmpfs`, and 700 to 850 µs if the write set a time to live. Locks, sessions and rate limiters set one on nearly every write.
 

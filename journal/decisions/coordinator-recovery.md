@@ -100,7 +100,7 @@ The rule would trade that likelier case for a rollback that the manual now warns
 
 ## The exact rules under the fault model
 
-These are the rules at format level 9. [The manual](../../docs/recovery.md#an-old-or-lost-coordinator) has the idea.
+These are the rules at format level 9. [The manual](../../docs/design/recovery.md#an-old-or-lost-coordinator) has the idea.
 
 ### Detecting a restore
 
@@ -110,11 +110,11 @@ So the metadata [carries](../../crates/coordinator/src/stamp.rs) etcd's cluster 
 Nodes check this with every read and before every change. Restarts, elections, compaction, defragmentation and new etcd members never trigger it, and an answer from a lagging etcd member is ignored.
 
 A restore stops showing once the new Raft log has gained as many entries that change no key (restarts, elections, logins, leases) as the old log had in all.
-So nodes pad a Raft log of under 256 entries with writes, if their etcd user may write [the cluster's prefix](../../docs/security.md#etcd).
+So nodes pad a Raft log of under 256 entries with writes, if their etcd user may write [the cluster's prefix](../../docs/operate/security.md#etcd).
 
-Other users of an etcd can hide any restore in that way. It is then [left to the nodes](../../docs/recovery.md#an-undetected-rollback).
+Other users of an etcd can hide any restore in that way. It is then [left to the nodes](../../docs/design/recovery.md#an-undetected-rollback).
 
-A copied `file://` coordinator is detected [as a data folder is](../../docs/recovery.md#copied-folders), by the birth time of its first file.
+A copied `file://` coordinator is detected [as a data folder is](../../docs/design/recovery.md#copied-folders), by the birth time of its first file.
 
 ### Recovered metadata
 
@@ -128,7 +128,7 @@ A node that starts with a newer copy of the metadata puts that copy's members in
 - Two logs agree only as far as an epoch that has the same random id in both. For epochs that a node has trimmed from its log, it keeps the last 64 floors of the old metadata.
 - Nobody is elected while a member has saved records that the best log cannot be shown to have, unless an operator accepts the loss. A record counts as saved if its node knows that it is committed, or received it from another node.
 - Empty logs of members that have never joined the sync set, by the newest copy, do not count as lost disks, unless another member has lost data too.
-- An operator must [confirm that no disk was put back](../../docs/runbooks.md#confirming-that-nothing-was-put-back). The watermark went with the old metadata, and it may have been the only third record of some writes.
+- An operator must [confirm that no disk was put back](../../docs/operate/runbooks.md#confirming-that-nothing-was-put-back). The watermark went with the old metadata, and it may have been the only third record of some writes.
   If both of their disks went back too, nothing in the cluster shows it.
 
 The winner writes the ids of its log's epochs back to the metadata. From then on, data from a clone of the cluster is recognized as foreign again.
@@ -149,7 +149,7 @@ Nodes go on from old metadata only if three memories went back, or if an operato
 
 ### The fields
 
-Beside [the fields that elections use](../../docs/failover.md#the-coordinator), the metadata has these:
+Beside [the fields that elections use](../../docs/design/failover.md#the-coordinator), the metadata has these:
 
 | field | meaning |
 | --- | --- |
@@ -161,6 +161,6 @@ Beside [the fields that elections use](../../docs/failover.md#the-coordinator), 
 | outdated by | the members that have refused to start on this metadata, because they had seen a later version |
 | outdated at | for that time: the version that the first of them found. A recovery compares copies by that, since refusals and starts make a copy no newer. |
 | recovery | from a recovery until a leader takes office: which copy of the metadata it rests on, that copy's floor, how far the version of an outdated copy was raised, and whether an operator has confirmed that no disk was put back |
-| vouched epochs | for that time: the ids of the epochs that are known to be [no clone's](../../docs/runbooks.md#data-that-cannot-be-checked) |
+| vouched epochs | for that time: the ids of the epochs that are known to be [no clone's](../../docs/operate/runbooks.md#data-that-cannot-be-checked) |
 | bystanders | the members that are known never to have led, or joined the sync set |
 | a member's start id | a random id of its last start, which its disk keeps too |

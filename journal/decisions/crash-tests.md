@@ -48,7 +48,7 @@ The script tells the simulated disk to ignore the sync that is called from one l
 | Of the data folder, after an empty `store/` is made | RocksDB needs it, and the in-memory engine hid that by syncing its own folder's name. It is now `ensure_dir`'s sync, which is tested. |
 | Of a transfer's folder, after each round | Removed. Writing the lineage syncs that folder before the copy is installed. |
 
-The sync of the old folder after a move to `kept/` was removed too, as the rules above make it needless. [What stays untested](../../docs/testing.md#crash-tests).
+The sync of the old folder after a move to `kept/` was removed too, as the rules above make it needless. [What stays untested](../../docs/develop/testing.md#crash-tests).
 
 ## What each test runs
 

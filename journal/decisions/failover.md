@@ -10,7 +10,7 @@
 | a lease in etcd as the fence | safety would rest on clocks, and an etcd outage would stop writes |
 | **epoch and sync set in etcd, fenced by the backups** | chosen: etcd is needed only for changes (a compare-and-swap took 1.9 ms, p99 3.5 ms), and the cluster can shrink to two nodes. Kafka's in-sync set and Patroni's quorum mode are the precedents |
 
-**Checked.** The first draft of [the rules](../../docs/failover.md#the-rules) that keep writes safe, in an exhaustive model whose steps are whole messages, with restarts on any shorter log, one such loss at a time.
+**Checked.** The first draft of [the rules](../../docs/design/failover.md#the-rules) that keep writes safe, in an exhaustive model whose steps are whole messages, with restarts on any shorter log, one such loss at a time.
 No two histories are acknowledged in 273 million states (4 nodes, 3 epochs, 1 write, 1 restart), 57 million (4, 2, 2, 2) or 34 million (3, 3, 2, 2), each with one resize of the sync set.
 Each of these loses a saved write, and each looks reasonable:
 

@@ -2,7 +2,7 @@
 
 **Decision, in force: a client may hold as much of a shared pool as it leaves free. One that needs more waits for its turn at a reserve, which holds any one request.
 Once a client has waited for a second, the largest holder that sits on more than its share is evicted.** [The budget](../../crates/budget/src/lib.rs) has the mechanism, and
-[operations.md](../../docs/limits.md#client-memory) the rule. How memory is counted is as in [memory-budget.md](memory-budget.md).
+[operations.md](../../docs/reference/limits.md#client-memory) the rule. How memory is counted is as in [memory-budget.md](memory-budget.md).
 
 **Problem.** The first budget had five thresholds: an eighth kept for modest requests, two thirds for replies, a half for misses, 3 s before a refusal, and 2 s before a stalled client was closed.
 A client could be held up by one without counting as short for another. Scripts from a review showed what followed. One run each, on a crowded machine:

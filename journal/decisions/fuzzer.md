@@ -1,6 +1,6 @@
 # The fuzzer, and a limit on a request's CPU time
 
-**Decision, in force: a command or a block is refused after `--max-cpu-ms` of CPU time, 30 s by default. [A fuzzer](../../docs/testing.md#fuzzing-requests) judges real nodes by CPU time, peak memory and disk, in proportion to what they are sent.**
+**Decision, in force: a command or a block is refused after `--max-cpu-ms` of CPU time, 30 s by default. [A fuzzer](../../docs/develop/testing.md#fuzzing-requests) judges real nodes by CPU time, peak memory and disk, in proportion to what they are sent.**
 
 **Problem.** The memory budget does not bound work. A request can name one large key many times, and so cost the product of its own size and the data's.
 The fuzzer's first runs found this repeatedly: a `ZUNION` that named one set 3,060 times, and a `WATCH` that named one 60 MiB string 174,000 times, were stopped by it after 98 and 83 s of CPU time.

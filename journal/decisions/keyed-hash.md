@@ -57,7 +57,7 @@ The benchmark uses a fixed, public secret, and all three replays gave one digest
 
 ## Where the secret lives
 
-Members' hashes are in the log, and a node needs the secret before it has any data, so it comes from the coordinator. [formats.md](../../docs/formats.md#hashes) lists its copies and the checks.
+Members' hashes are in the log, and a node needs the secret before it has any data, so it comes from the coordinator. [formats.md](../../docs/reference/formats.md#hashes) lists its copies and the checks.
 
 | option | why not |
 | --- | --- |
@@ -70,7 +70,7 @@ Members' hashes are in the log, and a node needs the secret before it has any da
 
 My first thought was that a PRF settles the matter. It does not: a client that can scan can write keys, read their hashes off the cursors, and keep those that fall close together.
 Hiding the cursor's low bits is not enough either, since a client may send any cursor, and find them by bisection. So cursors are cut to 32 bits in both directions, and only the other 32 choose buckets.
-Members have a key of their own, or `SSCAN` would show those very bits of the key with the same name. [security.md](../../docs/security.md#hash-flooding) says what is left.
+Members have a key of their own, or `SSCAN` would show those very bits of the key with the same name. [security.md](../../docs/operate/security.md#hash-flooding) says what is left.
 
 ## The rest of the class
 

@@ -77,7 +77,7 @@ Batches that 0.2 logged have no checks, and the search is gone for them too. Two
 
 ## The exact rules of searches
 
-These are the rules at format level 9. [The manual](../../docs/recovery.md#damaged-logs) has the idea.
+These are the rules at format level 9. [The manual](../../docs/design/recovery.md#damaged-logs) has the idea.
 
 A node whose log is damaged sets the later records aside. If no election is possible without them, it [searches for them](../../crates/cluster/src/recovery/log_repair.rs) in what it has set aside, and in the logs and set-aside files of all nodes that answer.
 Each batch has its own checksums, so any intact copy will do. The node then restarts in place and appends what it found.
@@ -86,17 +86,17 @@ It takes only records that its own log had, by epoch, epoch id and position, and
 | the search finds | result |
 | --- | --- |
 | every batch | The node has lost nothing, and the cluster goes on without an operator. |
-| only damaged copies of a batch | The node [joins them](../../docs/recovery.md#joining-damaged-copies). |
+| only damaged copies of a batch | The node [joins them](../../docs/design/recovery.md#joining-damaged-copies). |
 | copies that cannot be joined | The log is restored up to that batch. Later writes may depend on it, so `accept-loss` gives them up too. |
 | that neither node knows where its log ended | `accept-loss` is needed, and may lose nothing. |
 | that a record is in no log, but another node's store is past it | The node starts a new log at that node's end, and needs a copy of its store. |
 
 In the last case, the other node may go away before the copy has arrived. If no store that reaches the new log answers, the node goes back to its own store and its log up to the damage, and sets the rest aside. `accept-loss` waits for that. If the new log may have confirmed writes by then, the node goes back only when a loss is accepted.
-If the other node returns, this one [begins its log anew](../../docs/failover.md#rebuilds) as soon as writes wait for it. If the other node has lost data too, `accept-loss` may be needed.
+If the other node returns, this one [begins its log anew](../../docs/design/failover.md#rebuilds) as soon as writes wait for it. If the other node has lost data too, `accept-loss` may be needed.
 
 ### A bad end of the log
 
-A bad last [group](../../docs/formats.md#the-log) is usually a torn write, which was never confirmed. But it may have been confirmed, and then damaged in both logs. So the node searches the sync set for it too, without counting as having lost data.
+A bad last [group](../../docs/reference/formats.md#the-log) is usually a torn write, which was never confirmed. But it may have been confirmed, and then damaged in both logs. So the node searches the sync set for it too, without counting as having lost data.
 That search waits for no other member. It reads `kept/` only on a node that has lost data, or has restored its log and not yet caught up.
 
 A log with a hole further back is searched for its bad last group too. If that group still has its header, the node counts as having lost data until it has caught up.

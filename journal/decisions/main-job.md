@@ -12,12 +12,12 @@
   3 hours. That rate is a peak, and the data must be free to outgrow memory.
 - 32 backups was a wrong guess too (MemoryDB allows 5 a shard). What matters is that a slow or rebuilding backup slows nobody.
 
-**Chosen.** [The fresh write rate](../../docs/benchmarking.md#the-fresh-write-rate). It needs several machines by its nature: a write must outlive the one that took it.
+**Chosen.** [The fresh write rate](../../docs/develop/benchmarking.md#the-fresh-write-rate). It needs several machines by its nature: a write must outlive the one that took it.
 Sharding across primaries is left out, because one log position for the whole store is the promise.
 
 ## The runs of `dd03e4a3`
 
-[performance.md](../../docs/performance.md) has the method. **Ten times Redis is met for 20 s. 400,000 for ten minutes is missed.** A short run in memory does not predict the long one.
+[performance.md](../../docs/develop/performance.md) has the method. **Ten times Redis is met for 20 s. 400,000 for ten minutes is missed.** A short run in memory does not predict the long one.
 
 | ceiling: writes a second (the primary's µs) | round 1 | round 2 | round 3 |
 | --- | --- | --- | --- |

@@ -273,7 +273,7 @@ now opens again what breaks (`48d65fa`). Somebody else checked that, and ran the
 ## The new engine
 
 **The faults aim at what can be seen of the engine from outside, and each prints whether it hit.** `during-ingestion` waited for a flag that no longer exists, so it would have passed while testing nothing.
-The deck now has 30 faults, so a seed without `--faults` deals other ones than it did. The seeds and limits of `make test` are unchanged. `docs/guarantees.md` has the results.
+The deck now has 30 faults, so a seed without `--faults` deals other ones than it did. The seeds and limits of `make test` are unchanged. `docs/reference/contract.md` has the results.
 
 | fault | aims at | in 389 runs |
 | --- | --- | --- |
@@ -302,7 +302,7 @@ Tried once by hand, on `65e0b0f`: a backup of 1.2 GiB under load was whole, and 
 
 **The new layouts are checked by the same model, behind `--large`, and scans by a client of their own.** The workload kept its strings short, asked for no ranks and never scanned, so
 most of what was new was out of its reach. Without the option, a seed gives what it gave. A scan spans many positions, so the model cannot judge it; Redis's rule for scans can.
-Whoever ran this round wrote none of the store and did not read it. `docs/guarantees.md` has the totals.
+Whoever ran this round wrote none of the store and did not read it. `docs/reference/contract.md` has the totals.
 
 | promised | checked by | seen on `35a28b1` |
 | --- | --- | --- |
@@ -354,10 +354,10 @@ and the rate came back within seconds of lifting the caps. The build that still 
 
 ### Zones and queues
 
-`tests/promises/zone_check.py` runs clusters of 4, 5 and 6 nodes in three [zones](../../docs/zones.md), with one etcd member in each zone. A whole zone is destroyed with its disks, cut off, cut off and then destroyed,
+`tests/promises/zone_check.py` runs clusters of 4, 5 and 6 nodes in three [zones](../../docs/operate/deploying.md#zones), with one etcd member in each zone. A whole zone is destroyed with its disks, cut off, cut off and then destroyed,
 shut down, or loses power. In a blackout every node loses power, and one zone comes back empty. Each node has its own ext4 file system, so a power loss drops what it has not synced.
 
-Producers put each job in three [queues](../../docs/features.md#queues-and-blocking-commands), a stream and a ledger, in one block. Blocked pops and two consumer groups take them. The final ledger is the reference:
+Producers put each job in three [queues](../../docs/use/features.md#queues-and-blocking-commands), a stream and a ledger, in one block. Blocked pops and two consumer groups take them. The final ledger is the reference:
 
 - Every acknowledged job is in it, and no read or delivery shows a job that is not.
 - No job is delivered twice or out of order. Each job that nobody received needs an unanswered pop of its own.
@@ -368,8 +368,8 @@ With `--no-zones` the nodes are not told their zones, and the check fails.
 
 ### ONCE, the feed and restores
 
-`tests/promises/feed_check.py` plays those faults and 15 others on a cluster whose data is about twice its memory. Writers send commands, blocks, scripts and blocking moves under [`ONCE`](../../docs/clients.md#uncertain-writes)
-until each is answered. They also hang up at random, and repeat old numbers. Consumers take their positions in [the feed](../../docs/changes.md) from node to node, and [a follower](../../docs/archives.md#restoring-to-a-point-in-time) saves the log.
+`tests/promises/feed_check.py` plays those faults and 15 others on a cluster whose data is about twice its memory. Writers send commands, blocks, scripts and blocking moves under [`ONCE`](../../docs/use/clients.md#uncertain-writes)
+until each is answered. They also hang up at random, and repeat old numbers. Consumers take their positions in [the feed](../../docs/use/features.md#the-change-feed) from node to node, and [a follower](../../docs/operate/archives.md#restoring-to-a-point-in-time) saves the log.
 
 Each write makes a key that is named after it, so the feed gives the order of all writes. A model runs them in that order:
 
@@ -378,4 +378,4 @@ Each write makes a key that is named after it, so the feed gives the order of al
 - A key with a deadline is listed as deleted once it is due, and never before.
 - After a final `FLUSHALL`, the backup is restored to the record before it, to a random position and to its end. Each restored cluster must equal the model. Restores to a time must fall between the right writes.
 
-`--next` adds [a rolling upgrade](../../docs/upgrading.md#upgrading) and its undoing. Writes must go on throughout.
+`--next` adds [a rolling upgrade](../../docs/operate/upgrading.md#upgrading) and its undoing. Writes must go on throughout.

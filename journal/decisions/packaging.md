@@ -1,6 +1,6 @@
 # Packaging
 
-There was nothing to install: operators copied the program and a unit by hand. [docs/installing.md](../../docs/installing.md) says what there is now, and what has been run.
+There was nothing to install: operators copied the program and a unit by hand. [docs/operate/deploying.md](../../docs/operate/deploying.md#installing) says what there is now, and what has been run.
 
 ## The package
 

@@ -28,7 +28,7 @@ A write passes that one queue four times, where on a real primary it would twice
 
 ## On 32 cores
 
-[docs/performance.md](../../docs/performance.md#rebuilding-a-node-under-load) has two runs of `23b7434d` at 120,000 writes a second. **The aim of 350 MB a second with the main job fresh was missed:** the better run had 315, with 2.6% of the writes slow.
+[docs/develop/performance.md](../../docs/develop/performance.md#rebuilding-a-node-under-load) has two runs of `23b7434d` at 120,000 writes a second. **The aim of 350 MB a second with the main job fresh was missed:** the better run had 315, with 2.6% of the writes slow.
 It took 3 s to reach 350, and later samples showed 350 to 640 but for one dip. Its first interval took 5 ms for the usual delay, where later ones showed 2 to 4, so it allowed itself 10.
 A longer first measurement and a smaller tolerance are the next things to try. The store was mostly random values, so checking it had few objects to a byte.
 
@@ -46,7 +46,7 @@ A digest now counts only if its member still gives it when the comparison ends. 
 
 ## What a node saves during its rebuild
 
-These are the corner cases of [a rebuild](../../docs/failover.md#rebuilds), in which both nodes keep the log that is written while the copy travels.
+These are the corner cases of [a rebuild](../../docs/design/failover.md#rebuilds), in which both nodes keep the log that is written while the copy travels.
 
 A copy for a wrong or lost store travels beside the log. That node therefore goes on saving writes and backing the lease, until and while the copy is installed.
 

@@ -31,7 +31,7 @@ Flat out, the readers and the digest now cost more: 1.89 → 1.35 million/s in o
 ## The classic pauses, emulated
 
 `--classic-snapshots MS` drains the workers that often, and stops them while a full digest is read. Taking and keeping the snapshot cost nothing, which flatters it.
-[docs/replay.md](../../docs/replay.md) has the figures. Draining is cheap if reads may be 10 ms old, but a digest stops replay for as long as it takes, and that grows with the store.
+[docs/design/replay.md](../../docs/design/replay.md) has the figures. Draining is cheap if reads may be 10 ms old, but a digest stops replay for as long as it takes, and that grows with the store.
 
 ## What readers cost
 

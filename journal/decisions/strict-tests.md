@@ -66,7 +66,7 @@ The first assertion of the scrub's test across elections had assumed who wins th
 
 ## When the runs moved into one pool
 
-These tests looked at the runs' files, so they were replaced together with [the layout](../../docs/engine.md). No limit, timing or seed changed.
+These tests looked at the runs' files, so they were replaced together with [the layout](../../docs/design/storage.md). No limit, timing or seed changed.
 
 | test | before | now |
 | --- | --- | --- |
@@ -404,7 +404,7 @@ That commit gave `trust_compares_a_node_that_missed_a_digest_though_nobody_remem
 A reader who wrote neither scene restored the one of `5078427`. It failed 3 runs of 3, each time before it came to `trust`.
 
 **The test was wrong.** It stops all four nodes, starts three, and waits for one of them to serve. But the fourth is still in the sync set, and restarted nodes rightly elect nobody without it
-([failover.md](../../docs/failover.md), rule 3): it may have the only sound copy of an acknowledged write. To make that scene pass would risk such writes, so the system is unchanged, and this has no bug number.
+([failover.md](../../docs/design/failover.md), rule 3): it may have the only sound copy of an acknowledged write. To make that scene pass would risk such writes, so the system is unchanged, and this has no bug number.
 
 **The replacement was weaker than it had to be,** since n2 went on running with all that it had heard. There are now three tests, whose names begin with `trust_compares_a_node_that_missed_a_digest_though_`:
 
@@ -540,7 +540,7 @@ Read by a tester who wrote none of them, as far as `093f674`. None of these test
 | `8601f52`: the full-disk fault stops nodes cleanly before it moves their folders | The test was wrong once a killed node's copy counted as a loss. As strict: both kills stay, and each must be recovered from. A start after a kill no longer falls on the moved folder |
 | `a9661b1`: the same in two staged checks | As strict in what is judged. It drops a kill, but that came before any of their writes, and their kills on the small disk stay |
 | `ed7ba19`: subscribers are judged by their own node's requests | The same check: both forms pick the same requests |
-| `f96e02a`: a node's own restart counts as loading | It widens an excuse after a failure, but the test was wrong: [pubsub.md](../../docs/features.md#publish-and-subscribe) has had that exception since `8ac16d3`. The excuse lasts until the node first answers one of the checker's requests, which may be later than it began to serve. If it never does, that subscriber is owed nothing |
+| `f96e02a`: a node's own restart counts as loading | It widens an excuse after a failure, but the test was wrong: [pubsub.md](../../docs/use/features.md#publish-and-subscribe) has had that exception since `8ac16d3`. The excuse lasts until the node first answers one of the checker's requests, which may be later than it began to serve. If it never does, that subscriber is owed nothing |
 | the fuzzer, in `d531523`, `e9c9dca`, `dc5c672`, `e63991d` and `093f674` | No bound, seed or count of rounds changed, and it sends more kinds of request. But a seed now draws other rounds, so a round that the journal names needs its old build. A script relays one command in ten, and a huge one then fails in `unpack` |
 | the comparison with Redis, in the same commits | The old requests are judged as before. Only new ones are excused: `PF` commands get no junk argument, and an unsorted geo search may differ in order. **It is thinner:** the same 120,000 requests are drawn from 170 shapes, where c0f0f06 had 137 |
 | `88c3167`: `replay/tests/window.rs` | Its stub follows a new interface, and held nothing back before either |

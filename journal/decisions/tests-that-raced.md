@@ -31,7 +31,7 @@ The scripts of `tests/bugs` were run in the same way. These races were the scrip
 
 | script | the race | now |
 | --- | --- | --- |
-| `join_is_missed.py … last` | it had to kill the nodes in the moment before they noted the last write in `seen.json`. If both had, the join was made, but the cluster waited for `accept-loss`, [as it should](../../docs/recovery.md#damaged-logs). The script took that for the bug, in 5 of about 30 runs, and always if it paused there | it puts back the notes from before the write. It still fails on the build before B219's fix |
+| `join_is_missed.py … last` | it had to kill the nodes in the moment before they noted the last write in `seen.json`. If both had, the join was made, but the cluster waited for `accept-loss`, [as it should](../../docs/design/recovery.md#damaged-logs). The script took that for the bug, in 5 of about 30 runs, and always if it paused there | it puts back the notes from before the write. It still fails on the build before B219's fix |
 | `search_strands_sound_store.py` | a process runs on for a moment after `SIGSTOP` is sent. So in 2 of 25 runs n1 logged the write that only n0 was to have, n0 needed no search, and there was no verdict | it waits until the node has stopped. So do others that count on that at once, or copy a stopped node's folder |
 | `node_redis_watcher_meets_frozen_primary.py` | it gave no verdict if the client took over 3 s to start | it waits for the client |
 

@@ -27,7 +27,7 @@ Both fail if the verdict admits every source.
 
 ## The exact rules of trust
 
-These are the rules at format level 9. [The manual](../../docs/recovery.md#integrity-checks) has the idea.
+These are the rules at format level 9. [The manual](../../docs/design/recovery.md#integrity-checks) has the idea.
 
 [`abreast trust NODE`](../../crates/cluster/src/admin/trust.rs) declares one node's data right. It works without a primary, and replaces a primary that is on the wrong side. Each other member ends up in one of three states:
 

@@ -8,7 +8,7 @@ And because the nearest backup confirms first, the newest writes were usually in
 ## The rule
 
 Every committed record is in two *failure domains* of the sync set. So the commit and the lease count only a backup in another domain, and an election may miss one whole domain.
-Without zones each node is a domain, and the rules are the old ones. [docs/failover.md](../../docs/failover.md#zones) has them all.
+Without zones each node is a domain, and the rules are the old ones. [docs/design/failover.md](../../docs/design/failover.md#zones) has them all.
 
 These options were weighed by reasoning. Where a mutation is named, it is the losing option, built, and a story shows what it breaks.
 

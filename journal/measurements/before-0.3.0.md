@@ -76,12 +76,12 @@ scripts/bench-rebuild.py --rate 120000 --memory 4GiB --preload 2000000 --ballast
 ```
 
 An empty node got a copy of 4.2 GB at 315 MB a second, and served 14.9 s after its start. Meanwhile 2.6% of the writes took over 20 ms, so **the cluster was not quite fresh.** All four nodes shared one disk.
-In a second run the host took cores, and the figures were 225 MB a second, 22.3 s and 12%. The rate [adapts](../../docs/engine.md#the-io-governor) to a slower link or disk.
+In a second run the host took cores, and the figures were 225 MB a second, 22.3 s and 12%. The rate [adapts](../../docs/design/storage.md#the-io-governor) to a slower link or disk.
 
 ## Listing keys
 
 Four commands are faster than in `1fd71912`, where they gave the least ratios of `keys`, `bulk` and `server`. These are their ratios on small keys, in the `quick` profile, from one run of 250 ms.
-[The manual](../../docs/performance.md#every-family-of-commands) has the listings' least ratios in that run and in one of 100 ms. `DBSIZE` was under half in one of its twelve timings, at 0.23.
+[The manual](../../docs/develop/performance.md#every-family-of-commands) has the listings' least ratios in that run and in one of 100 ms. `DBSIZE` was under half in one of its twelve timings, at 0.23.
 
 | command | 1 × 1 | 64 × 1 | 64 × 16 |
 | --- | --- | --- | --- |
@@ -273,13 +273,13 @@ abreast bench load HOST:7000 --backups 3 --rate RATE --seconds SECONDS --warmup 
 Nothing was refused, unanswered or wrong.
 
 **Two power losses in the primary's zone lost nothing.** Each dropped all unsynced writes on both of its machines, at 100,000 writes a second with `--once`. Before the second, the zone was cut off from the others for 5 s.
-Writes resumed after 0.73 and 0.92 s, and the other zones refused no read meanwhile. [`abreast-check record`](../../docs/guarantees.md) found no violation in 943,826 operations, and all four nodes ended identical.
+Writes resumed after 0.73 and 0.92 s, and the other zones refused no read meanwhile. [`abreast-check record`](../../docs/reference/contract.md#guarantees-and-known-limits) found no violation in 943,826 operations, and all four nodes ended identical.
 
 ### Without zones
 
 These runs are of an older build. Four 8-core virtual machines, a node on each, carried 100,000 and 120,000 writes a second for ten minutes with default options, with nothing refused, unanswered or wrong.
 **None of the five runs was fresh.** The best missed by a hair, with a p99 of 19.5 and 20.6 ms at its two generators. The network was slow, and the hosts took cores from the machines throughout,
-so these figures are a floor and say little about real servers. [performance.md](../../docs/performance.md) has those of one quiet machine, and [the journal](earlier-runs.md#01-on-separate-machines)
+so these figures are a floor and say little about real servers. [performance.md](../../docs/develop/performance.md) has those of one quiet machine, and [the journal](earlier-runs.md#01-on-separate-machines)
 has 0.1's on quieter hosts: fresh once at 150,000 with 26 GiB, beside Valkey, and with up to 15 backups. The two builds were not paired.
 
 ### The setup

@@ -6,7 +6,7 @@ None of these runs showed the numbered bugs, which were found by reading for an 
 ## The pool of extents
 
 **No acknowledged write was lost. The only wrong replies came from keys that expired up to a second early, which is fixed.** The latest round ran on
-[the pool of extents](../../docs/engine.md#space) and the new layouts, mostly with `--large`, and was repeated after the last fixes, on `35a28b1`.
+[the pool of extents](../../docs/design/storage.md#space) and the new layouts, mostly with `--large`, and was repeated after the last fixes, on `35a28b1`.
 
 | where | commit | runs | recorded operations | the crowd's writes | faults | changes of primary | failed runs |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -33,7 +33,7 @@ They judged 11,510 scans, and killed a node 60 times during a compaction and 60 
 
 ## The new engine
 
-No reply was wrong in the round before, which ran on [the new engine](../../docs/engine.md) and was repeated on `733e2a3`.
+No reply was wrong in the round before, which ran on [the new engine](../../docs/design/storage.md) and was repeated on `733e2a3`.
 
 | where | commit | runs | recorded operations | the crowd's writes | faults | changes of primary | failed runs |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -52,7 +52,7 @@ The five machines had real power loss, partitions, lost packets, full disks, a c
 - After every node lost power, writes stopped for 1.8 to 3.3 s, of which the nodes were down for about one. With one disk capped, they stopped for up to 8.6 s.
 - On the saturated machines the worst kill took 1,108 ms and the worst switchover 545, where the aims are 1,000 and 200.
 
-**Not checked:** pacing, and stores over 1.3 GiB. Torn blocks and lost renames are left to the [crash tests](../../docs/testing.md#crash-tests).
+**Not checked:** pacing, and stores over 1.3 GiB. Torn blocks and lost renames are left to the [crash tests](../../docs/develop/testing.md#crash-tests).
 
 ## Version 0.1
 
@@ -72,7 +72,7 @@ Killing a node at that moment stopped the generator 9 times in 12 before, and ne
 The round covered all 27 faults, every replay strategy, 16 MiB to 24 GiB of memory, stores of up to 40 times that, and four and seven nodes. On the five machines, nodes lost power 101 times while taking in a checkpoint.
 It found two weaknesses. Two switchovers took 309 and 217 ms, where the aim is 200. And a primary whose disk was capped at 100 operations a second did not hand over, though acks took 110 to 400 ms at p99; at 40 it did.
 Nodes whose disks were filled to the last byte exited within 1.3 s, and lost nothing.
-**Not checked:** pacing. Torn blocks and lost renames are left to the [crash tests](../../docs/testing.md#crash-tests).
+**Not checked:** pacing. Torn blocks and lost renames are left to the [crash tests](../../docs/develop/testing.md#crash-tests).
 
 Two runs failed in the round before.
 
@@ -102,8 +102,8 @@ a missing picture that had just been edited, until a reviewer found this and it 
 | `904b5f9` | 19 | 13,796,490 | 266 | Seed 304, `Recovers`: a backup with 48 MiB took over 60 s to catch up. [A fix](../decisions/outside-check.md#catching-up-on-a-slow-disk) followed, but see seed 311. |
 | `eb956a7`, `56e27df` | 60 | 54,373,151 | 1,110 | Seeds 311 and 414, above. |
 
-Two promises were each tried once, on `2217d07`. A primary whose disk was capped [handed over](../../docs/failover.md#a-failover) after 11 s, with a gap
-of 84 ms, and stalls of up to 1.5 s until then. And 1,237,838 commands and blocks that [`CLIENT MAX-DELAY`](../../docs/clients.md#more-requests-than-a-node-can-answer) refused left no trace.
+Two promises were each tried once, on `2217d07`. A primary whose disk was capped [handed over](../../docs/design/failover.md#a-failover) after 11 s, with a gap
+of 84 ms, and stalls of up to 1.5 s until then. And 1,237,838 commands and blocks that [`CLIENT MAX-DELAY`](../../docs/use/clients.md#more-requests-than-a-node-can-answer) refused left no trace.
 
 ## The gap in writes
 

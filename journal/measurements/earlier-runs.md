@@ -1,6 +1,6 @@
 # Runs of earlier builds
 
-**History: none of this is of the present code.** [docs/performance.md](../../docs/performance.md) has that. The first section is of the engine before its pool and its codec. The last is of `35a28b1` and the builds after it. The others are of 0.1, on RocksDB and with a generator whose texts repeated.
+**History: none of this is of the present code.** [docs/develop/performance.md](../../docs/develop/performance.md) has that. The first section is of the engine before its pool and its codec. The last is of `35a28b1` and the builds after it. The others are of 0.1, on RocksDB and with a generator whose texts repeated.
 
 The workload is `viral`, with two reads a write, three backups and 320 connections, unless said. The machines were otherwise idle 32-core AMD EPYC virtual machines with 125 GiB, in January 2027.
 Their hosts had other tenants, and each table is from a different one unless said. No run had a wrong answer. Times are in ms.
@@ -166,7 +166,7 @@ One run each, of 12 s at `--rate 200000` unless said. They are from `eb956a7`, a
 | half the rate with moving heat, bursts or huge requests | reached | for 12 s |
 | half the rate with thousands of connections | **missed** | the rate was carried, with acks at 30 to 72 ms |
 | a slow command, client or backup costs under 10% | partly | no cost in rate at half load, but p99 rose 63% and 18%; [a slow backup's was lost in noise](commit-path.md) |
-| twice the load: bounded memory, full throughput, `TRYAGAIN` | partly | `TRYAGAIN` only with [`--max-delay-ms` or `CLIENT MAX-DELAY`](../../docs/clients.md), since [no default is safe](../decisions/request-path.md); otherwise requests queue |
+| twice the load: bounded memory, full throughput, `TRYAGAIN` | partly | `TRYAGAIN` only with [`--max-delay-ms` or `CLIENT MAX-DELAY`](../../docs/use/clients.md), since [no default is safe](../decisions/request-path.md); otherwise requests queue |
 | the primary slows down when all replay is behind | tested, not measured | |
 | data ten times `--memory`, at a third of the rate | **missed** | [5%, or 15% from the page cache](before-0.3.0.md#large-data-on-01) |
 | resident memory within 1.25 times `--memory` | **missed** on small nodes | 1.04 to 1.10 at 19 GiB, and up to 1.23 at 6; [1.3 at 1 GiB and below, and once 1.9](before-0.3.0.md#large-data-on-01) |
@@ -183,7 +183,7 @@ One run each, of 12 s at `--rate 200000` unless said. They are from `eb956a7`, a
   Any backup may become the primary, so buy them alike. Prefer fast cores that share a cache to many: the viral album's lock is what limits the primary.
 - **Memory for all that is in daily use:** 256 GiB or more. The rate falls to a sixth when most requests miss, and to a twentieth if those go to a disk that gives 50,000 reads a second.
 - **Local NVMe** with power-loss protection, whose syncs stay quick under 200 MB/s of sustained writes. A node keeps about 140 bytes a write. If 400,000 of this workload were
-  kept up all day, that would be nearly 5 TB a day, so size the disks by the real average, and [allow for merges and rebuilds](../../docs/large-data.md#what-to-allow-for).
+  kept up all day, that would be nearly 5 TB a day, so size the disks by the real average, and [allow for merges and rebuilds](../../docs/develop/large-data.md#what-to-allow-for).
 - **10 Gbit/s.** On separate machines the primary sent 540 bytes a write, which is 1.7 Gbit/s.
 
 ## 0.1 on separate machines
@@ -270,7 +270,7 @@ The primary sends the log to three backups, and [they pass it on](../decisions/s
 The primary used 6.3 cores and sent about 300 MB/s, replies included, whatever the number. The aim of losing under 10% is missed with fifteen and one far away.
 
 **The distant backup did not keep up** at those rates, and fell 2 s behind within the run. In runs of 8 s on `9aa1605`, with three backups and writes only, lag was 45 ms at the median and 143 at p99 at 150,000 a second,
-but 699 and 910 at 300,000. The likely limit was the socket's send buffer of 4 MiB. Nodes now [ask for a larger one](../../docs/deploying.md#a-distant-backup), which [cured the same lag on one machine](../decisions/shipping.md#a-distant-backup); these runs were not repeated.
+but 699 and 910 at 300,000. The likely limit was the socket's send buffer of 4 MiB. Nodes now [ask for a larger one](../../docs/operate/deploying.md#a-distant-backup), which [cured the same lag on one machine](../decisions/shipping.md#a-distant-backup); these runs were not repeated.
 
 **Reads grow with the backups, up to a point.** Each node had `--threads 1`, so that four generators could saturate it.
 `--preload 100000 --ceiling --reads-per-write 200 --backup-share 1 --connections 6 --threads 6`, with 2,048 in flight for each backup:
@@ -298,7 +298,7 @@ With every node held to 1 Gbit/s, the write-only ceiling was 337,000 with three 
 | a backup killed and started on an empty folder | It copied a checkpoint of 1.5 million writes, and was up to date 10 s later. Meanwhile no write was missed, acks took 11 to 19 ms at p99, against 8 to 27 in the other seconds, and the other backups lagged 41 ms at most. |
 | 5 of 15 backups stopped for 3 s, being all those that the primary was feeding itself | The longest gap between acks was 34 ms. Nine of the other ten lagged 190 ms at most; the tenth was slow before and after too. `verify` then found all 16 nodes identical. |
 
-**The operations guide.** [operations.md](../../docs/upgrading.md) was followed on four of the machines, with its own files for etcd and
+**The operations guide.** [operations.md](../../docs/operate/upgrading.md) was followed on four of the machines, with its own files for etcd and
 the nodes: `init`, `status`, `verify`, the health checks, a restart of the primary, `switchover`,
 `backup`, `check-backup`, `restore` and `member remove`. The machines did not run systemd, so the
 nodes were started by hand, as the user `abreast`, and `abreast.service` only passed `systemd-analyze verify`.

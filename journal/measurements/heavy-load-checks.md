@@ -40,7 +40,7 @@ These ran on eight cores of a machine with a load of 25 to 90, but for 104 and 1
 
 | what a new scene found | why | what changed |
 | --- | --- | --- |
-| `BLPOP` in a script gave nil, and Redis 7.0 an error | [queues.md](../../docs/features.md#queues-and-blocking-commands) promises nil, but the page on scripts did not list that difference. | It does now, and the scene wants nil. |
+| `BLPOP` in a script gave nil, and Redis 7.0 an error | [queues.md](../../docs/use/features.md#queues-and-blocking-commands) promises nil, but the page on scripts did not list that difference. | It does now, and the scene wants nil. |
 | `DBSIZE` after an import differed from the source's, in two runs | The scene's helpers write two keys of their own. | The source gets them too. |
 | A waiter on a backup was told of a cut after 6.9 s, and not the documented 5 | Probably the 5 s begin when the node stops serving, 2 s after the cut. | The manual says about 7 s. The scene allows 10. |
 

@@ -21,7 +21,7 @@ None of these was a bug in the store.
 | --- | --- | --- |
 | `--keep-log 128MiB` kept only 122 MiB of values | The option counts the log's bytes, and trailers and padding add 5.8%. The files never came to less than 128 MiB. | The scene counts those. |
 | `finish-upgrade` exited with 0 before any node was upgraded | It says that the cluster already uses its members' newest level, and changes nothing. | The check wants a refusal only from a mixed cluster. |
-| A database's feed had nil for another database's `FLUSHDB`, in 10 of 12 runs with swaps | The first guess, that two replies shared a position, was wrong. It happened only where that database was empty, and nil means only "scan again". | [changes.md](../../docs/changes.md) says so. The scene allows it for an empty database, and passed ten times. |
+| A database's feed had nil for another database's `FLUSHDB`, in 10 of 12 runs with swaps | The first guess, that two replies shared a position, was wrong. It happened only where that database was empty, and nil means only "scan again". | [changes.md](../../docs/use/features.md#the-change-feed) says so. The scene allows it for an empty database, and passed ten times. |
 | Two scenes found a key too many | It was their own. | They allow for it. |
 
 `renewed_deadlines` first had deadlines 40 and 55 s away, and passed. They became 65 and 77 s, because only a renewal by under a quarter of the time to live keeps its entry in the expiry index.

@@ -99,7 +99,7 @@ On `9275f9a` the scripts of B2, B17, B29, B35, B42, B54, B68, B70, B71 and B73, 
 ## The failures that were not the program's
 
 1. `promise_check.py --self-test` failed as it was brought in. Its sample of an unreachable `AT` lacked the position that a recorded one has, so `serving` took it for a plain read. The sample was mended.
-2. The new check `wait` required a backup to show the write after `WAIT 1`. [clients.md](../../docs/clients.md) promises that only for a larger number. The same history passes the corrected check.
+2. The new check `wait` required a backup to show the write after `WAIT 1`. [clients.md](../../docs/use/clients.md) promises that only for a larger number. The same history passes the corrected check.
 3. The new client of `pipelines` twice sent on a connection whose node had been stopped and started again 3 s before, as the history shows. It now sends a `PING` first.
 4. With `--nuisance slow-command` the crowd has 60 s to find all four nodes serving and then send 200 `SADD`s, one at a time, and it starts again at each error. The median write took 28 and 14 ms in those runs,
    so that needs several seconds, and the next fault comes about a second after the cluster is whole. Nothing else was violated. **Not mended:** `abreast-check` should wait for the crowd before its first fault.

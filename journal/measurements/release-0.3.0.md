@@ -1,6 +1,6 @@
 # The figures of release 0.3.0
 
-**Question:** which of [the standard runs](../../docs/benchmarking.md#the-standard-runs) meet their targets, and at what rate is each one fresh?
+**Question:** which of [the standard runs](../../docs/develop/benchmarking.md#the-standard-runs) meet their targets, and at what rate is each one fresh?
 
 ## Method
 

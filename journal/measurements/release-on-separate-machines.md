@@ -42,7 +42,7 @@ Only the load's own checks and `verify` judged it: no history was recorded.
 
 ## The setup and the latencies
 
-[Most figures](../../docs/performance.md) are of four nodes that share one machine. Here each node has a machine and a disk of its own.
+[Most figures](../../docs/develop/performance.md) are of four nodes that share one machine. Here each node has a machine and a disk of its own.
 **The fresh rate on such a cluster is still unknown,** because the hosts of these virtual machines took much of their CPU time. The runs do show what a write costs, and what a power loss does.
 
 ### The setup
@@ -79,8 +79,8 @@ Each power loss dropped a machine's unsynced writes, at 100,000 writes a second 
 **When the primary lost power,** writes resumed after 0.91 s. All 3.2 million writes were acknowledged, the slowest after 1.2 s. No answer was wrong, and the four nodes ended identical.
 No node refused a read, but 0.6% of the reads failed for lack of a connection, since the load retries only writes. That run was not fresh before the fault either, though the primary's host was quiet.
 
-**Two power losses of the primary's whole [zone](../../docs/zones.md) lost nothing.** That run had a build shortly before 0.3.0, on other machines of this kind, with the nodes in three zones and a member of etcd in each.
+**Two power losses of the primary's whole [zone](../../docs/operate/deploying.md#zones) lost nothing.** That run had a build shortly before 0.3.0, on other machines of this kind, with the nodes in three zones and a member of etcd in each.
 The primary's zone had two nodes. Before the second loss, it was cut off for 5 s. Writes resumed after 0.73 and 0.92 s, and the other zones refused no read.
-[`abreast-check record`](../../docs/guarantees.md) found no violation in 943,826 operations.
+[`abreast-check record`](../../docs/reference/contract.md#guarantees-and-known-limits) found no violation in 943,826 operations.
 
 Clusters with 7 and 15 backups were [measured only on 0.1](../measurements/earlier-runs.md#more-backups).

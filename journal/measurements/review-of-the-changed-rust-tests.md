@@ -99,7 +99,7 @@ It gives `Promise::Saved` for any outcome but `StillBlocked`. A weakening then c
 - **The primary's zone of several nodes, with etcd away for over 5 s: no longer.** That is tested to need no operator at 3 s and 3.5 s.
 
 `zones::a_zone_that_is_cut_off_but_reaches_…` keeps its old 5 s scene, and there asserts the wait, its reason and the writes. So it follows the rule. But the promise itself is narrower.
-`docs/zones.md` and the list in `docs/guarantees.md` give the condition. The quoted fault model, `--zone` in `docs/contract.md` and the README do not.
+`docs/operate/deploying.md` and the list in `docs/reference/contract.md` give the condition. The quoted fault model, `--zone` in `docs/reference/contract.md` and the README do not.
 
 ## What the tables leave out
 

@@ -1,7 +1,7 @@
 # What the simulator found
 
 **Problem.** The model in `failover.md` covered rules 1 to 6, and not the code. Leases, freshness, checkpoints, membership and
-liveness had no check at all. `crates/sim` runs the shipped state machine under faults drawn from a seed; `docs/failover.md` lists them.
+liveness had no check at all. `crates/sim` runs the shipped state machine under faults drawn from a seed; `docs/design/failover.md` lists them.
 
 **A million seeds** (0 to 999,999, on 2027-01-04) broke no promise, and every cluster became whole again. That took 44 minutes of CPU, or 8 on eight
 threads of a busy machine: 5.1 billion events, 97 million writes acknowledged, 414 million reads served, 2.7 million primaries, 964,000 checkpoints

@@ -1,6 +1,6 @@
 # Smaller results, of builds up to 0.3.0
 
-These were measured between 0.2.0 and 0.3.0. [The manual](../../docs/benchmarking.md#other-results) sums them up.
+These were measured between 0.2.0 and 0.3.0. [The manual](../../docs/develop/benchmarking.md#other-results) sums them up.
 
 ## Killing the primary under load
 
@@ -36,7 +36,7 @@ Two nodes, the load and the consumer shared 8 cores of a busy machine, with the 
 | the same with `COUNT 1000` | 650,000 to 670,000 |
 | the same with `COUNT 100` | 140,000 |
 
-At 200,000 writes a second, 99% were acknowledged within 6.4 to 9.0 ms with a consumer and a [follower](../../docs/archives.md#restoring-to-a-point-in-time), and within 7.9 to 8.4 ms without.
+At 200,000 writes a second, 99% were acknowledged within 6.4 to 9.0 ms with a consumer and a [follower](../../docs/operate/archives.md#restoring-to-a-point-in-time), and within 7.9 to 8.4 ms without.
 
 ## The speed of imports and exports
 
@@ -57,7 +57,7 @@ If the lag keeps growing, move at a quieter hour.
 
 ## The speed of following and restoring
 
-These figures are for about 8 million writes of [the photo workload](../../docs/benchmarking.md), at 105 bytes each in the archive, on 8 cores of a busy machine. A restore's time includes its last checkpoint and the digest.
+These figures are for about 8 million writes of [the photo workload](../../docs/develop/benchmarking.md), at 105 bytes each in the archive, on 8 cores of a busy machine. A restore's time includes its last checkpoint and the digest.
 
 | task | result |
 | --- | --- |

@@ -1,6 +1,6 @@
 # An outside test of the fault model
 
-A model that had written none of the code tested [the fault model](../../docs/guarantees.md#the-fault-model) for an hour, on real processes and a real etcd 3.4.
+A model that had written none of the code tested [the fault model](../../docs/reference/contract.md#the-fault-model) for an hour, on real processes and a real etcd 3.4.
 It read the manual first, and then the rules' code. It also tested what else had changed since `9608effa`.
 
 **Two scenes lost acknowledged writes without a word, each with only etcd put back.** Both are mended. Both came from reading a rule's reason and asking what it assumes. The random runs met neither.

@@ -14,7 +14,7 @@ The nodes had four cores of a machine whose load average was 80 to 235, so nothi
 | A second `region promote` always failed on a real etcd, though it passed with a file. | no | mended; never released |
 | That second promotion is refused while a reader runs that had already moved. Stopping it works, and no message says so. | no | the manual says so since `9c0d43e6` |
 
-Two limits went into [the manual](../../docs/regions.md): `accept-loss` lets a replaced region lead, and a primary that is alone cannot make a reader a voter.
+Two limits went into [the manual](../../docs/operate/deploying.md#readers-and-regions): `accept-loss` lets a replaced region lead, and a primary that is alone cannot make a reader a voter.
 
 ## Random load under faults
 
@@ -72,7 +72,7 @@ These runs missed [B747](../bugs/747-hot-key-halves-a-blocks-reply.md), which wa
 ## Tests that changed
 
 - **One is looser.** `a_backlog_is_acted_on_and_named_before_the_lag_grows` now has clients that wait for their replies. With its old, open load it fails: the slow backup lags 2.97 s, where 0.1 s was allowed.
-  That is [the new rule](../../docs/backpressure.md#slow-backups), which leaves such a backup behind rather than delay writers.
+  That is [the new rule](../../docs/design/storage.md#slow-backups), which leaves such a backup behind rather than delay writers.
 - B738's four scenes of refusal still fail on a build that has that bug, and B746's three on one that has that.
 - The new options of the simulator and of `abreast-check` are off by default, and then draw no random number.
 - The replay tests now run only at level 9. The store's model test and the rolling upgrades still cover level 8.

@@ -1,6 +1,6 @@
 # Upgrades from the real 0.3.0, and back
 
-`tests/bugs/operations/upgrade_and_roll_back.py` follows [the manual](../../docs/upgrading.md#a-rolling-upgrade) on four nodes with one etcd, and then rolls back the same way. Half way in each direction it hands over to the other release, and kills that primary.
+`tests/bugs/operations/upgrade_and_roll_back.py` follows [the manual](../../docs/operate/upgrading.md#a-rolling-upgrade) on four nodes with one etcd, and then rolls back the same way. Half way in each direction it hands over to the other release, and kills that primary.
 Six clients write blocks, and one for each node reads. After each restart `status` must be clean and `verify` must pass.
 No acknowledged block may be missing, doubled or out of order, and no refused one there. No read may be torn, go back on its node, or be over 2 s stale.
 

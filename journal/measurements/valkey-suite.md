@@ -1,6 +1,6 @@
 # Why tests of Valkey's own suite fail here
 
-Of the 1,403 tests of Valkey 8.0.1's data commands, [1,271 passed](../../docs/compatibility.md#valkey-801s-own-suite-1271-of-1403), and 99 needed a command that Abreast lacks.
+Of the 1,403 tests of Valkey 8.0.1's data commands, [1,271 passed](../../docs/reference/compatibility.md#valkey-801s-own-suite-1271-of-1403), and 99 needed a command that Abreast lacks.
 
 Nearly all of the 99 need `DEBUG`, or `CONFIG SET` of something other than notifications. The other 33:
 

@@ -27,7 +27,7 @@ answer, and ends with `abreast verify`.
 | | Full size, minute nine (1 run) | Proxy (3 runs) |
 |---|---|---|
 | Client threads, µs | 21.5 / 6.6 | 19.7 to 20.1 / 7.1 to 7.5 |
-| The same with PGO | 17.8 / 5.9 (docs/performance.md) | 17.9 to 18.4 / 6.1 to 6.3 (at 115,000 a second) |
+| The same with PGO | 17.8 / 5.9 (docs/develop/performance.md) | 17.9 to 18.4 / 6.1 to 6.3 (at 115,000 a second) |
 | Lookups in the engine, at an age of 150 million writes | 1.2 to 1.3 / 0.36 to 0.41 | 1.41 to 1.45 / 0.60 to 0.62 |
 | Keys that reads find | 2.2 to 2.3 / 3.0 | 2.24 / 3.0 |
 

@@ -77,14 +77,14 @@ The disk's allowance is one `u64` in which 0, 1, 1,024 and `MAX` are modes (`spa
 Have the store publish one `Gauges`. One pure function turns that and the disk's state into admission, the pace of replay, the urgency of checkpoints and `enum Room`. Test it as `governor.rs` is tested, without threads.
 
 **5. Safety apart from policy.** All 23 modules of `replication/src/node` are `impl Node`, and may touch any field. Roles are not types. The crate has 12 assertions in 8,500 lines, and none in `elect.rs`, `witness.rs` or `sync_set.rs`.
-Whether a node has lost data takes 12 fields (`node/mod.rs:137-159`). Whether a leader is bad has six judges (`links`, `reception`, `progress`, `lapse`, `handover/reasons`, and the driver's `store_pace`), with 12 triggers in `docs/failover.md`.
+Whether a node has lost data takes 12 fields (`node/mod.rs:137-159`). Whether a leader is bad has six judges (`links`, `reception`, `progress`, `lapse`, `handover/reasons`, and the driver's `store_pace`), with 12 triggers in `docs/design/failover.md`.
 
 - Make one `Custody` enum of those 12 fields.
 - Move the judges behind one `Fitness`, which only advises, and cannot reach the commit, the lease or the quorum.
 - Assert the invariants after each `advance`.
 - The driver drops leases by the digests (`driver/mod.rs:135`), and works out who can save a write (`:297-366`). The simulator has a driver of its own, and sees neither. Move both in.
 
-**6. An import has its databases to itself.** Imports account for 84 of the 402 bugs with scripts since B269, over twice as many as any other topic. Many come from letting clients write beside a running import, which the manual tells users not to do (`docs/migrating.md:23`).
+**6. An import has its databases to itself.** Imports account for 84 of the 402 bugs with scripts since B269, over twice as many as any other topic. Many come from letting clients write beside a running import, which the manual tells users not to do (`docs/use/migrating.md:23`).
 For that, the cluster records every key's owner in every write: `handlers/import/{owners,claims,guard,ahead,libraries}.rs`, `view/src/claims.rs`, `owners_ahead.rs` and `scripting/imported.rs` have 1,107 lines, and the importer ~700 more.
 Refuse clients' writes to a database until its import has cut over. The shards of one Redis Cluster may still load together, since their keys do not overlap. **This withdraws documented behaviour, and the decision is not to do it now.** Only take imports off the common path, as part of 2.
 
@@ -116,7 +116,7 @@ So most of CI's time goes on bugs that have been found, and little on searching 
 ### Two holes
 
 1. **A node that crashes now and then passes.** About 466 scripts turn any exception into "no scene" (`tests/bugs/lib/scenes.py:28`), and the runner then tries again. Neither it nor any script looks for a panic. A trial case, whose primary was aborted in its first attempt only, passed with exit code 0 in three runs of three.
-   `docs/testing.md:14` says that a failed test is never retried. Have the harness fail the case if any node exits unasked.
+   `docs/develop/testing.md:14` says that a failed test is never retried. Have the harness fail the case if any node exits unasked.
 2. **The checker's main faults skip the shipped replay.** `crashes_and_freezes` runs with `graph`, and `partitions_and_a_coordinator_outage` with `serial` (`check/tests/faults.rs:54, 60`). Add both with `sharded`.
 
 ### Time
@@ -176,11 +176,11 @@ Elsewhere each fix has added a sentence, until the exceptions hide the rule. Kno
 | where | now | instead |
 | --- | --- | --- |
 | `README.md:79` | "Or one of the two is away and the other away or empty, and two other running nodes were out of reach all along." | If etcd is rolled back unnoticed, and no node that knew of the later writes can say so, the rest go on from the old state, and those writes are lost silently. (Link to the cases.) |
-| `docs/recovery.md:190` | "It also does if running nodes of two domains missed all of it, one of them cut off and not paused. Then all who took part must be away, but for one domain that has lost data." | A worked example with named nodes, in the module's comment. |
-| `docs/failover.md:127` | "So if a copy has no room to spare beside a sound old store, writes wait for the copy. A cluster that has never had a primary, as after a restore, waits for its second store instead." | The same. |
-| `docs/limits.md:26` | "…every run counts, except one that it gives up to wait for a clock check or a reserved key… Behind its connection's uncommitted writes, it stops at a thirty-second of the limit, and starts again after them." | A slow write may run more than once, and the runs share one limit. |
-| `docs/migrating.md:100` | "From a replica, that includes the writes that are still on their way to it. If the import cannot tell where those end, as it must at a cut-over, it says so, and goes on naming such keys." | Gone, with 6. |
-| `docs/performance.md:139-164` | cells such as "0.7; 0.37" and "0.6; 2.2; 2.2", from single runs of 70 or 100 ms, which "can be off by half" | One sentence, and a link to the journal. |
+| `docs/design/recovery.md:190` | "It also does if running nodes of two domains missed all of it, one of them cut off and not paused. Then all who took part must be away, but for one domain that has lost data." | A worked example with named nodes, in the module's comment. |
+| `docs/design/failover.md:127` | "So if a copy has no room to spare beside a sound old store, writes wait for the copy. A cluster that has never had a primary, as after a restore, waits for its second store instead." | The same. |
+| `docs/reference/limits.md:26` | "…every run counts, except one that it gives up to wait for a clock check or a reserved key… Behind its connection's uncommitted writes, it stops at a thirty-second of the limit, and starts again after them." | A slow write may run more than once, and the runs share one limit. |
+| `docs/use/migrating.md:100` | "From a replica, that includes the writes that are still on their way to it. If the import cannot tell where those end, as it must at a cut-over, it says so, and goes on naming such keys." | Gone, with 6. |
+| `docs/develop/performance.md:139-164` | cells such as "0.7; 0.37" and "0.6; 2.2; 2.2", from single runs of 70 or 100 ms, which "can be off by half" | One sentence, and a link to the journal. |
 
 - **Diary:** "No higher rate was tried on that machine, and run 2's last minute would not have been fresh by itself" (`performance.md:50`); "Two runs failed: one by B276… and one by a mistake of the check itself" (`guarantees.md:90`); "Seen, and not explained" (`known-issues.md`); figures from 0.1 (`clients.md:13, 68`); "Development builds from before 0.2" (`upgrading.md`).
 - **Duplication:** the witness is explained in five pages, errors in three tables, and the promises in three pages. Seven pages have a section on speed. `known-issues.md` is titled "Known limits", and lists no issue.
@@ -221,5 +221,5 @@ The switches are in good order. Those of a node and its commands give the gain, 
 
 - **No stubs, hard-coded results, `TODO`s or paths of a machine were found.** Tests with no assertion of their own call a judge, in all that were sampled. Three are ignored, each with a reason.
 - `cluster/src/service.rs:513` skips its main assertion if the machine has paused.
-- `docs/installing.md:10` recommends Kubernetes for "production" in the row that says "No pod has ever run".
+- `docs/operate/deploying.md:10` recommends Kubernetes for "production" in the row that says "No pod has ever run".
 - `finish-upgrade` is documented and tested, but there has never been a format for it to turn on.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Plays random faults of the fault model (docs/guarantees.md) on real nodes and a real etcd, under recorded load.
+"""Plays random faults of the fault model (docs/reference/contract.md) on real nodes and a real etcd, under recorded
+load.
 
 A run is a series of episodes. Each begins with a healthy cluster, and makes at most two memories forget. An honest
 operator then does what `status` and the runbooks say, until the cluster is healthy again, and the record is judged.

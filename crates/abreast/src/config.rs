@@ -88,7 +88,7 @@ mod tests {
 
     #[test]
     fn every_option_of_a_node_has_a_variable_and_a_key_and_is_documented() {
-        let manual = include_str!("../../../docs/configuration.md");
+        let manual = include_str!("../../../docs/operate/configuration.md");
         let command = crate::Command::command();
         for name in ["node", "init"] {
             for option in command.find_subcommand(name).unwrap().get_arguments() {

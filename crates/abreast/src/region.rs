@@ -1,4 +1,4 @@
-//! `abreast region`: moves the primary to another region. docs/regions.md has the runbooks.
+//! `abreast region`: moves the primary to another region. docs/operate/deploying.md has the runbooks.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

@@ -203,7 +203,7 @@ pub(crate) struct Coordinator {
     coordinator: Url,
     // Off by default, since only the operator has the certificates. Whoever can alter the coordinator's
     // value chooses the primary, so a node insists on these three unless etcd is on loopback. Their cost
-    // was not measured. See journal/decisions/etcd-defaults.md, and docs/security.md for etcd's side.
+    // was not measured. See journal/decisions/etcd-defaults.md, and docs/operate/security.md for etcd's side.
     /// Use TLS to etcd, trusting this authority, in PEM.
     #[arg(long, value_name = "FILE", env = "ABREAST_ETCD_CA", help_heading = "Security")]
     etcd_ca: Option<PathBuf>,

@@ -91,7 +91,7 @@ pub enum Error {
     #[error(
         "{0} is from an earlier version of Abreast, and has been left as it is. Serve it with that \
         version, and copy the data into a new cluster with `abreast import`, as \
-        docs/upgrading.md says"
+        docs/operate/upgrading.md says"
     )]
     OldFormat(String),
     /// Something was written by a later version of the program.

@@ -1,4 +1,4 @@
-//! `docs/commands.md`: the table, for people.
+//! `docs/reference/commands.md`: the table, for people.
 
 use crate::absent::ABSENT;
 use crate::command::Access;
@@ -49,7 +49,7 @@ In a cluster of over 10 million keys, or 160,000 for a scan in a script, it need
 ## Costs
 
 A command costs what Redis documents, within a logarithm, in both time and bytes logged. That holds however large its key is, whatever was
-deleted from it, and also when it reads from disk. [`abreast bench commands`](benchmarking.md#every-command) measures this. The exceptions are in the tables, and in this list:
+deleted from it, and also when it reads from disk. [`abreast bench commands`](../develop/benchmarking.md#every-command) measures this. The exceptions are in the tables, and in this list:
 
 - A collection of up to {} members and {} bytes (for a hash, {} and {}) is stored as one object. Once it has been larger, each
   member is stored by itself, and a hash's fields no longer come back in the order in which they were added.
@@ -60,7 +60,7 @@ deleted from it, and also when it reads from disk. [`abreast bench commands`](be
 - The first scan to meet a long stretch of deleted members steps over it once, as after `SSCAN` and `SREM` have drained part of a set.
 - In a sorted set, ranks and counts walk through the members that share both a score and their first kilobyte.
 - A hash's field is stored with its value. So a command that needs only the field, such as `HKEYS`, `HDEL` or `HSET`, reads the value too.
-- Setting or moving a deadline may also write an entry of the expiry index, which [costs CPU time](performance.md#the-cost-of-deadlines).
+- Setting or moving a deadline may also write an entry of the expiry index, which [costs CPU time](../develop/performance.md#the-cost-of-deadlines).
 ",
         PACKING.members, PACKING.bytes, HASH_PACKING.members, HASH_PACKING.bytes,
     )

@@ -1,4 +1,4 @@
-//! What each path answers. `docs/monitoring.md` describes them for operators.
+//! What each path answers. `docs/operate/monitoring.md` describes them for operators.
 
 use std::sync::Arc;
 use std::time::Duration;

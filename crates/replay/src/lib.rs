@@ -4,7 +4,7 @@
 //! any order. The [`window`] publishes the longest finished prefix, and readers ignore everything after it.
 //!
 //! A [`Strategy`] decides how the workers share the work. The default gives each worker a whole batch.
-//! The others, one thread and a dependency graph, are the baselines that `docs/replay.md` compares it with.
+//! The others, one thread and a dependency graph, are the baselines that `docs/design/replay.md` compares it with.
 
 mod claims;
 mod coalesce;
@@ -36,7 +36,7 @@ pub struct NoRoom {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Strategy {
     // Off by default, since it cannot keep up: at 730,000 writes a second it fell 0.37 s further
-    // behind each second, and `Sharded` did not (docs/replay.md). It gains only simplicity. Choose
+    // behind each second, and `Sharded` did not (docs/design/replay.md). It gains only simplicity. Choose
     // it to rule out parallel replay as the cause of a fault. journal/decisions/replay-analyser.md compares
     // the parallel ones; no entry covers this one.
     /// One thread, one write after another: the reference for every test.

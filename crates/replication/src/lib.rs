@@ -1,5 +1,5 @@
 //! Who is primary, what is committed and who is fresh: a state machine with no I/O, no clock and
-//! no randomness. `docs/failover.md` gives the rules and why they are safe.
+//! no randomness. `docs/design/failover.md` gives the rules and why they are safe.
 //!
 //! # Driving a node
 //!

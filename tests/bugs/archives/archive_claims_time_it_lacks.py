@@ -1,7 +1,7 @@
 # case: B336 mended
 """An archive covers a time for which it lacks an acknowledged write, so a restore to that time silently drops it.
 
-point-in-time.md: `--until TIME` restores "every write that was acknowledged before that time". "A point that the
+archives.md: `--until TIME` restores "every write that was acknowledged before that time". "A point that the
 archive does not cover is refused".
 
 The followers' node, a backup, is paused for 0.7 s, and a write is acknowledged meanwhile. The followers are killed just

@@ -1,7 +1,7 @@
 # case: B341 mended
 """An archive that is made during an unfinished upgrade, while etcd is down, cannot be read by the old program.
 
-docs/upgrading.md: "Until step 4, every node writes and sends only the old release's formats, so the old program
+docs/operate/upgrading.md: "Until step 4, every node writes and sends only the old release's formats, so the old program
 can read all data and all archives."
 
 Every node is upgraded, and `finish-upgrade` is never run. etcd stops, which writes survive. Each program then makes an

@@ -7,7 +7,7 @@ flush and names no last good position, and `restore` fails.
 
 Promises: "If the only damage is in data that had been deleted or overwritten, `check-backup` fails and says so"
 (archives.md). "If the log has a gap or damage, `check-backup` fails and names the last good position"
-(point-in-time.md).
+(archives.md).
 
 `control` leaves the copy alone.
 """

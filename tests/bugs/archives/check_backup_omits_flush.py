@@ -1,7 +1,7 @@
 # case: B339 mended
 """`check-backup` does not list the mistaken FLUSHALL, and does not say that its list is cut short.
 
-point-in-time.md, Undoing a FLUSHALL, step 3: "Find the flush", with `check-backup`. P202: it "lists exactly the flushes
+archives.md, Undoing a FLUSHALL, step 3: "Find the flush", with `check-backup`. P202: it "lists exactly the flushes
 in an archive".
 
 After the FLUSHALL, a job goes on filling and flushing its scratch database, twenty times. An operator who restores to

@@ -5,7 +5,7 @@ The last block of an archive's log is damaged, well after a FLUSHALL. `check-bac
 position P, of TIME", and `restore --until TIME` fails with that same sentence. Nor does `check-backup` list the
 flush that it has read, so step 3 of "Undoing a FLUSHALL" gives no position, and P restores a flushed store.
 
-Promise (point-in-time.md): "If the log has a gap or damage, check-backup fails and names the last good position.
+Promise (archives.md): "If the log has a gap or damage, check-backup fails and names the last good position.
 A restore can still reach any point up to there."
 
 `control` leaves the log whole.

@@ -2,7 +2,7 @@
 """`check-backup` misses a changed digit in `backup.json`, and names no position if `log/state.json` is damaged.
 
 With another cluster's id in `backup.json`, the archive passed for whole, and no follower could go on with it.
-Promises: "`check-backup` notices damage" (P70), and "names the last good position" (point-in-time.md).
+Promises: "`check-backup` notices damage" (P70), and "names the last good position" (archives.md).
 """
 
 import re

@@ -2,7 +2,7 @@
 """A restored cluster's digest changes at the deadline of a key that had been flushed before the restored point.
 
 FLUSHDB leaves its keys for a later sweep, which a restored cluster puts off. But their entries in the expiry index fall
-due, and are taken for expired keys. Should (point-in-time.md): "Until a client writes or a key expires, it prints the
+due, and are taken for expired keys. Should (archives.md): "Until a client writes or a key expires, it prints the
 same digest as the restore did." With `control`, the flushed key has no deadline.
 usage: flushed_key_changes_restored_digest.py ABREAST [control]   (exit 1: the bug shows)"""
 

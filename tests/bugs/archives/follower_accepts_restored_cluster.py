@@ -1,7 +1,7 @@
 # case: B337 mended
 """A follower says that it follows a restored cluster into an archive of the old one, and saves nothing.
 
-point-in-time.md: a follower exits with `it belongs to another cluster` if "the address is wrong, or the cluster has
+archives.md: a follower exits with `it belongs to another cluster` if "the address is wrong, or the cluster has
 been restored". It "can also continue a plain archive".
 
 There are two nightly archives, with some switchovers between them. The cluster is restored from Monday's, and a

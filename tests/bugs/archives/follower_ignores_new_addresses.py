@@ -5,7 +5,7 @@ While the follower is stopped, two nodes move to new client addresses, and the t
 disk and takes a copy. That node's answer has the new addresses. B539 made a plain archive use them, but an archive
 that has been followed tries only those that it has saved. The manual then says to start a new folder.
 
-Promise (point-in-time.md): the log is trimmed only if the follower "was away for longer than --keep-log lasts on any
+Promise (archives.md): the log is trimmed only if the follower "was away for longer than --keep-log lasts on any
 node that answers".
 
 `control` leaves the addresses as they are.

@@ -1,7 +1,7 @@
 # case: B441 mended
 """A follower that continues a plain archive waits for ever on a stale node, and never asks the healthy ones.
 
-point-in-time.md: "If its node fails or falls behind, it turns to another", and "It can also continue a plain archive".
+archives.md: "If its node fails or falls behind, it turns to another", and "It can also continue a plain archive".
 
 A backup stops getting the log. A plain archive is made from the primary, and then followed, naming that backup.
 With `control` the backup is healthy.

@@ -1,8 +1,9 @@
 # case: B342 mended
 """After the authority has been rotated as the manual says, the follower's unit stays active and archives nothing more.
 
-docs/security.md, Rotating the authority. docs/point-in-time.md: "If its node fails or falls behind, it turns to
-another". docs/contract.md: a follower is "at most a few seconds behind and across failovers, until it is stopped".
+docs/operate/security.md, Rotating the authority. docs/operate/archives.md: "If its node fails or falls behind, it turns
+to another". docs/reference/contract.md: a follower is "at most a few seconds behind and across failovers, until it is
+stopped".
 
 The command of abreast-follow@.service runs, and is restarted whenever it fails. All three steps of the rotation are
 done, in the follower's own ca.pem too. Then the node that it follows is restarted. `control` renews the certificates

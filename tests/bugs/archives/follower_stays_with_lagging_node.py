@@ -1,7 +1,7 @@
 # case: B333 mended
 """A distant follower stays with a backup that falls ever further behind, and says nothing.
 
-point-in-time.md: "If its node fails or falls behind, it turns to another". contract.md: the follower is "at most a few
+archives.md: "If its node fails or falls behind, it turns to another". contract.md: the follower is "at most a few
 seconds behind".
 
 The follower is at another site: its round trip to its node, a backup, is 100 ms. That backup's link to the primary then

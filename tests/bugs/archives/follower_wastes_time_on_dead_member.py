@@ -2,7 +2,7 @@
 # case: B442 mended -- tunnel
 """A follower that works off a burst of writes keeps leaving its healthy node for members that do not answer.
 
-point-in-time.md: "If its node fails or falls behind, it turns to another." Here its node does neither.
+archives.md: "If its node fails or falls behind, it turns to another." Here its node does neither.
 
 The follower's links carry 4 MB/s. One backup of three nodes is frozen, as a dead machine looks from outside. A client
 writes 120 MB at once. The script adds up the time for which the archive then stands still, though it is behind.

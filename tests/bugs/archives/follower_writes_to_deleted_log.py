@@ -8,7 +8,7 @@ A job that cleans up `*.log` deletes the segment that a follower has open. (A no
 again.) The follower takes 100 more writes, says nothing, and when stopped says that it covers them, and exits with 0.
 Nothing after the copy can be restored, and the follower cannot be resumed, though the nodes still have all the log.
 
-Promise (point-in-time.md): "It exits with 0 only if it has every write that was acknowledged before you stopped it."
+Promise (archives.md): "It exits with 0 only if it has every write that was acknowledged before you stopped it."
 
 B679 had three ways round that fix. `truncated` empties the segment, `run` deletes a file of the copy, and `closed`
 deletes the segment of an earlier follower. `control` deletes nothing.

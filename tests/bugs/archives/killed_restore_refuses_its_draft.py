@@ -1,8 +1,8 @@
 # case: B398 mended
 """A restore that is killed while it writes `node.json` cannot be run again.
 
-docs/archives.md, Restoring: "If it is interrupted, run it again. If it had already written `node.json`, it says so,
-and you must empty the data folder first."
+docs/operate/archives.md, Restoring: "If it is interrupted, run it again. If it had already written `node.json`, it says
+so, and you must empty the data folder first."
 
 strace kills the restore as it syncs `node.new`, the draft of `node.json`. `control` kills it as it is about to create
 that.

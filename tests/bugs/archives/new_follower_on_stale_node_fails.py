@@ -7,7 +7,7 @@ backup's address, as `FOLLOW` in backup.env gives it. It begins the archive's lo
 good copy from another node, and then exits with "its log has been trimmed", though every serving node has all the log
 after that copy. Running it again fails too, even with the primary's address, and so does the manual's new folder.
 
-Promise (point-in-time.md): "If its node fails or falls behind, it turns to another". It exits as trimmed only if
+Promise (archives.md): "If its node fails or falls behind, it turns to another". It exits as trimmed only if
 "it was away for longer than --keep-log lasts".
 
 `control` gives the follower the address of a backup that serves. It needs root.

@@ -1,7 +1,8 @@
 # case: B395 mended
 """Once the archives' disk has no room for one more, the nightly unit never again makes an archive or deletes one.
 
-docs/archives.md, Every night: "`abreast-backup.timer` makes an archive each night, and keeps two weeks of them."
+docs/operate/archives.md, Every night: "`abreast-backup.timer` makes an archive each night, and keeps two weeks of
+them."
 
 The disk has room for two weeks of archives and the new one, and half of another. The unit's commands run for 30 nights,
 and between them every archive is made a day older. `control` has room for 18. It mounts a tmpfs, so it needs root.

@@ -5,7 +5,7 @@ An archive is made. A backup then gets an empty disk, and takes a copy. `backup 
 backup's address, exits at once with "its log has been trimmed", for which the manual says to start a new folder. It
 has asked no other node, although the answer names them all. So the writes since the archive are given up needlessly.
 
-Promise (point-in-time.md): "It can also continue a plain archive, if the nodes still have the log since then." It is
+Promise (archives.md): "It can also continue a plain archive, if the nodes still have the log since then." It is
 trimmed only if it was away for longer than the log lasts "on any node that answers".
 
 `control` names the other backup.

@@ -6,7 +6,7 @@ A clean-up job deletes the archive's oldest segment. The follower notices and ex
 starts it again. It now lists only the segments that are left, says that it covers everything, and exits with 0 when
 it is stopped. No write after the copy can be restored.
 
-Promise (point-in-time.md): "It exits with 0 only if it has every write that was acknowledged before you stopped it."
+Promise (archives.md): "It exits with 0 only if it has every write that was acknowledged before you stopped it."
 `truncated` empties the segment instead. `control` harms nothing.
 """
 

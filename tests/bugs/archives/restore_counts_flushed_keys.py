@@ -2,7 +2,7 @@
 # case: B560 mended -- digest
 """A restore to just after a flush prints the flushed keys as restored, and a digest that `verify` never gives.
 
-point-in-time.md, Undoing a FLUSHALL: "Check the number of keys that it prints", which is the operator's guard against
+archives.md, Undoing a FLUSHALL: "Check the number of keys that it prints", which is the operator's guard against
 a point that is too late. And `verify`, "until a client writes or a key expires, prints the same digest as the restore".
 
 Writers have used ONCE, so FLUSHALL deletes in the background. The archive is restored to the flush's own position, one

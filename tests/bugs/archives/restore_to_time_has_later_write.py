@@ -1,7 +1,7 @@
 # case: B335 mended
 """A restore to a time has a FLUSHALL that was sent 0.2 s after that time.
 
-point-in-time.md: `--until TIME` restores the state "with every write that was acknowledged before that time, and none
+archives.md: `--until TIME` restores the state "with every write that was acknowledged before that time, and none
 that was sent after it. Times are by the cluster's clock, to the millisecond".
 
 All clocks are right. The links between the nodes hold their bytes up for 0.4 s, once, as after a few lost packets. That

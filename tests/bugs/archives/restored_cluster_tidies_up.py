@@ -2,7 +2,7 @@
 """A restored cluster keeps its digest through a failover and a restart, and deletes flushed keys after its first write.
 
 The archive is taken just after a FLUSHDB, whose keys are deleted in the background. Deleting them at once changed the
-digest (point-in-time.md). Never deleting them would keep their room.
+digest (archives.md). Never deleting them would keep their room.
 """
 
 import re

@@ -1,7 +1,7 @@
 # case: B396 mended
 """A follower that is run again while the whole cluster is down exits after 20 s, so nothing later is archived.
 
-point-in-time.md: "If the whole cluster is down, it says so and waits", and "If you run it again, it resumes, however it
+archives.md: "If the whole cluster is down, it says so and waits", and "If you run it again, it resumes, however it
 ended, and even if the node that you name is down". The table of cases in which it exits does not have this one.
 
 As after a power cut, the nodes and the follower are killed, and the follower's machine is back 25 s before the nodes.

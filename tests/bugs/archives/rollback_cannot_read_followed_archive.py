@@ -1,7 +1,7 @@
 # case: B340 mended
 """A rolling upgrade that is rolled back leaves the follower's archive unreadable by the old program.
 
-docs/upgrading.md: "Until step 4, every node writes and sends only the old release's formats, so the old program
+docs/operate/upgrading.md: "Until step 4, every node writes and sends only the old release's formats, so the old program
 can read all data and all archives", and "If you run a follower, upgrade it before the nodes".
 
 The follower is upgraded, and then one backup, the one that it follows. `finish-upgrade` is never run. The node goes

@@ -2,7 +2,7 @@
 # case: B334 mended -- down
 """A follower that is stopped says "Stopped" and exits with 0, without having fetched the rest of the log.
 
-point-in-time.md, Undoing a FLUSHALL: "Stop the follower, with Ctrl-C or `systemctl stop`. It fetches the rest of the
+archives.md, Undoing a FLUSHALL: "Stop the follower, with Ctrl-C or `systemctl stop`. It fetches the rest of the
 log", and "If its node fails or falls behind, it turns to another".
 
 The follower's node, a backup, freezes. The primary and the other backup go on, and 1,000 writes are acknowledged. The

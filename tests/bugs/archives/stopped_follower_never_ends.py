@@ -1,7 +1,7 @@
 # case: B443 mended
 """A follower that is behind never ends after SIGTERM, though it has long had every write from before the signal.
 
-point-in-time.md: when it is stopped, "it fetches the rest of the log, and says what the archive covers. It exits with 0
+archives.md: when it is stopped, "it fetches the rest of the log, and says what the archive covers. It exits with 0
 only if it has every write that was acknowledged before you stopped it."
 
 The follower's links carry 4 MB/s. A client writes 6 MB/s, and after 4 s the follower gets SIGTERM. What it lacks then

@@ -1,9 +1,10 @@
 # case: B431 mended
 """Through the cluster port, redis-py's cluster client cannot publish at all.
 
-The client is made as in docs/clients.md, on a healthy cluster. `publish` and `spublish` raise "No way to dispatch this
-command to Redis Cluster. Missing key", and nothing reaches the subscriber. The library routes by the server's `COMMAND`
-table, where Redis flags these two `pubsub`, and gives SPUBLISH's channel as a key. Abreast's table has neither.
+The client is made as in docs/use/clients.md, on a healthy cluster. `publish` and `spublish` raise "No way to dispatch
+this command to Redis Cluster. Missing key", and nothing reaches the subscriber. The library routes by the server's
+`COMMAND` table, where Redis flags these two `pubsub`, and gives SPUBLISH's channel as a key. Abreast's table has
+neither.
 
 usage: script ABREAST [control]      `control` runs the same client against a Redis Cluster of one shard.
 It needs redis-py, and redis-server for the control.

@@ -8,8 +8,8 @@ The old primary closes the client's connection. The library then drops that node
 `READONLY`. Those serve it, so no `MOVED` comes until it writes.
 
 With `control` there is no switchover. With `ioredis6` or `ioredis` it uses that package.
-With `guarded` it has the line that docs/clients.md gives. The fault is the library's, so the cases are those two ways
-round it.
+With `guarded` it has the line that docs/use/clients.md gives. The fault is the library's, so the cases are those two
+ways round it.
 
 usage: ioredis5_cluster_reads_backups.py ABREAST [ioredis6|ioredis] [guarded] [control]
 """

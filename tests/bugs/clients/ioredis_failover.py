@@ -2,7 +2,7 @@
 # case: B96 mended -- ends
 # case: B97 mended -- watch
 # case: B97 mended -- watch ioredis5
-"""ioredis across a failover, with the settings that docs/clients.md gives. With `earlier`, those that it gave before.
+"""ioredis across a failover, with the settings that docs/use/clients.md gives. With `earlier`, those that it gave before.
 
 ends:  ioredis 5 (5.8.2, one of the two versions that the tests install) ends for good when the primary is killed: every
        later command fails with "Connection is closed." Its failover detector outlives the broken connection, and a

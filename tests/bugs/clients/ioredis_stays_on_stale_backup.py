@@ -18,7 +18,7 @@ backup.on("error", () => {});
 backup.info("server").then((text) => console.log(text.match(/name:n(\\d)/)[1]));
 require("readline").createInterface({ input: process.stdin }).on("line", () => backup.get("k").then(() => "served", (error) => error.message).then(console.log));
 """
-page = open(f"{ROOT}/docs/clients.md").read().partition("### ioredis")[2]
+page = open(f"{ROOT}/docs/use/clients.md").read().partition("### ioredis")[2]
 advised = (line for line in page.splitlines() if line.startswith("const backup ="))
 CLIENT = CLIENT.replace("BACKUP", next(advised, 'const backup = primary.duplicate({ role: "slave" });'))
 os.environ.setdefault("NODE_PATH", f"{ROOT}/target/test-clients/node_modules")

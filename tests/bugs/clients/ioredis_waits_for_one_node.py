@@ -3,7 +3,7 @@
 # case: B230 mended -- twice ioredis6
 # case: B232 mended -- loading ioredis5
 # case: B232 mended -- loading ioredis6
-"""ioredis, with the code of docs/clients.md, stays with a node that will not serve it, although there is a primary.
+"""ioredis, with the code of docs/use/clients.md, stays with a node that will not serve it, although there is a primary.
 
 silent:  the backups restart in turn, and the failover detector subscribes again only after a minute. Meanwhile the primary freezes.
          The client misses the news, and its commands time out on that connection for ever (B230).
@@ -20,7 +20,7 @@ from rewind import freeze, judge
 from paths import ROOT
 
 mode, package = sys.argv[2:4]
-page = open(f"{ROOT}/docs/clients.md").read().partition("### ioredis")[2]
+page = open(f"{ROOT}/docs/use/clients.md").read().partition("### ioredis")[2]
 setup = re.search(r"(const primary = .*?)const \[position", page, re.S)[1].replace("port: 700", f"port: {BASE} + ")
 if package == "ioredis5":
     setup = setup.replace("failoverDetector: true", "failoverDetector: false").replace("socketTimeout: 5000", "socketTimeout: 3000")

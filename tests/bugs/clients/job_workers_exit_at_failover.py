@@ -1,7 +1,7 @@
 # case: B428 mended alone
 """Celery's and RQ's workers exit for good when the primary is cut off, instead of following the failover.
 
-Both use their Sentinel settings, as docs/applications.md says, and RQ has the manual's options for redis-py. They are
+Both use their Sentinel settings, as docs/use/clients.md says, and RQ has the manual's options for redis-py. They are
 idle, and wait for jobs. The primary loses the other nodes and etcd for 10 s, and a backup takes over. The old primary
 ends each wait with `-MASTERDOWN`. Neither library takes that for a lost connection: Celery logs "Unrecoverable error"
 and exits with 1, and RQ usually exits with 0. No later job is run. A freeze of 3 s often ends Celery too.

@@ -9,7 +9,7 @@ asks a Sentinel only when it connects then stays on the old primary, and misses 
 password: the client has connected to the working primary, and its AUTH arrives after a switchover.
 tls:      600 clients call a frozen primary, and go through their handshakes as fast as they can once it thaws. Timed. Needs openssl.
 
-Should: each is refused its first data command, as docs/clients.md says.
+Should: each is refused its first data command, as docs/use/clients.md says.
 
 usage: late_sign_in_stays_on_old_primary.py PROGRAM password|tls [control]     control: AUTH comes first, or one client calls
 """

@@ -4,7 +4,7 @@
 That node answers `CLUSTERDOWN`, and the library asks for the slots again only after a `MOVED`.
 
 With `control` the role moves by a switchover, and nobody is cut off. With `anew` the application makes a new client
-after `CLUSTERDOWN`, as docs/clients.md says. The fault is the library's, so that is the case.
+after `CLUSTERDOWN`, as docs/use/clients.md says. The fault is the library's, so that is the case.
 
 usage: node_redis_cluster_stays_on_cut_off_primary.py ABREAST [anew] [control]
 """

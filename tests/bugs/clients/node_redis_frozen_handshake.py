@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # case: B168 mended -- start
-"""node-redis, with the earlier settings of docs/clients.md, has no timeout for its handshake with the primary.
+"""node-redis, with the earlier settings of docs/use/clients.md, has no timeout for its handshake with the primary.
 If it is told of a primary that has just frozen, it waits for that handshake until the node thaws. Every scan and command waits behind it.
 Should: the client writes to the new primary.
 usage: node_redis_frozen_handshake.py ABREAST start|running [control] [earlier]   (exit 1: the bug shows)

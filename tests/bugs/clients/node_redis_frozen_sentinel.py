@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # case: B168 mended -- backup
 # case: B168 mended -- primary dead
-"""node-redis, with the earlier settings of docs/clients.md, asks its first Sentinel for the master every second, with no timeout, and holds every
+"""node-redis, with the earlier settings of docs/use/clients.md, asks its first Sentinel for the master every second, with no timeout, and holds every
 command back until it has the answer. So one frozen node stops the client for as long as it is frozen, even if that node is only a backup.
 Should: the client goes on writing, since there is a working primary.
 usage: node_redis_frozen_sentinel.py ABREAST backup|primary [dead] [control] [earlier]   (exit 1: the bug shows)

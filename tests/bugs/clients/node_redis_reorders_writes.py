@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # case: B199 mended -- multi
 # case: B199 mended -- patched
-"""node-redis, with the settings of docs/clients.md, sends the first command that finds its connection closed after those that were called behind it.
+"""node-redis, with the settings of docs/use/clients.md, sends the first command that finds its connection closed after those that were called behind it.
 So `Promise.all([set(k, "old"), set(k, "new")])` answers OK twice, and leaves "old".
 Should: a client's commands take effect in the order of the calls, as they do at any other time.
 usage: SCRIPT ABREAST [control|switchover] [multi|ping|patched]   (exit 1: the bug shows). The fault is a killed primary, or a switchover. With `control` there is none.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # case: B201 mended
 """node-redis's `socketTimeout` counts from the last byte sent or received. So while an application goes on sending, a write to a silent primary
-neither gets an answer nor fails, though docs/clients.md says that it fails after 5 s.
+neither gets an answer nor fails, though docs/use/clients.md says that it fails after 5 s.
 Should: it fails within about 5 s.
 usage: SCRIPT ABREAST [control] [earlier]   (exit 1: the bug shows). The primary and one backup freeze, so there is no failover. With `control` nothing else is sent.
 With `earlier` the client has no `commandOptions`."""

@@ -5,7 +5,7 @@
 `use` lends the one connection to the primary. If its function fails while it watches a key, the connection is RESET before it is
 given back. If that fails too, it is never given back (`releaseClientLease`), and every later command waits for it, with no error.
 
-Should: no client hangs that watches on a connection of its own, as docs/clients.md says to.
+Should: no client hangs that watches on a connection of its own, as docs/use/clients.md says to.
 usage: node_redis_watch_hangs.py PROGRAM [earlier]     earlier: watch inside `use`.
 """
 

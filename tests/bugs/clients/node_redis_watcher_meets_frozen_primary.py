@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # case: B208 mended
-"""The `watcher` of docs/clients.md's node-redis section has no timeout that covers a sent command. If the primary freezes or its machine goes silent,
+"""The `watcher` of docs/use/clients.md's node-redis section has no timeout that covers a sent command. If the primary freezes or its machine goes silent,
 the application's WATCH loop hangs, long after the failover, and so never reaches "after any error, destroy it".
 Should: it gets an error within about 5 s, and goes on with the new primary.
 usage: SCRIPT ABREAST [control]   (exit 1: the bug shows). Both snippets are read from the page.
@@ -12,7 +12,7 @@ import rewind
 from rewind import *
 from paths import ROOT
 
-page = open(f"{ROOT}/docs/clients.md").read().partition("### node-redis")[2]
+page = open(f"{ROOT}/docs/use/clients.md").read().partition("### node-redis")[2]
 primary, watcher = re.findall(r"```js\n(.*?)```", page, re.S)[:2]
 CLIENT = """const { createSentinel, createClient } = require("redis"), sleep = (ms) => new Promise((go) => setTimeout(go, ms));
 (async () => {

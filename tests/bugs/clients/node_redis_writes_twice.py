@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # case: B97 mended
 """node-redis sends a block again when its connection breaks, so a write that was saved all the same takes effect twice.
-Should: with the settings of docs/clients.md it takes effect once, and the client goes on, after a long outage too.
+Should: with the settings of docs/use/clients.md it takes effect once, and the client goes on, after a long outage too.
 usage: node_redis_writes_twice.py ABREAST [earlier]   (exit 1: the bug shows; 2: the scene could not be set)
 With `earlier` the client has the settings that the page gave before."""
 

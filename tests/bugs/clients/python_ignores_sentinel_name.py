@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # case: B348 mended
 """The nodes have `--sentinel-name mymaster`, as after a move from Redis. The Python package must still find the
-primary. docs/clients.md offers that option and, in the next paragraph, the package. Needs redis-py.
+primary. docs/use/clients.md offers that option and, in the next paragraph, the package. Needs redis-py.
 
 usage: python_ignores_sentinel_name.py ABREAST [control]   (control: the name is the default)
 """

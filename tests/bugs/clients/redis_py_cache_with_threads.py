@@ -1,5 +1,5 @@
 # case: B702 mended -- control
-"""No fault at all. Threads share the client of docs/client-caching.md's example, and get values that are seconds old.
+"""No fault at all. Threads share the client of docs/use/features.md's example, and get values that are seconds old.
 
 On a hit, redis-py drains the connection that cached the entry, even while another thread is using that. It does the
 same against Redis. Needs redis-py.

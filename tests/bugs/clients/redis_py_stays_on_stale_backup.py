@@ -5,7 +5,7 @@
 n0, a backup, is cut off from the other nodes but not from its client. Two backups are well, and the Sentinels that hear them flag n0 `s_down`.
 But redis-py asks again only when it reconnects, and n0 answers MASTERDOWN and keeps the connection, for as long as the cut lasts.
 
-Should: with the settings of docs/clients.md it moves on.
+Should: with the settings of docs/use/clients.md it moves on.
 usage: redis_py_stays_on_stale_backup.py PROGRAM [earlier]     earlier: the settings that the page gave before. Needs redis-py.
 """
 

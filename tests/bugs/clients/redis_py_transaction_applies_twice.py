@@ -7,7 +7,7 @@ If a connection that watches a key breaks, redis-py raises WatchError, even when
 usual `except WatchError` loop, take that for "did not run" and run the block again on the new primary. Forty threads each append
 numbers to a list of their own, each number in one call, and the primary is killed.
 
-Should: with the function that docs/clients.md gives, which is read from there, no write is applied twice.
+Should: with the function that docs/use/clients.md gives, which is read from there, no write is applied twice.
 
 With `wording` it only checks that the function knows the error as redis-py 5 words it (B130).
 
@@ -25,7 +25,7 @@ cluster = Cluster(sys.argv[1], 7400)
 nodes = [("127.0.0.1", 7400 + i) for i in range(3)]
 sentinel = Sentinel(nodes, sentinel_kwargs={"socket_timeout": 1}, socket_timeout=5, retry=Retry(NoBackoff(), 0))
 primary = sentinel.master_for("abreast")
-page = (ROOT / "docs/clients.md").read_text()
+page = (ROOT / "docs/use/clients.md").read_text()
 exec(re.search(r"```python\n(from redis import WatchError.*?)```", page, re.S)[1])
 if "earlier" in sys.argv:
     transaction = lambda client, *arguments: client.transaction(*arguments)

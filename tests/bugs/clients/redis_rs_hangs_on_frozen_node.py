@@ -1,9 +1,9 @@
 # case: B432 mended
 """With the manual's settings, redis-rs never finds the primary while the first node in its list is frozen.
 
-The program is the one in docs/clients.md, which sets no timeout, and the blocking `SentinelClient` offers none for its
-Sentinels. The first node of its list is only a backup, and is frozen. The primary and the other backup are healthy, and
-either would name the primary. `get_connection` neither returns nor fails.
+The program is the one in docs/use/clients.md, which sets no timeout, and the blocking `SentinelClient` offers none for
+its Sentinels. The first node of its list is only a backup, and is frozen. The primary and the other backup are healthy,
+and either would name the primary. `get_connection` neither returns nor fails.
 
 usage: script ABREAST [control]      `control` kills that backup instead of freezing it.
 It needs cargo, with the workspace's `redis` crate already downloaded.
@@ -43,7 +43,7 @@ class WithSentinels(Cluster):
 
 
 def build_client(folder: Path) -> Path:
-    snippet = (ROOT / "docs/clients.md").read_text().split("```rust")[1].split("```")[0]
+    snippet = (ROOT / "docs/use/clients.md").read_text().split("```rust")[1].split("```")[0]
     for i in range(3):
         snippet = snippet.replace(f":{7200 + i}", f":{SENTINEL + i}")
     (folder / "src").mkdir()

@@ -3,7 +3,7 @@
 # case: B114 mended -- redis
 # case: B134 mended -- redis one-way
 """The primary is cut off from the other nodes and from the coordinator, but not from its clients, as when its rack loses its uplink
-to the others. A new one is elected within a second or two. Does a stock client, with the settings of docs/clients.md, follow?
+to the others. A new one is elected within a second or two. Does a stock client, with the settings of docs/use/clients.md, follow?
 
 redis-py: it looks for the master only when it reconnects, or gets READONLY. The cut-off node answers NOREPLICAS (and MASTERDOWN to
   reads) and never closes a connection that had no write in flight, so the client stays there for as long as the cut lasts.

@@ -8,8 +8,8 @@ No fault. While another client writes an unrelated key, a script does
 `DECR`, a few microseconds after the `SET`, answers -1 instead of 9. That commits: `quota` is -1 and never expires.
 In Redis `DECR` answers 9, and the key then expires. Under no serial order does a key without a deadline remain.
 
-Promises: a script "may use `TIME`" (scripting.md); commands on the primary "judge by the cluster's clock, which `TIME`
-returns" (compatibility.md); "No key goes more than 250 ms early" (guarantees.md).
+Promises: a script "may use `TIME`" (features.md); commands on the primary "judge by the cluster's clock, which `TIME`
+returns" (compatibility.md); "No key goes more than 250 ms early" (contract.md).
 
 `control` has the script work for only 0.1 s.
 """

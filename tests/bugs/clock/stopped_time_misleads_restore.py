@@ -1,7 +1,7 @@
 # case: B550 mended
 """`restore --until TIME` has writes that were sent seconds after that time, if a script was waiting for `TIME`.
 
-point-in-time.md: a time restores "every write that was acknowledged before that time, and none that was sent after
+archives.md: a time restores "every write that was acknowledged before that time, and none that was sent after
 it". No fault. One client's script reads short-lived keys, and works until `TIME` says that 2 s have passed. Since B489
 the log's time stands still for its last run, while other clients' writes go on. A batch's true time is stamped at most
 0.5 s past the log's, so those writes are dated too early, by up to the length of the script. Here another client adds

@@ -6,7 +6,7 @@ etcd's snapshot is taken while a and b serve. Then b is killed, c starts, and 10
 Everything loses power, a loses its disk, and etcd is restored with `etcdctl snapshot restore`. Before the nodes start,
 other users of etcd take 400 leases. a and b then elect a primary without c, and serve the old data.
 
-known-issues.md, B85: "`etcdctl snapshot restore` is noticed". P54: "An etcd that is restored from a snapshot is
+contract.md, B85: "`etcdctl snapshot restore` is noticed". P54: "An etcd that is restored from a snapshot is
 noticed".
 
 With `control`, no leases are taken, and the cluster waits for c.

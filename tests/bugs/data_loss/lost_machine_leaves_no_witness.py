@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # case: B556 mended alone
-"""Three machines each run a node and a member of etcd, as docs/deploying.md has it. A backup's machine is cut off.
-etcd keeps its leader and answers at once. But the primary sends watermarks only to the lost member, and waits 2 s
+"""Three machines each run a node and a member of etcd, as docs/operate/deploying.md has it. A backup's machine is cut
+off. etcd keeps its leader and answers at once. But the primary sends watermarks only to the lost member, and waits 2 s
 for it. So all writes stop for 0.5 s, and are then acknowledged with no witness for 1.5 s. Here the other two disks
 are then rolled back, and the cluster serves without those writes.
 Should: the writes are there, or the cluster stops. With `control` the other backup's machine is cut off.

@@ -2,14 +2,14 @@
 # case: B171 mended
 # nodes may exit: they halt if the coordinator's value is older than theirs, or of another history
 """The coordinator and two disks go back, and n2 and n3 serve history B on the old state. n0 and n1, which have history A, then halt.
-The operator wants A, and follows the recipe in docs/runbooks.md, which this script reads. If the recipe does not have the value
+The operator wants A, and follows the recipe in docs/operate/runbooks.md, which this script reads. If the recipe does not have the value
 recovered, accepting the loss goes on from the emptied folders, with no data at all. Should: history A is served.
 usage: two_histories_recipe_keeps_neither.py ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from rewind import *
 from paths import ROOT
 
-GUIDE = open(f"{ROOT}/docs/runbooks.md").read()
+GUIDE = open(f"{ROOT}/docs/operate/runbooks.md").read()
 RECIPE = GUIDE.partition("To keep the history of **the nodes that `status` names**")[2].partition("Start all nodes")[0]
 
 

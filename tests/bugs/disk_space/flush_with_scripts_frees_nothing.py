@@ -6,8 +6,8 @@ scripts ends up. Another program fills the disks. The operator deletes keys unti
 and sends FLUSHALL. It is accepted, as any wipe of up to 8 MiB is, and its record takes the last of the reserve. The
 checkpoint that would free the store needs as much again, and waits for ever. SCRIPT FLUSH is now refused too.
 
-Promise (disk-space.md): "a node stops taking writes early enough, and keeps the space that it needs to free space".
-scripting.md says that such a FLUSHALL may be refused, not that it is taken and then frees nothing.
+Promise (storage.md): "a node stops taking writes early enough, and keeps the space that it needs to free space".
+features.md says that such a FLUSHALL may be refused, not that it is taken and then frees nothing.
 
 `control` loads no scripts. It needs root, to mount small file systems in a namespace of its own.
 """

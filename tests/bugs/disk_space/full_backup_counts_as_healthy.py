@@ -7,7 +7,7 @@ log, as documented, and writes go on. The operator removes b1. That should be re
 stand in for it. Instead b1 stops counting, b2 goes on leaving the log to b1, and no write is answered until the
 command gives up with "may or may not take effect".
 
-operations.md: "The removal is refused unless another backup is healthy and has an intact store".
+upgrading.md: "The removal is refused unless another backup is healthy and has an intact store".
 
 With `control` b2 has room, and the removal stops no write.
 """

@@ -3,7 +3,7 @@
 """A full backup judges by its own links whether two other members can save writes.
 
 c's disk is nearly full. It cannot reach the other backup, b, though the primary can. So it goes on taking every write,
-until its reserve is gone too. disk-space.md: it takes no more of the log "while two other members have space".
+until its reserve is gone too. storage.md: it takes no more of the log "while two other members have space".
 
 With `primary` it is the primary that cannot reach b. Then c must take the log, or no deletion is saved.
 With `control` no link is cut.

@@ -2,7 +2,7 @@
 """A backup that is nearly out of room takes the log far past the point where it should stop.
 
 c takes no log, and has missed 600 MB. Three times its disk is grown so that a little of that fits. Each time it should
-stop again with about 250 MiB left (disk-space.md), which is its room for the difference that is to bring it back.
+stop again with about 250 MiB left (storage.md), which is its room for the difference that is to bring it back.
 But it measures only ten times a second, and takes each small file that its log has trimmed for 64 MiB of room.
 """
 

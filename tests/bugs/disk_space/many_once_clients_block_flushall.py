@@ -5,7 +5,7 @@
 fills both disks, and wins all of the reserve but the log's share, as in
 tests/bugs/disk_space/full_disk_with_reserve_lost.py.
 
-docs/known-issues.md, B103: then deleting part of the data may give no room back, but "`FLUSHALL` does".
+docs/reference/contract.md, B103: then deleting part of the data may give no room back, but "`FLUSHALL` does".
 P119: "On a full disk FLUSHALL is taken and gives room back." The control sends the same writes as 1,000 clients.
 With `more` there are 300,000, which is more than a wipe can write again.
 Needs root, for small disks.

@@ -5,7 +5,7 @@ n1 is out of the log's reach, and its disk has no room for a copy. It waits for 
 restarted, which takes 5 s. Meanwhile n1 begins its log anew, and from then on its store counts as lost. So it may take
 neither a difference nor a copy that replaces the store. After FLUSHALL it "has no room" even for an empty copy.
 
-Promise: a full backup "comes back by itself once deletions have made the primary's data small enough" (disk-space.md).
+Promise: a full backup "comes back by itself once deletions have made the primary's data small enough" (storage.md).
 `control` leaves n2 running. Needs root, for unshare -m.
 """
 

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 # case: B373 mended
-"""A backlog of jobs fills the disks. A worker drains it with `ONCE … BLPOP`, as docs/queues.md advises, and goes on
-polling.
+"""A backlog of jobs fills the disks. A worker drains it with `ONCE … BLPOP`, as docs/use/features.md advises, and goes
+on polling.
 
 The database is then empty, and after 1,100 more polls none of the pops can be repeated: each gets -TOOOLD.
-docs/runbooks.md, A disk is nearly full: "Delete data", and "the cluster recovers by itself". docs/disk-space.md counts
-pops as deleting. So writes should be taken again. The control pops without ONCE. Needs root, for small disks.
+docs/operate/runbooks.md, A disk is nearly full: "Delete data", and "the cluster recovers by itself".
+docs/design/storage.md counts pops as deleting. So writes should be taken again. The control pops without ONCE. Needs
+root, for small disks.
 
 usage: popped_jobs_keep_disk_full.py ABREAST [control]   (PATIENCE is how many seconds to wait: 60)"""
 

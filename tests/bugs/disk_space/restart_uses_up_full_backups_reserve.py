@@ -5,7 +5,7 @@ Of three nodes, c has the smallest disk. It becomes nearly full and takes no mor
 reserve, and writes go on. Then b is stopped for five seconds and started again. Meanwhile c takes the whole backlog
 that it had no room for, until its disk and its reserve are used up. After `FLUSHALL` it stays out for good.
 
-disk-space.md: such a backup "takes a copy once the primary's store has shrunk to fit in its free space".
+storage.md: such a backup "takes a copy once the primary's store has shrunk to fit in its free space".
 runbooks.md: delete data, "and the cluster recovers by itself"; deletions help such a backup if under about 200 MiB
 of data remains.
 

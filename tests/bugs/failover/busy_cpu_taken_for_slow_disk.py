@@ -4,7 +4,7 @@
 All three nodes keep their data in the same tmpfs, so no disk is slower than another. The primary shares one CPU
 with some busy processes, while clients write. It logs "this disk is far slower than a backup's", and gives up its role.
 
-failover.md, Handovers, and known-issues.md: a primary "hands over only if a backup's disk is ten times as quick".
+failover.md, Handovers, and contract.md: a primary "hands over only if a backup's disk is ten times as quick".
 
 With `control`, there are no busy processes. It needs two CPUs.
 """

@@ -6,7 +6,7 @@ confirm a write. It is over 40 ms behind the near backups, so it is never kept a
 from one of them. Calling that hub takes longer than the 600 ms that the primary allows. So the primary sends the
 log itself for a second, and then tries a hub again, for ever. All writes wait each time.
 
-zones.md: "every write waits for one round trip to the nearest other zone", and the primary sends its log to three
+deploying.md: "every write waits for one round trip to the nearest other zone", and the primary sends its log to three
 backups "in different zones where it can. Each relays it within its own zone".
 
 With `control` there is no a4, and so no relay.

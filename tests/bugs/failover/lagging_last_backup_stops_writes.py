@@ -6,7 +6,7 @@ falls behind alone, as documented. Then the primary is killed. b is up to date, 
 writes on c. But a second later admission control shuts its gate completely, and writes get "-TRYAGAIN the primary
 is overloaded" until c has caught up. The outage grows with the length of the load.
 
-backpressure.md: "While most backups are catching up from far behind, writes get under half of the backups' replay
+storage.md: "While most backups are catching up from far behind, writes get under half of the backups' replay
 speed." P120: "Writes go on while any one backup runs". The brief: backups "must take over within seconds".
 
 With `control` a fourth node keeps up too, and writes resume within a second.

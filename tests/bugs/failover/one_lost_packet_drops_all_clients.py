@@ -1,7 +1,7 @@
 # case: B364 mended
 """With deploy/haproxy.cfg, one lost packet closes every client's connection to a healthy primary.
 
-docs/deploying.md: "For a client that does not support Sentinel, run HAProxy beside it with `haproxy.cfg`."
+docs/operate/deploying.md: "For a client that does not support Sentinel, run HAProxy beside it with `haproxy.cfg`."
 
 Twenty clients write through HAProxy, and one subscribes. Another connects, and the network loses the first SYN that
 HAProxy sends for it. No node fails, and every health check passes. `control` loses nothing. It needs nft.

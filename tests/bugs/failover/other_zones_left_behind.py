@@ -7,7 +7,7 @@ backup are both in zone a, so nothing holds the primary back, and b1 and c1 both
 `status` has no `Zones:` line. Then zone a is lost, and nothing is served until b1 or c1 has replayed its backlog.
 The outage grows with the length of the load.
 
-zones.md: with three zones, "Writes resume by themselves within about a second, and the other backups serve reads
+deploying.md: with three zones, "Writes resume by themselves within about a second, and the other backups serve reads
 throughout". The brief: backups "must take over within seconds".
 
 With `control` there is no a3. The median backup is then b1 or c1, and the same loss costs a second or two.

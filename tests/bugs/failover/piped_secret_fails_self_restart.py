@@ -3,8 +3,8 @@
 """The nodes get their peer secret from a pipe, as with `--peer-secret-file <(vault …)`. The operator runs `abreast
 recover`.
 
-docs/security.md allows that: "Secrets from the environment or a pipe are read only at the start."
-docs/runbooks.md, after `recover`: "Running ones restart by themselves." The control gives the secret in a file.
+docs/operate/security.md allows that: "Secrets from the environment or a pipe are read only at the start."
+docs/operate/runbooks.md, after `recover`: "Running ones restart by themselves." The control gives the secret in a file.
 
 usage: piped_secret_fails_self_restart.py ABREAST [control]"""
 

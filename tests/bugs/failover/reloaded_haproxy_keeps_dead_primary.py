@@ -1,8 +1,8 @@
 # case: B366 mended
 """After HAProxy has been reloaded, its older connections stay with a primary whose machine has died.
 
-docs/deploying.md: a balancer "drops a node within 1.5 s of the node's last 200".
-docs/operations.md has HAProxy's addresses updated after each change of members, which is a reload.
+docs/operate/deploying.md: a balancer "drops a node within 1.5 s of the node's last 200".
+docs/operate/upgrading.md has HAProxy's addresses updated after each change of members, which is a reload.
 
 A worker waits in BLPOP through deploy/haproxy.cfg, and connects again whenever it loses its connection. HAProxy is
 reloaded. Then the primary stops answering, a backup takes over, and a job is pushed. `control` has no reload.

@@ -6,8 +6,8 @@ stays.
 a1 (the primary) and a2 are in zone a, and b1 is in zone b. Each sync on a2 takes 30 ms, but a2
 keeps up and serves reads. While clients write, `abreast member remove b1` fails after 10 s, each time that it is tried.
 
-zones.md: an operator can take the cluster back to one zone "by removing the other zones' members".
-operations.md: a removal is refused only "unless another backup is healthy and has an intact store".
+deploying.md: an operator can take the cluster back to one zone "by removing the other zones' members".
+upgrading.md: a removal is refused only "unless another backup is healthy and has an intact store".
 
 With `control`, a2 is in a zone of its own, with the same disk and load. It needs gcc.
 """

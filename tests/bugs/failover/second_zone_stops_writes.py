@@ -5,7 +5,7 @@ a1, a2 and a3 run in zone a, with 100 MB of data, and a client writes 1.5 MB a s
 link of 3 MB a second. Nothing fails. Once b1 has the log as far as it went when b1 connected, it becomes the only
 backup that counts, though it is still half a minute behind.
 
-zones.md: "A cluster that has run with fewer than two zones keeps its old commit rule until a backup outside the
+deploying.md: "A cluster that has run with fewer than two zones keeps its old commit rule until a backup outside the
 primary's zone has caught up. So writes go on while the first member of a second zone copies the data."
 
 With `control`, the new member is in zone a, behind the same link.

@@ -7,7 +7,7 @@
 - lost: a backup has just died, and the swap that drops it from the sync set is not done. The primary exits before
   it is, and the two sound backups that are left can elect nobody.
 Should: "On SIGTERM a primary first hands its role to a backup ... If no backup takes over within 2 seconds it exits
-anyway" (docs/operations.md; P45).
+anyway" (docs/operate/upgrading.md; P45).
 usage: sigterm_skips_handover.py ABREAST [busy|lost|control]   (exit 1: the bug shows)"""
 
 from rewind import *

@@ -2,9 +2,9 @@
 """With a space after each comma of `coordinator`, a cluster looks healthy, and does not survive the loss of one
 machine.
 
-docs/runbooks.md, A node is down: "if it was the primary, a backup has taken over within a second or two".
+docs/operate/runbooks.md, A node is down: "if it was the primary, a backup has taken over within a second or two".
 
-This is docs/deploying.md's cluster, with etcd on a, b and c, but `coordinator = "etcd://a:2379, b:2379,
+This is docs/operate/deploying.md's cluster, with etcd on a, b and c, but `coordinator = "etcd://a:2379, b:2379,
 c:2379/albums"`. `init`, the nodes, `status` and `verify` take that without a word. Then the machine a is lost, with its
 node and its etcd. The spaces should be ignored, so that a backup takes over. `control` has no spaces.
 """

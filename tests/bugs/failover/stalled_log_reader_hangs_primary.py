@@ -3,8 +3,9 @@
 """The program that collects the primary's standard error stops reading, as a hung journald or log driver does.
 
 The application calls a script that uses `redis.log`, within its limit of 100 lines a second. Eight other clients only
-send SET. docs/limits.md, Timeouts: "Every request ends in a reply, an error or a closed connection", and the log is not
-among the things that one can wait for. docs/monitoring.md: /primary answers 200 "while the node takes writes".
+send SET. docs/reference/limits.md, Timeouts: "Every request ends in a reply, an error or a closed connection", and the
+log is not among the things that one can wait for. docs/operate/monitoring.md: /primary answers 200 "while the node
+takes writes".
 So those clients should get answers, or another node should take over. In the control the collector goes on reading.
 
 usage: stalled_log_reader_hangs_primary.py ABREAST [control]"""

@@ -5,7 +5,7 @@ Of three nodes, c's disk hangs. It leaves the sync set, and writes go on. Then b
 log, but admission control now waits for c's replay, which stands still. So writes get "-TRYAGAIN the primary is
 overloaded" for as long as the copy takes.
 
-failover.md: a node that is rebuilt "goes on saving writes". backpressure.md: a backup that is paused or has not
+failover.md: a node that is rebuilt "goes on saving writes". storage.md: a backup that is paused or has not
 kept up costs writers nothing. P120: "Writes go on while any one backup runs, even one that has lost its store."
 
 With `control` c is killed, which is the worse fault, and no write is held up.

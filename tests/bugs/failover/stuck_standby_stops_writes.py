@@ -6,7 +6,7 @@ log is saved as promptly as ever. The primary takes b1 for a standby that must k
 with c1 down. b1's store reports full pressure, so the gate shuts. With no writes, b1 never lags, and so is never
 given up. 0.3.0 lets b1 fall behind alone, and so does this build if c1 is not a member at all.
 
-backpressure.md: a backup that "has not kept up with the present load for 10 s" costs writers nothing.
+storage.md: a backup that "has not kept up with the present load for 10 s" costs writers nothing.
 P120: "Writes go on while any one backup runs, even one that has lost its store."
 
 With `control`, c1 is no member.

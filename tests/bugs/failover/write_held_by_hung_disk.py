@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # case: B70 mended
 """The only backup's disk hangs, while its heartbeats go on. So the primary keeps its lease, and a write never commits.
-Should: after 30 s the write is `-UNCERTAIN`, what has read it is `-TRYAGAIN`, and the connection is closed (docs/limits.md).
+Should: after 30 s the write is `-UNCERTAIN`, what has read it is `-TRYAGAIN`, and the connection is closed (docs/reference/limits.md).
 Needs gcc, for a small LD_PRELOAD.
 usage: write_held_by_hung_disk.py ABREAST   (exit 1: the bug shows)"""
 

@@ -4,7 +4,8 @@
 """Three zones have a node and a member of etcd each. The primary's nearest zone is 40 ms away, and the third 200 ms.
 etcd's leader is in the primary's zone, which is the best case. The watermark is sent only once the near backup has
 confirmed, and etcd then needs a round trip to that zone too. So every write takes two round trips.
-That is the price of the third record. Should: two to three round trips (docs/zones.md), and not the far zone's five.
+That is the price of the third record. Should: two to three round trips (docs/operate/deploying.md), and not the far
+zone's five.
 With `control` the third zone is as near as the second, and a write should take one round trip.
 usage: write_waits_for_two_zone_trips.py ABREAST [control]   (exit 1: the bug shows)"""
 

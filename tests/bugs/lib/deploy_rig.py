@@ -80,7 +80,7 @@ class Folder:
 
 
 class Site(Folder):
-    """docs/deploying.md, with one etcd that has no certificates."""
+    """docs/operate/deploying.md, with one etcd that has no certificates."""
 
     PASSWORD = "p" * 64
 
@@ -131,7 +131,7 @@ class Site(Folder):
         return self.nodes[name].wait(30)
 
     def restart(self, name: str, program: str | None = None) -> None:
-        """operations.md, Restarting."""
+        """upgrading.md, Restarting."""
         self.stop(name)
         self.start(name, program)
         self.wait_ready(name)
@@ -192,7 +192,7 @@ class ShippedEtcds(Site):
         super().configure(name, **own | {"coordinator": url} | changes)
 
     def start_etcd(self) -> None:
-        step = Path(ROOT, "docs/deploying.md").read_text().partition("### 1. Start etcd")[2]
+        step = Path(ROOT, "docs/operate/deploying.md").read_text().partition("### 1. Start etcd")[2]
         commands = step.split("```")[1].removeprefix("sh").replace("10.0.0.", "127.0.0.")
         # etcd holds a member's certificate against the address that it calls from, which on loopback is always this.
         commands = commands.replace("IP:$address", "IP:$address,IP:127.0.0.1")

@@ -1,4 +1,4 @@
-"""Where a node keeps its data, as docs/formats.md describes it. segments.py has the bytes of the log.
+"""Where a node keeps its data, as docs/reference/formats.md describes it. segments.py has the bytes of the log.
 
 A `folder` is a node's data folder. Functions that list files also take a pattern, such as `root/n?`.
 storage/layout_is_as_assumed.py checks all of this against a real node.

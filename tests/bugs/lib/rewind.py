@@ -126,7 +126,7 @@ def serve_old_value(cl, nodes=(0, 1)):
 
 
 def recover(cl, node=0, is_confirmed=True):
-    """Runs `abreast recover` on that node's folder, as docs/runbooks.md says."""
+    """Runs `abreast recover` on that node's folder, as docs/operate/runbooks.md says."""
     members = ",".join(f"n{i}=127.0.0.1:{cl.base + 10 + i}" for i in range(cl.n))
     words = ["recover", "--coordinator", cl.url, "--dir", f"{cl.dir}/n{node}", "--members", members]
     subprocess.run([cl.bin, *words, *[NOTHING_WAS_PUT_BACK] * is_confirmed], check=True)

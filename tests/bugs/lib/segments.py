@@ -1,4 +1,4 @@
-"""Walks the groups and batches of a log segment, as docs/formats.md describes them."""
+"""Walks the groups and batches of a log segment, as docs/reference/formats.md describes them."""
 
 import struct
 from collections.abc import Iterator

@@ -1,4 +1,5 @@
-"""The waits by which a cluster keeps its fault model (docs/guarantees.md), and the operator's word that ends them.
+"""The waits by which a cluster keeps its fault model (docs/reference/contract.md), and the operator's word that ends
+them.
 
 It works with any rig that has `cli(command, node, *words)`.
 """

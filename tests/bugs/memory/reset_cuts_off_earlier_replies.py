@@ -3,8 +3,8 @@
 """On a cluster with users, a worker sends a pipeline that pops 100 large jobs and ends with `RESET`, before it gives
 the connection back to its pool. It reads the replies steadily, at about 1 MB a second. Nothing is wrong with any node.
 
-docs/limits.md lets a node end the wait for a client to read its replies only if memory is short or the primary has
-stepped down. So the worker must get every job that was popped for it, as it does from 0.3.0.
+docs/reference/limits.md lets a node end the wait for a client to read its replies only if memory is short or the
+primary has stepped down. So the worker must get every job that was popped for it, as it does from 0.3.0.
 
 usage: reset_cuts_off_earlier_replies.py ABREAST [control]   (control: the pipeline ends with PING)
 """

@@ -2,9 +2,9 @@
 # case: B377 mended
 """Connections sign in and then log out with RESET. Their user is then removed from the users file.
 
-docs/security.md: "RESET logs out." Before authentication a connection gets 10 s and requests of 16 KiB, and "a new
-client is refused only if authenticated clients have all of --max-clients". So 12 s later an admin should get in, and
-a logged-out connection should not be able to send 30 MiB. The control's connections never sign in.
+docs/operate/security.md: "RESET logs out." Before authentication a connection gets 10 s and requests of 16 KiB, and "a
+new client is refused only if authenticated clients have all of --max-clients". So 12 s later an admin should get in,
+and a logged-out connection should not be able to send 30 MiB. The control's connections never sign in.
 
 usage: reset_escapes_stranger_limits.py ABREAST [control]"""
 

@@ -2,10 +2,11 @@
 # case: B376 mended
 """14,000 subscribers of one channel stop reading, and 20 messages of 30 KB are published: 600 KB in all.
 
-docs/limits.md: "All the memory that a node holds for its clients counts against one budget", 384 MiB here.
-docs/pubsub.md: undelivered messages take "32 MiB, with one copy for all subscribers of a channel".
-docs/memory.md: the process stays within 1.1 times --memory plus 200 MiB, plus that budget; and each connection's first
-32 KiB of output are free. The script allows for all of that, and disconnecting the subscribers would be right too.
+docs/reference/limits.md: "All the memory that a node holds for its clients counts against one budget", 384 MiB here.
+docs/use/features.md: undelivered messages take "32 MiB, with one copy for all subscribers of a channel".
+docs/design/storage.md: the process stays within 1.1 times --memory plus 200 MiB, plus that budget; and each
+connection's first 32 KiB of output are free. The script allows for all of that, and disconnecting the subscribers would
+be right too.
 The control publishes on another channel. Socket buffers are made small, in this network namespace only, to spare the
 kernel's memory.
 

@@ -6,7 +6,7 @@ in one manner after another. Meanwhile users sign in, a balancer checks, and dur
 Should: the node stays within its memory and its descriptors, every user and check is answered, and writes resume within seconds.
 And with no flood, thousands of users who are all in mid-handshake at once are all kept.
 usage: strangers_on_every_port.py ABREAST plain|tls [DESCRIPTORS]   (exit 1: the bug shows). Needs openssl.
-With FLOOD_FROM=127.0.0.1 the strangers call from the users' own address, which needs processors to spare (docs/security.md)."""
+With FLOOD_FROM=127.0.0.1 the strangers call from the users' own address, which needs processors to spare (docs/operate/security.md)."""
 
 from cluster import *
 import collections, contextlib, multiprocessing, resource, ssl, struct

@@ -5,7 +5,7 @@ c's syncs hang, so it stops reading the log, and after 5 s the primary gives tha
 c takes another group of batches from it, on a new thread, which then waits for the first. That goes on for as long
 as the disk hangs, up to 256 threads. Large values only make it quick: c is past its memory bound in about a minute.
 
-memory.md, P73: a node stays within 1.1 times `--memory` and 200 MiB.
+storage.md, P73: a node stays within 1.1 times `--memory` and 200 MiB.
 
 With `control` the disk does not hang, and c takes the same writes within its bound.
 """

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 # case: B375 mended
-"""600 connections of a read-only user each track 1,024 prefixes of 1,000 bytes, which docs/client-caching.md allows.
+"""600 connections of a read-only user each track 1,024 prefixes of 1,000 bytes, which docs/use/features.md allows.
 
-docs/limits.md: "All the memory that a node holds for its clients counts against one budget", 384 MiB here.
-docs/memory.md: the process stays within 1.1 times --memory plus 200 MiB, plus that budget. Refusing or evicting the
-clients would be right too. The control turns tracking off again after each request.
+docs/reference/limits.md: "All the memory that a node holds for its clients counts against one budget", 384 MiB here.
+docs/design/storage.md: the process stays within 1.1 times --memory plus 200 MiB, plus that budget. Refusing or evicting
+the clients would be right too. The control turns tracking off again after each request.
 
 usage: tracking_prefixes_escape_budget.py ABREAST [control]"""
 

@@ -4,7 +4,7 @@
 same node, which is how BCAST is used with a pool. The node is cut off from the others and from etcd, and the key is
 then changed.
 
-The promise (docs/client-caching.md): "A node that can no longer show that it is fresh invalidates everything, within
+The promise (docs/use/features.md): "A node that can no longer show that it is fresh invalidates everything, within
 about 0.1 s." So the listener must get an invalidation, or be closed, or have its PING refused.
 
 usage: bcast_listener_misses_staleness.py ABREAST [control] [primary]

@@ -4,7 +4,7 @@
 listener's node is cut off from the others, and 2 s later invalidates everything. The application empties its cache, and
 fills it again from a healthy backup. Then the key is changed.
 
-The promise (docs/client-caching.md): "A node that can no longer show that it is fresh invalidates everything, within
+The promise (docs/use/features.md): "A node that can no longer show that it is fresh invalidates everything, within
 about 0.1 s. So a client's cache is at most that much staler than a read from the node could be." So the listener must
 get another invalidation, or be closed, or have its PING refused.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # case: B304 mended
 """No fault at all. Twenty BCAST listeners on a backup read steadily, at about two thirds of the rate at which keys are
-written. Another client of that backup uses redis-py's cache, as in docs/client-caching.md, for one key that changes now
+written. Another client of that backup uses redis-py's cache, as in docs/use/features.md, for one key that changes now
 and then.
 
 The promises: "an invalidation comes a moment after its write is readable"; "a client's cache is at most [0.1 s] staler

@@ -3,7 +3,7 @@
 """A client has `CLIENT TRACKING ON OPTOUT`. It sends `CLIENT CACHING NO` before a command that is refused for its arity
 (an MGET of an empty list), and then a plain GET, whose reply it caches. The key is then written.
 
-The promise (docs/client-caching.md): "After a client has read a key, it is told of the key's next write." As in Redis,
+The promise (docs/use/features.md): "After a client has read a key, it is told of the key's next write." As in Redis,
 `CLIENT CACHING` covers one command.
 
 usage: caching_no_outlasts_refused_command.py ABREAST [control]   (control: the MGET has a key)

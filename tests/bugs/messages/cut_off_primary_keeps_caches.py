@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # case: B302 mended
-"""A client caches two keys from the primary, with redis-py as in docs/client-caching.md. The primary is cut off from
+"""A client caches two keys from the primary, with redis-py as in docs/use/features.md. The primary is cut off from
 the other nodes and from etcd, and somebody's write to one of those keys reaches it just then. A new primary changes the
 other key.
 

@@ -1,7 +1,7 @@
 # case: B308 mended
 """Commands that read a key and may also write send no `keymiss` when it is absent.
 
-Redis 7.0 sends one for each of these. pubsub.md: "The letters and events are those of Redis 7.0", and its
+Redis 7.0 sends one for each of these. features.md: "The letters and events are those of Redis 7.0", and its
 list of the cases in which `keymiss` is dropped lacks this one. The control sends their read-only kin.
 """
 

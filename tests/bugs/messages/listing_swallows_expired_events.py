@@ -3,7 +3,7 @@
 
 1,000 sessions expire over two seconds, and a subscriber listens for that. Meanwhile another client runs
 `MULTI`, `INCR`, `KEYS`, `EXEC` ten times a second. `SCAN` and `RANDOMKEY` do the same, also in a script.
-Redis 7.0 sends all 1,000 events. pubsub.md: "`expired` is sent when the primary deletes the key", with
+Redis 7.0 sends all 1,000 events. features.md: "`expired` is sent when the primary deletes the key", with
 `SORT` as the only exception. In the control the transaction has no `KEYS`.
 """
 

@@ -4,7 +4,7 @@
 Just after one has expired, the client runs a block that only looks at it: `EXISTS session; INCR visits`. It never
 writes a session.
 
-The promise (docs/client-caching.md): "A key is invalidated when the primary deletes it, usually within a second of its
+The promise (docs/use/features.md): "A key is invalidated when the primary deletes it, usually within a second of its
 deadline." `NOLOOP` only spares a client the news of its own changes. Redis 7.0 and 8 send this invalidation.
 
 usage: noloop_keeps_expired_key.py ABREAST [control]   (control: another connection runs the block)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # case: B301 mended
-"""No fault at all. Eight processes use redis-py's cache on the primary, as in docs/client-caching.md. Each sets a key
+"""No fault at all. Eight processes use redis-py's cache on the primary, as in docs/use/features.md. Each sets a key
 that only it writes, reads it back, and reads one of the others' keys.
 
 The promise: "On the primary, without BCAST, a client's own write is followed at once by its invalidation." So `get`

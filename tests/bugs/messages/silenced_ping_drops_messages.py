@@ -4,7 +4,7 @@
 Scene: three nodes, no faults. A subscriber on the primary sends CLIENT REPLY OFF, and then keep-alive PINGs,
 while another client publishes numbered messages.
 
-Promise (pubsub.md): "While a client stays connected and subscribed, it gets exactly once each message that was
+Promise (features.md): "While a client stays connected and subscribed, it gets exactly once each message that was
 published after its subscription began. ... If a message would be missed, the node closes the connection instead."
 
 `control` leaves replies on.

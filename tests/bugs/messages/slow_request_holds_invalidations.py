@@ -6,7 +6,7 @@
 node-redis. One thread sends a read-only script that takes several seconds. Meanwhile somebody changes a key that the
 application has cached, and the backup shows the new value to every other client.
 
-The promise (docs/client-caching.md): "an invalidation comes a moment after its write is readable", and "a client's
+The promise (docs/use/features.md): "an invalidation comes a moment after its write is readable", and "a client's
 cache is at most that much [0.1 s] staler than a read from the node could be [2 s]".
 
 usage: slow_request_holds_invalidations.py ABREAST [redirect] [unsent] [control]

@@ -2,7 +2,7 @@
 # nodes may exit: one is given a bad option
 """`advertise = "HOST"`, with no port, is taken without a word, and Sentinel clients are then sent to port 0.
 
-docs/configuration.md: `advertise` is "The address that clients are given for this node, as by `SENTINEL`."
+docs/operate/configuration.md: `advertise` is "The address that clients are given for this node, as by `SENTINEL`."
 
 Only the backup b has that line, so all works until it becomes the primary. Refusing to start, or using the port of
 `listen`, counts as right. `control` gives the port.

@@ -1,7 +1,7 @@
 # case: B500 mended
 """The nodes' certificates have expired, and a backup that was paused cannot connect again. `status` says to restart it.
 
-docs/runbooks.md: put a good file in place, and "do not restart the node first". It would not start again.
+docs/operate/runbooks.md: put a good file in place, and "do not restart the node first". It would not start again.
 In the control the certificates have not expired. It needs nft.
 
 usage: expired_certificate_gets_wrong_advice.py ABREAST [control]"""

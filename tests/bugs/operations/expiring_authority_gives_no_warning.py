@@ -3,7 +3,7 @@
 """The authority that signed the nodes' certificates is about to expire. --tls-ca also has its successor, as it does
 from step 1 of "Rotating the authority" until step 3.
 
-docs/security.md: "`status` and the log warn 30 days before a certificate or an authority expires.
+docs/operate/security.md: "`status` and the log warn 30 days before a certificate or an authority expires.
 `abreast_certificate_expiring` is then 1, and `abreast_certificate_expiry_seconds` always has the Unix time."
 In the control --tls-ca has only the expiring authority.
 

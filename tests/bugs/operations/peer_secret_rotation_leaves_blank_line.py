@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # case: B393 mended
-"""Rotates the peer secret exactly as docs/security.md says.
+"""Rotates the peer secret exactly as docs/operate/security.md says.
 
 "1. Add an empty line and the new secret to every node's file. 2. Once every node has logged `reloaded the peer
 secrets`, remove the old secret. 3. If the old secret has leaked, also restart the nodes one at a time."

@@ -2,8 +2,9 @@
 # case: B721 mended
 """deploy/etcd.env served plain HTTP to anybody, and whoever writes to etcd controls the cluster. A node said nothing.
 
-This is docs/deploying.md's cluster. It must take writes, and its etcd must refuse a caller that has no certificate, or
-one from another authority. A node must refuse an etcd on another machine for which it has no certificate.
+This is docs/operate/deploying.md's cluster. It must take writes, and its etcd must refuse a caller that has no
+certificate, or one from another authority. A node must refuse an etcd on another machine for which it has no
+certificate.
 """
 
 import subprocess

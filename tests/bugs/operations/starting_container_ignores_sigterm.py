@@ -2,8 +2,8 @@
 # nodes may exit: the signal goes to the node inside its container
 """In a container, a node that is still starting ignores SIGTERM, and goes on to serve until it is killed.
 
-docs/operations.md, Stopping a node: on SIGTERM a node exits, and a primary first hands over.
-docs/installing.md, Kubernetes: "a primary hands over before it stops".
+docs/operate/upgrading.md, Stopping a node: on SIGTERM a node exits, and a primary first hands over.
+docs/operate/deploying.md, Kubernetes: "a primary hands over before it stops".
 
 deploy/Dockerfile makes the node process 1, to which Linux delivers only the signals that it handles. Here the node is
 process 1 of its own namespace, and gets SIGTERM while it waits for etcd. `control` sends that once the node serves.

@@ -2,9 +2,9 @@
 # case: B390 mended
 """One backup of three nodes has been dead for 15 s, so one more failure, or one restart, stops writes.
 
-docs/monitoring.md: `status` has "a `Trouble:` line for anything that needs attention", and links to the runbooks, whose
-first is "A node is down". docs/upgrading.md relies on that: "Bring back or remove every member that is down, until
-`status` shows no trouble", and a rolling upgrade begins once "`abreast status` shows no trouble".
+docs/operate/monitoring.md: `status` has "a `Trouble:` line for anything that needs attention", and links to the
+runbooks, whose first is "A node is down". docs/operate/upgrading.md relies on that: "Bring back or remove every member
+that is down, until `status` shows no trouble", and a rolling upgrade begins once "`abreast status` shows no trouble".
 So `status` should show trouble exactly when a member is down. In the control none is.
 
 usage: status_silent_about_dead_member.py ABREAST [control]"""

@@ -3,9 +3,9 @@
 # nodes may exit: one is given a bad option
 """The nodes are given `--log warning`, Redis's name for that level, with `--log-format json` as in deploy/abreast.toml.
 
-docs/configuration.md: `log` is "`error`, `warn`, `info` or `debug`; or by crate". docs/runbooks.md, A node is down:
-"`journalctl -u abreast` says why it stopped." So a node should refuse that value, or else say why it stops, which here
-is that its coordinator has no cluster. The control gives `--log warn`.
+docs/operate/configuration.md: `log` is "`error`, `warn`, `info` or `debug`; or by crate". docs/operate/runbooks.md, A
+node is down: "`journalctl -u abreast` says why it stopped." So a node should refuse that value, or else say why it
+stops, which here is that its coordinator has no cluster. The control gives `--log warn`.
 
 usage: unknown_log_level_silences_node.py ABREAST [control]"""
 

@@ -1,8 +1,8 @@
 # case: B399 mended
 """`abreast up` cannot start with a configuration file that has `cluster-listen`.
 
-docs/configuration.md: "One file serves every `abreast` command", and "`abreast up` passes the file on to its nodes,
-but chooses their names, folders, addresses and coordinator itself."
+docs/operate/configuration.md: "One file serves every `abreast` command", and "`abreast up` passes the file on to its
+nodes, but chooses their names, folders, addresses and coordinator itself."
 
 `control` has `sentinel-listen` in the file instead.
 """

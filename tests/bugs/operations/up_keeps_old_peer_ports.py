@@ -2,8 +2,8 @@
 """`abreast up --port` does not move a cluster's peer ports, so two clusters that began on the default port never run
 together.
 
-docs/contract.md: `abreast up [--dir D] [--port 7000]` starts a cluster "on client ports PORT, PORT+1, …", and "Run
-again, it finds its data".
+docs/reference/contract.md: `abreast up [--dir D] [--port 7000]` starts a cluster "on client ports PORT, PORT+1, …", and
+"Run again, it finds its data".
 
 Two folders are each used once with the default port. Then the first runs again, and the second is started with `--port
 8000`. In `control` the second had that port from the start.

@@ -4,8 +4,9 @@
 
 usage: upgrade_and_roll_back.py ABREAST
 
-It follows docs/upgrading.md. After each restart `status` must show no trouble, and `verify` must pass. Half way in each
-direction the primary is killed too. Every acknowledged block must be there once and in order, and no refused one.
+It follows docs/operate/upgrading.md. After each restart `status` must show no trouble, and `verify` must pass. Half way
+in each direction the primary is killed too. Every acknowledged block must be there once and in order, and no refused
+one.
 Each read must be of one prefix, not older than that node's last, and not over 2 s stale.
 After `finish-upgrade` the load goes on through one more crash, and the last release must refuse to start.
 """

@@ -2,8 +2,8 @@
 # case: B392 mended
 """The nodes' certificates have expired, and are replaced by ones that name the wrong host.
 
-docs/security.md: a node rejects, "with TLS between peers, a certificate that no longer names the node's peer host";
-`status` and the log say why. So `status` should not be clear while such certificates prevent a failover.
+docs/operate/security.md: a node rejects, "with TLS between peers, a certificate that no longer names the node's peer
+host"; `status` and the log say why. So `status` should not be clear while such certificates prevent a failover.
 In the control the old certificates have not yet expired.
 
 usage: wrong_certificate_taken_after_expiry.py ABREAST [control]"""

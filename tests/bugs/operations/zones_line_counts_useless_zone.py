@@ -5,7 +5,7 @@ Three nodes run in three zones. c1's disk is nearly full, so it takes no more of
 but has no `Zones:` line and no `zone_risk`, as it has for a zone that is down or stuck. Then zone b is lost, and no
 write is taken any more.
 
-zones.md: "If the cluster would not survive the loss of some zone, a line that starts with `Zones:` says why."
+deploying.md: "If the cluster would not survive the loss of some zone, a line that starts with `Zones:` says why."
 
 With `control` c1 has room, and writes go on.
 """

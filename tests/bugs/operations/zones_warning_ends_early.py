@@ -5,7 +5,7 @@ Three nodes run in zones a, b and c. c is down while 200 MB are written, and `st
 catches up over links of 3 MB/s. Two seconds later `status` has no `Zones:` line and no `Trouble:` line, and
 `zone_risk` is null. Zone b is then lost, and all writes and reads stop until c has caught up.
 
-zones.md: "If the cluster would not survive the loss of some zone, a line that starts with `Zones:` says why."
+deploying.md: "If the cluster would not survive the loss of some zone, a line that starts with `Zones:` says why."
 P166: "Writes then resume within about a second, with no operator, whenever `status` had no `Zones:` line."
 
 With `control`, c has missed nothing.

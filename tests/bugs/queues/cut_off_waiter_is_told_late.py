@@ -1,7 +1,7 @@
 # case: B526 mended alone
 """A client waits on a node that is then cut off. It is told after 7 s on a backup, and after 5.5 s on the primary.
 
-The promise (docs/queues.md): the wait ends once the node has been cut off for 5 s.
+The promise (docs/use/features.md): the wait ends once the node has been cut off for 5 s.
 
 usage: cut_off_waiter_is_told_late.py ABREAST
 """

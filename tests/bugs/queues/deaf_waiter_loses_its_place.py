@@ -2,7 +2,7 @@
 # case: B609 mended -- large
 """A waiter that has not read a large message is overtaken by later waiters.
 
-queues.md: "Clients that wait for the same key are served in order of arrival." As in deaf_subscriber_stalls_queue.py,
+features.md: "Clients that wait for the same key are served in order of arrival." As in deaf_subscriber_stalls_queue.py,
 a subscriber waits for `urgent` and 600 other lists, and is slow to read its messages. A second worker then waits too.
 The first job must be the subscriber's, and the second worker must get the next without waiting for it to read.
 

@@ -1,7 +1,7 @@
 # case: B615 mended
 """A pop that is 1 s past its timeout takes a job ahead of an earlier waiter, whose own list a slow script holds.
 
-queues.md: "Clients that wait for the same key are served in order of arrival." The scene is that of
+features.md: "Clients that wait for the same key are served in order of arrival." The scene is that of
 reserved_destination_stalls_queue.py (B509), which forbids nil and a wait for the script. So the later pop is refused.
 
 With `control` the script holds another key.

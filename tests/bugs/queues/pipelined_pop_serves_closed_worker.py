@@ -1,7 +1,7 @@
 # case: B575 mended
 """Blocking pops still take jobs for workers that hung up seconds before, if a request ahead of them was held up.
 
-queues.md: "Nothing is popped for a client once the node knows that it has closed its connection". As in
+features.md: "Nothing is popped for a client once the node knows that it has closed its connection". As in
 locked_pop_serves_closed_worker.py (B537), a slow script holds the queue. But each worker sends `RPUSH` of a new job
 together with its `BLPOP`. They get no answer, and close. When the script ends, 3 s later, a job is popped for each.
 

@@ -3,8 +3,8 @@
 
 Usage: script ABREAST [control]
 
-docs/limits.md: such a primary refuses a read with `-MASTERDOWN`, and a write with `-NOREPLICAS`. Only a command that
-was blocked gets `-UNBLOCKED`.
+docs/reference/limits.md: such a primary refuses a read with `-MASTERDOWN`, and a write with `-NOREPLICAS`. Only a
+command that was blocked gets `-UNBLOCKED`.
 
 The control sends `XLEN` and `XACK`.
 """

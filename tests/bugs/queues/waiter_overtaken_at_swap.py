@@ -4,7 +4,7 @@
 Scene: three nodes, no faults. A worker waits with `BLPOP jobs 0` in database 2. Only then do others begin to poll that
 list with a short timeout. One job is staged in database 3, and a transaction stores a batch of keys and swaps the two.
 
-Promise (queues.md): "Clients that wait for the same key are served in order of arrival. A later blocking command does
+Promise (features.md): "Clients that wait for the same key are served in order of arrival. A later blocking command does
 not overtake them."
 
 `control` has that transaction MOVE the list instead.

@@ -4,7 +4,8 @@
 Scene: three nodes, no faults. One worker waits with `BLPOP urgent 0`, and a second with `BLPOP urgent bulk 0`.
 One transaction pushes a job to `bulk` and two jobs to `urgent`, which is one for each worker.
 
-Promise (queues.md): "If several of a client's keys are filled together, it is served from the one that it named first."
+Promise (features.md): "If several of a client's keys are filled together, it is served from the one that it named
+first."
 
 `control` leaves the first worker out.
 """

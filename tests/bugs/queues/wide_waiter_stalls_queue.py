@@ -1,11 +1,11 @@
 # case: B384 mended
 """After a FLUSHDB of another database, a waiter for many keys stalls its queues: BLPOP times out on a full list.
 
-Scene: three nodes, no faults. A worker waits for 4,000 tenants' lists in database 0, which queues.md allows. A cache
+Scene: three nodes, no faults. A worker waits for 4,000 tenants' lists in database 0, which features.md allows. A cache
 in database 9 is flushed once a second. A producer pushes two jobs for the last tenant, and a second worker then asks
 for one with `BLPOP list 5`.
 
-Promise: a waiter "is served just after the push" (queues.md), and a blocking command waits only for "another client's
+Promise: a waiter "is served just after the push" (features.md), and a blocking command waits only for "another client's
 write" (limits.md). Redis serves both workers at once.
 
 `control` leaves the flushes out.

@@ -1,10 +1,10 @@
 # case: B383 mended
 """Four workers that wait for the same many lists almost stop working, where one alone takes each job at once.
 
-Scene: three nodes, no faults and no flushes. Four workers loop on a BLPOP of 4,000 tenants' lists, which queues.md
+Scene: three nodes, no faults and no flushes. Four workers loop on a BLPOP of 4,000 tenants' lists, which features.md
 allows. A producer pushes 150 jobs in 8 s, three at a time, and then waits for 5 s.
 
-Promise: a waiter "is served just after the push" (queues.md), and a blocking command waits only for "another client's
+Promise: a waiter "is served just after the push" (features.md), and a blocking command waits only for "another client's
 write" (limits.md).
 
 `control` has one worker.

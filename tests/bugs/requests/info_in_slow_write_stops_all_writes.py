@@ -4,7 +4,7 @@
 No fault. A script reads `redis_version` from `redis.call('INFO')`, works for some seconds, and increments a key of its
 own. Meanwhile another client's `SET` of an unrelated key waits for a whole run of the script. On 0.3.0 it never waits.
 
-Promises: "Scripts run in parallel. A slow one runs on a thread of its own" (scripting.md); only a transaction that
+Promises: "Scripts run in parallel. A slow one runs on a thread of its own" (features.md); only a transaction that
 "both writes and lists keys (KEYS, SCAN, RANDOMKEY)" holds up all other writes (limits.md).
 
 usage: info_in_slow_write_stops_all_writes.py ABREAST [control]   (control: `INFO server`)

@@ -1,7 +1,7 @@
 # case: B672 mended
 """A connection whose last write was refused for overload has its next refused at once, however much later.
 
-backpressure.md: "A write that has been held back for 3 s is refused." The disks' syncs stall under load, until some
+storage.md: "A write that has been held back for 3 s is refused." The disks' syncs stall under load, until some
 of a pool's connections have been refused. The disks recover, and the pool is idle. At the next stall each of those
 connections must be held for 3 s again.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # case: B235 mended
 """`POSITION` inside a block answers with the position from before the block, though commands of the block have run before it.
-redis-py's `pipeline()` is a block, so "pipeline POSITION after an ordinary command" (docs/clients.md) gives a position that lacks the write,
+redis-py's `pipeline()` is a block, so "pipeline POSITION after an ordinary command" (docs/use/clients.md) gives a position that lacks the write,
 and a backup that is asked for it shows the old value.
 Should: it gives the block's position, or the block is refused and writes nothing.
 usage: THIS ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""

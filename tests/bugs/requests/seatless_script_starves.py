@@ -1,7 +1,7 @@
 # case: B643 mended alone
 """While the waiters for one key have every seat, scripts on an unrelated key are no longer served in turn, and starve.
 
-scripting.md: a slow script holds back only the writers of its own keys. One holds `report` on its second run, and eight
+features.md: a slow script holds back only the writers of its own keys. One holds `report` on its second run, and eight
 short scripts wait for that key. Since B578's fix they take all the seats. Six other clients keep sending scripts of
 20 ms for the key `views`. With no seat, such a script cannot queue for `views`: it gives up, polls, runs in vain and
 gives up again, while later ones pass it. It may lose until the unrelated script has ended.

@@ -5,7 +5,7 @@ No fault. A script writes, calls `KEYS` and works for 4 s, so its second run hol
 clients each send one `MSET` of 300 keys. Then `SCAN 0` and a `GET` of 1 MB on the primary get no answer until the
 script ends, though only one thread of the node is at work.
 
-Promise: such a script "holds up all other writes, though not reads" (limits.md); "Reads go on" (known-issues.md).
+Promise: such a script "holds up all other writes, though not reads" (limits.md); "Reads go on" (contract.md).
 
 `control` has two such writers in place of 80.
 """

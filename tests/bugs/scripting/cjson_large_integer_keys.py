@@ -3,7 +3,7 @@
 
 Redis 7.0.15, Redis 8 and Valkey write such a table as an object. Here the script stops with
 "excessively sparse array", and what it had written stays: this one has popped its samples, and
-never stores them. scripting.md promises Redis 7.0's "same replies and errors", `cjson` included.
+never stores them. features.md promises Redis 7.0's "same replies and errors", `cjson` included.
 The control turns the keys into strings first.
 """
 

@@ -1,7 +1,7 @@
 # case: B516 mended
 """`SCRIPT KILL` answers OK, and the script goes on and commits its writes.
 
-scripting.md: "`SCRIPT KILL` and `FUNCTION KILL` stop the script that has run longest on that node,
+features.md: "`SCRIPT KILL` and `FUNCTION KILL` stop the script that has run longest on that node,
 once it has run for 50 ms", and "a script that is killed writes nothing". A script looks for a kill
 only once in about 500 calls, however long those take. So for its first 500 the kill gets NOTBUSY,
 and after its last look the kill gets OK and is ignored. Here a script deletes a key and then makes

@@ -1,7 +1,7 @@
 # case: B299 mended
 """A script or library with `[[` inside a long comment or a long string does not compile.
 
-Redis 7.0, Redis 8 and Valkey run these. scripting.md: "Abreast runs Redis 7.0's Lua scripts ... and
+Redis 7.0, Redis 8 and Valkey run these. features.md: "Abreast runs Redis 7.0's Lua scripts ... and
 functions ..., with the same replies and errors", and it lists no such difference.
 The control has a space between the inner brackets.
 """

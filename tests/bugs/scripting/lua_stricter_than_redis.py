@@ -2,7 +2,7 @@
 """Small things that Redis 7.0 takes in a script or a library, and Abreast refuses.
 
 They are a digit after a fixed-size letter in `struct.size`, a library's name in single quotes, and the
-named arguments of `redis.register_function` in upper case. scripting.md promises "the same replies and
+named arguments of `redis.register_function` in upper case. features.md promises "the same replies and
 errors", and lists none of these. The control spells each in the usual way.
 """
 

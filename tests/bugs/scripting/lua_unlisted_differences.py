@@ -1,5 +1,5 @@
 # case: B522 mended
-"""Some scripts give other results than in Redis 7.0, and scripting.md lists none of these differences.
+"""Some scripts give other results than in Redis 7.0, and features.md lists none of these differences.
 
 A status or an error of over 64 KiB is silently cut short. `LASTSAVE`, `SLOWLOG` and `MEMORY STATS` are
 refused. `cmsgpack.unpack_limit` and `coroutine.resume` fail from about 4,000 values, and coroutines nest

@@ -3,7 +3,7 @@
 
 Scene: three nodes, no faults. A deployment changes the unit in which a balance is stored, and replaces the library
 that reads it, in one MULTI ... EXEC. Other clients meanwhile call a short function that adds one dollar to that
-balance. It finds the key's name itself, as scripting.md allows.
+balance. It finds the key's name itself, as features.md allows.
 
 Promise (contract.md): a transaction is one atomic record, so is a function call, and the primary's transactions are
 strictly serializable. So a call runs wholly before the deployment (old code, old data) or wholly after it.

@@ -6,7 +6,7 @@ client gets `NOSCRIPT`, sends its script again with `EVAL`, and is answered. Its
 though there was only one flush. No order of the four commands gives those replies. The backups are paused for 70
 milliseconds here, only to make the commit's timing sure.
 
-Promise (scripting.md): "Scripts and libraries are read at the transaction's position, as keys are", and a script from
+Promise (features.md): "Scripts and libraries are read at the transaction's position, as keys are", and a script from
 `EVAL` is kept until its node restarts or needs the room.
 
 usage: one_script_flush_strikes_twice.py ABREAST [control]   (control: the flush has committed before the first call)

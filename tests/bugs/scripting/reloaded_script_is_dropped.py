@@ -4,7 +4,7 @@
 Scene: three nodes. An application loads its script. Over time almost 8 MiB of other scripts are loaded. The application
 restarts and loads its script again, and 200 KB of others follow. Then the primary is killed.
 
-Promise (scripting.md): a script from SCRIPT LOAD on the primary is kept on every node "until SCRIPT FLUSH, or until
+Promise (features.md): a script from SCRIPT LOAD on the primary is kept on every node "until SCRIPT FLUSH, or until
 8 MiB of later ones have been loaded", so "EVALSHA of a loaded script still works after a failover".
 
 `control` leaves the first load out.

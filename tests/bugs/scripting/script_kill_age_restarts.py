@@ -1,7 +1,7 @@
 # case: B611 mended alone
 """`SCRIPT KILL` still kills a young script and spares the oldest, if the oldest has paused between its runs.
 
-scripting.md: it stops "the script that has run longest on that node". B577's fix keeps a script's age only while it
+features.md: it stops "the script that has run longest on that node". B577's fix keeps a script's age only while it
 stays on its thread. One that began as a read leaves that at its first write, to get a thread for writes, and its
 age then starts again. Here it has run for 2.4 s, and another client's for 0.8 s. The latter is killed.
 

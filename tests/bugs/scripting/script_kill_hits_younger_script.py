@@ -1,7 +1,7 @@
 # case: B577 mended
 """`SCRIPT KILL` kills a young script, and spares the one that has run longest, which then commits.
 
-scripting.md: it stops "the script that has run longest on that node". A slow script runs again if its key is written
+features.md: it stops "the script that has run longest on that node". A slow script runs again if its key is written
 meanwhile, and only then holds back other writers, which is when an administrator will want to kill it. But its age
 starts again with each run. Here one has run for 3.4 s, and another client's for 0.8 s. The latter is killed.
 

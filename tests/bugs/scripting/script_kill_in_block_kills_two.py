@@ -1,7 +1,7 @@
 # case: B612 mended
 """One `SCRIPT KILL` in a transaction kills two scripts.
 
-scripting.md: it stops "the script that has run longest on that node". A block may run more than once, and every run
+features.md: it stops "the script that has run longest on that node". A block may run more than once, and every run
 kills again. Three scripts are running. An admin sends `MULTI`, `SCRIPT KILL`, `SET killed 1 EX 60` and `EXEC`. The time
 to live has the block run twice, and two scripts die.
 

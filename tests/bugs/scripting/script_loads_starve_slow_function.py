@@ -5,7 +5,7 @@ No fault. Workers connect ten times a second, and each loads the application's 2
 has. Another client calls a function of about 0.4 s that increments a key which nobody else touches. No library and no
 key of the call changes, yet it gets `-TRYAGAIN` each time.
 
-Promises: "Scripts run in parallel. A slow one runs on a thread of its own" (scripting.md), and a slow write that lost
+Promises: "Scripts run in parallel. A slow one runs on a thread of its own" (features.md), and a slow write that lost
 its first run reserves its keys, so that it then succeeds (limits.md).
 
 usage: script_loads_starve_slow_function.py ABREAST [control]   (control: the workers send SCRIPT EXISTS instead)

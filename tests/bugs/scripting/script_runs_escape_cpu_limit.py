@@ -1,7 +1,7 @@
 # case: B520 mended
 """A script that reads for long before it writes gets over twice `--max-cpu-ms`.
 
-scripting.md says that the limit is "for all its runs together", and limits.md that "every run counts".
+features.md says that the limit is "for all its runs together", and limits.md that "every run counts".
 But the count starts again when a script turns from a read into a write, and after each pause. A script
 that the node has not cached also goes through its reading part twice before it runs as a write. Here one
 works for 70% of the limit, writes, and then loops until it is stopped. The control writes first.

@@ -5,7 +5,7 @@ No fault. Two clients keep sending `EVALSHA` of a loaded script. An admin sends 
 or sends the script again, yet `SCRIPT EXISTS` on the same connection says 1, and `EVALSHA` goes on running it.
 
 Promises: a loaded script is kept "until `SCRIPT FLUSH`", which spares only "the copies that other nodes have cached"
-(scripting.md); reads on the primary are linearizable (contract.md).
+(features.md); reads on the primary are linearizable (contract.md).
 
 `control` has the two clients ask for another digest.
 """

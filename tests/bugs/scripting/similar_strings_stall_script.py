@@ -3,7 +3,7 @@
 
 A list has 100,000 JSON jobs of 447 bytes that differ in their ids. The script only counts the reply of
 one `LRANGE`. Redis 7.0 and 8 take 0.4 s. Abreast uses 30 s of CPU, and answers "too much work".
-scripting.md promises Redis's scripts "with the same replies", and commands.md that "a command costs what
+features.md promises Redis's scripts "with the same replies", and commands.md that "a command costs what
 Redis documents, within a logarithm". In the control the jobs have the same size, and differ throughout.
 """
 

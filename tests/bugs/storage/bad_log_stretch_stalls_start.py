@@ -5,7 +5,7 @@ Three nodes hold 20 MB, all of it checkpointed, and are killed. On one backup, 1
 the checkpoint then gives EIO. Nobody needs those records. All three are started again.
 
 The promises (recovery.md): a sector "counts as damaged once it has failed for 8 s"; (P43) after the whole
-cluster is killed and started it serves again; (guarantees.md) "Within 60 s after any fault, every node
+cluster is killed and started it serves again; (contract.md) "Within 60 s after any fault, every node
 serves". In the control the stretch is one block.
 """
 

@@ -4,7 +4,7 @@
 A backup's pool has a value of 100 KB that has been overwritten. One sector near the start of that old value gives EIO.
 `verify` meets it, and the node sets its store aside and needs a whole copy.
 
-Promise (engine.md): for damage in "data that a scan skips", such as large values that were overwritten, "No lookup
+Promise (storage.md): for damage in "data that a scan skips", such as large values that were overwritten, "No lookup
 reads those bytes, so the node goes on." (runbooks.md) "If no live data depends on the damaged bytes, it only rewrites
 that part."
 

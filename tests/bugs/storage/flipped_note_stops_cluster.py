@@ -5,7 +5,7 @@ Three nodes hold 50 MB. A backup is killed, and one bit of that file is flipped:
 `abreast trust` goes from 0 to 1. Nobody has run `trust`. The backup starts, and dies again a moment
 later, as a failing machine may.
 
-The promises (guarantees.md): one damaged disk is survived, and "no undamaged node has logged an error
+The promises (contract.md): one damaged disk is survived, and "no undamaged node has logged an error
 or a differing digest"; (P39) the cluster survives one failure after another, down to two nodes.
 The control starts and kills the backup without the flip.
 """

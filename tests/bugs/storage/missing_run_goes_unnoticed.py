@@ -5,7 +5,7 @@ A backup has been rebuilt, so its runs are files of their own. It is made the pr
 files is deleted. `abreast verify` runs, and then the keys are overwritten, so that the run is merged.
 
 The promise (formats.md): a store that "lacks a run" counts as damaged, and "if a running node meets
-damage in its store ... the process restarts in place, and that start repairs it"; (guarantees.md) "No
+damage in its store ... the process restarts in place, and that start repairs it"; (contract.md) "No
 node exits or panics". The control deletes nothing.
 """
 

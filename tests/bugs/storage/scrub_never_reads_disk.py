@@ -6,7 +6,7 @@ disk gets one flipped bit in a stored value, a different value on each. After ea
 runs, and the cluster is given time to repair what it found. At last the machines are rebooted: the
 nodes stop cleanly, and their disks are unmounted and mounted again.
 
-The promise (integrity.md): "The scrub also finds bit rot on a disk", and (engine.md) `verify` and the
+The promise (integrity.md): "The scrub also finds bit rot on a disk", and (storage.md) `verify` and the
 scrub "check every byte of each run against its checksums".
 In the control the kernel has dropped the store's pages before each `verify`.
 """

@@ -5,7 +5,7 @@ A backup is down while 100 MB are written. The primary's first segment, which it
 is cut to half its length. The backup starts, and asks for that part of the log.
 
 The promise (formats.md): damage "in the log before the checkpoint costs only the log up to there, and
-a member that needed that part is rebuilt", and (guarantees.md) "No node exits or panics".
+a member that needed that part is rebuilt", and (contract.md) "No node exits or panics".
 The control overwrites the same half with zeros.
 """
 

@@ -6,7 +6,7 @@
 A backup's log is deleted, or with `pool` its pool, and it gets SIGTERM. Each write to the copy fails with `EIO`.
 With `hung`, the first write never returns instead.
 
-Promise (operations.md): a node that cannot make its files good exits with status 1.
+Promise (upgrading.md): a node that cannot make its files good exits with status 1.
 
 With `control` nothing is deleted, and the status must be 0.
 """

@@ -1,7 +1,7 @@
 # case: B718 mended
 """A node that has noticed the truncation of its log, and whose disk then hangs, gives up its stop and exits with 0.
 
-Promise (operations.md): a node exits with 0 only if all that it holds is on its disk.
+Promise (upgrading.md): a node exits with 0 only if all that it holds is on its disk.
 With `control` nothing is truncated and nothing hangs, and the status must be 0.
 """
 

@@ -6,7 +6,7 @@
 An outage of etcd draws the new start out. With `during` the signal comes in that start, and the node exited with 0.
 With `before` it comes between the failure and the restart, and was lost.
 
-Promise (operations.md): a node stops on SIGTERM, and exits with 0 only if all that it holds is on its disk.
+Promise (upgrading.md): a node stops on SIGTERM, and exits with 0 only if all that it holds is on its disk.
 With `control` nothing is truncated.
 """
 

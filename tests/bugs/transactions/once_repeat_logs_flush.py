@@ -2,9 +2,9 @@
 # case: B288 mended
 """FLUSHALL is sent under ONCE, a key is written, and the FLUSHALL is repeated, which rightly deletes nothing.
 
-docs/monitoring.md: the node's log says "who emptied a database", with a line "when it runs" FLUSHALL.
-docs/known-issues.md has operators check a flush against it before they choose a point to restore. The control sends no
-repeat.
+docs/operate/monitoring.md: the node's log says "who emptied a database", with a line "when it runs" FLUSHALL.
+docs/reference/contract.md has operators check a flush against it before they choose a point to restore. The control
+sends no repeat.
 
 usage: once_repeat_logs_flush.py ABREAST [control]"""
 

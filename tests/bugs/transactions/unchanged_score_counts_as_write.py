@@ -2,7 +2,7 @@
 """After a sorted set was renamed or copied, a `ZADD` that leaves a score as it is counts as a write.
 
 It answers 0 with `CH`, yet subscribers get a `zadd` event, and another client's `EXEC` returns nil.
-Redis does neither. pubsub.md: "The letters and events are those of Redis 7.0". compatibility.md
+Redis does neither. features.md: "The letters and events are those of Redis 7.0". compatibility.md
 lists the cases in which `EXEC` returns nil without a real change, and this is not among them.
 The control builds the set under its final name.
 """

@@ -9,7 +9,7 @@ No fault. Database 1 has the key `token`, and database 0 has not.
     B: WATCH token, GET token, MULTI, DEL token, RPUSH winners B, EXEC      runs
     A: MULTI, DEL token, RPUSH winners A, EXEC            runs too; Redis answers nil
 
-Promise (guarantees.md, P24): "No block runs if the watched key has changed since it was read."
+Promise (contract.md, P24): "No block runs if the watched key has changed since it was read."
 
 `control` brings the key in with `MOVE` in place of `SWAPDB`.
 """

@@ -3,8 +3,8 @@
 """On the cluster port, a backup refuses a WATCH with MOVED. The watched key is changed, the backup is promoted, and the
 connection's transaction follows.
 
-The promise (docs/clients.md, Errors): "After a refused WATCH, the connection's next transaction gets EXECABORT, unless
-you first send UNWATCH or repeat that WATCH successfully."
+The promise (docs/use/clients.md, Errors): "After a refused WATCH, the connection's next transaction gets EXECABORT,
+unless you first send UNWATCH or repeat that WATCH successfully."
 
 usage: watch_moved_then_runs_unwatched.py ABREAST [control]   (control: the connection has sent READONLY, so the WATCH
 is taken)

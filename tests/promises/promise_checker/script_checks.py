@@ -11,7 +11,7 @@ from typing import Any
 Event = dict[str, Any]
 History = Any  # judge.History, which has no annotations
 REQUESTS = ("transfer", "audit", "lock", "unlock", "publish")
-EARLY = 0.25  # docs/time.md
+EARLY = 0.25  # docs/design/time.md
 DELIVERY = 3.0  # a subscriber that is connected this long after its node showed a record is owed the record's message
 
 

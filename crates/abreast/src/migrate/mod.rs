@@ -1,4 +1,4 @@
-//! `abreast import` and `abreast export`. `docs/migrating.md` is the user's guide.
+//! `abreast import` and `abreast export`. `docs/use/migrating.md` is the user's guide.
 //!
 //! An import first gets the source's data as an RDB file, whatever the [`source`]. It reads that once to
 //! [`survey`] it, so that a damaged file or a clash of keys is found before anything is written. Then it

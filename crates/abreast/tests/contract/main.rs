@@ -1,4 +1,4 @@
-//! What docs/contract.md says, checked from outside on real processes.
+//! What docs/reference/contract.md says, checked from outside on real processes.
 
 #[path = "../common/mod.rs"]
 mod common;

@@ -30,7 +30,7 @@ pub(crate) fn cluster_of(program: &Path) -> Cluster {
     cluster
 }
 
-/// The steps of docs/upgrading.md, for one node.
+/// The steps of docs/operate/upgrading.md, for one node.
 pub(crate) fn restart_as(cluster: &mut Cluster, node: usize, program: &Path) {
     assert!(cluster.terminate(node).success());
     cluster.program = program.to_owned();

@@ -119,7 +119,7 @@ pub struct Args {
     #[arg(long, requires = "readers", help_heading = "Conditions")]
     pub(super) in_turns: bool,
     // Off by default, since no node works so. It gains nothing: at 0 it replayed 0.66 million
-    // records a second, against 6.9 (docs/replay.md). Turn it on only for that comparison. See
+    // records a second, against 6.9 (docs/design/replay.md). Turn it on only for that comparison. See
     // journal/decisions/replay-snapshots.md.
     /// EMULATE the classic design, which keeps one version of each object: drain replay for a
     /// snapshot this often, and pause it while a full digest is read. At 0 reads are as fresh as ours

@@ -16,7 +16,7 @@ use pauses::Pauses;
 /// How many violations of each promise a report spells out.
 const EXAMPLES: usize = 3;
 
-/// What a violation breaks. `docs/guarantees.md` says what each means.
+/// What a violation breaks. `docs/reference/contract.md` says what each means.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Promise {
     Saved,

@@ -16,7 +16,7 @@
 //! from lasting too long. So rules 2 and 3 leave out any [lead that may be hidden](hidden_lead), and
 //! [`ClockTrust`] holds back or refuses a request when clocks are seen to disagree.
 //!
-//! [`agreement`] has the rules, with no I/O. `docs/time.md` describes what users see, and
+//! [`agreement`] has the rules, with no I/O. `docs/design/time.md` describes what users see, and
 //! `journal/decisions/steady-clocks.md` has the proofs of what cannot be done.
 
 mod agreement;

@@ -1,4 +1,4 @@
-//! The data folder: who it belongs to, and what lies where. `docs/formats.md` lists its entries.
+//! The data folder: who it belongs to, and what lies where. `docs/reference/formats.md` lists its entries.
 
 mod config_copy;
 pub(crate) mod format;

@@ -17,14 +17,14 @@ pub(super) const CHANGES_NODE: Flags = ALONE.union(Flags::ADMIN).union(Flags::LO
 
 #[rustfmt::skip]
 const COMMANDS: &[Command] = &[
-    server("acl", -2, Container, "Describes [users](security.md), who are set in a file. Has CAT, DRYRUN, GENPASS, GETUSER, LIST, USERS and WHOAMI.").with_subcommands(ACL),
+    server("acl", -2, Container, "Describes [users](../operate/security.md), who are set in a file. Has CAT, DRYRUN, GENPASS, GETUSER, LIST, USERS and WHOAMI.").with_subcommands(ACL),
     server("lastsave", 1, Report(LastSave), "Gives the present time, since every write is saved before it is acknowledged."),
-    server("latency", -2, Container, "Has DOCTOR, HISTOGRAM, HISTORY, LATEST and RESET, for [this node](monitoring.md#latency).").with_subcommands(LATENCY),
-    server("memory", -2, Container, "Has DOCTOR and STATS for this node, and USAGE for [a key](monitoring.md#large-and-hot-keys).").with_subcommands(MEMORY),
+    server("latency", -2, Container, "Has DOCTOR, HISTOGRAM, HISTORY, LATEST and RESET, for [this node](../operate/monitoring.md#latency).").with_subcommands(LATENCY),
+    server("memory", -2, Container, "Has DOCTOR and STATS for this node, and USAGE for [a key](../operate/monitoring.md#large-and-hot-keys).").with_subcommands(MEMORY),
     server("module", -2, Container, "Has LIST, which is empty.").with_subcommands(MODULE),
-    server("monitor", 1, Monitor, "Shows [every command](monitoring.md#monitor) that this node runs.").with(CHANGES_NODE),
-    server("object", -2, Container, "Has ENCODING, FREQ and REFCOUNT, for [a key](monitoring.md#large-and-hot-keys).").with_subcommands(OBJECT),
-    server("slowlog", -2, Container, "Has GET, LEN and RESET, for this node's [slow requests](monitoring.md#the-slow-log).").with_subcommands(SLOWLOG),
+    server("monitor", 1, Monitor, "Shows [every command](../operate/monitoring.md#monitor) that this node runs.").with(CHANGES_NODE),
+    server("object", -2, Container, "Has ENCODING, FREQ and REFCOUNT, for [a key](../operate/monitoring.md#large-and-hot-keys).").with_subcommands(OBJECT),
+    server("slowlog", -2, Container, "Has GET, LEN and RESET, for this node's [slow requests](../operate/monitoring.md#the-slow-log).").with_subcommands(SLOWLOG),
 ];
 
 #[rustfmt::skip]

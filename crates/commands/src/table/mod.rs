@@ -1,5 +1,5 @@
 //! Every command, in one file for each group. Lookup, locking, users' rights, `COMMAND` and the
-//! reference page all come from here. `docs/adding-a-command.md` is the recipe for a new row.
+//! reference page all come from here. `CONTRIBUTING.md` is the recipe for a new row.
 //!
 //! A data command's row has a name, an arity (see [`Command::arity`]), its [`KeySpec`], a handler
 //! and a summary. The row of a command that the server answers has a [`ServerCommand`] in place of

@@ -16,7 +16,7 @@ pub(super) const GROUP: Group = Group {
 #[rustfmt::skip]
 const COMMANDS: &[Command] = &[
     server("at", -4, At, "Runs a command at a position of at least some number, and gives the position with its reply.").with(UNQUEUED),
-    server("changes", -2, Changes, "Lists the keys that each record after a position [has changed](changes.md).").with(ALONE).costs("Reads the log from that position."),
+    server("changes", -2, Changes, "Lists the keys that each record after a position [has changed](../use/features.md#the-change-feed).").with(ALONE).costs("Reads the log from that position."),
     server("discard", 1, Discard, "Drops the queued commands.").with(UNQUEUED),
     server("exec", 1, Exec, "Runs the queued commands as one.").with(UNQUEUED),
     server("multi", 1, Multi, "Starts to queue commands.").with(UNQUEUED),

@@ -478,7 +478,7 @@ fn commands_are_described_as_cluster_clients_need() {
 }
 
 // Off by default, since it empties a cluster. It checks the server and the real store too, so run
-// it after a change to those. That gain was not measured. See docs/compatibility.md and
+// it after a change to those. That gain was not measured. See docs/reference/compatibility.md and
 // journal/decisions/switches.md.
 #[test]
 #[ignore = "needs SERVER, the HOST:PORT of a primary that it may empty"]

@@ -1,7 +1,7 @@
 //! Runs the cases of <https://github.com/tair-opensource/resp-compatibility> that apply.
 //!
 //! They are not part of this project, so this test runs only when asked: see
-//! `docs/compatibility.md`. `CASES` is the path of their `cts.json`. With `SERVER=HOST:PORT` they
+//! `docs/reference/compatibility.md`. `CASES` is the path of their `cts.json`. With `SERVER=HOST:PORT` they
 //! run against that server, **which they empty**; without, over a plain map, leaving out the cases
 //! that need a connection.
 
@@ -97,7 +97,7 @@ fn sort(json: &mut Json) {
 }
 
 // Off by default, since the cases are not part of this project. It adds 350 of them, with SERVER,
-// so run it after a change to a command's replies. See docs/compatibility.md and
+// so run it after a change to a command's replies. See docs/reference/compatibility.md and
 // journal/decisions/switches.md.
 #[test]
 #[ignore = "needs CASES, the path of outside data"]

@@ -6,14 +6,17 @@ use abreast_view::prefetch::Likely;
 
 #[test]
 fn the_reference_page_is_current() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/commands.md");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference/commands.md");
     // Off by default, since the test could then never fail. Set it to write the page again after a
     // change to the table. It has no gain to measure. See journal/decisions/switches.md.
     if std::env::var_os("UPDATE_DOCS").is_some() {
         std::fs::write(path, reference_page()).unwrap();
     }
     let is_current = std::fs::read_to_string(path).unwrap() == reference_page();
-    assert!(is_current, "docs/commands.md is out of date: run this test with UPDATE_DOCS=1");
+    assert!(
+        is_current,
+        "docs/reference/commands.md is out of date: run this test with UPDATE_DOCS=1"
+    );
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The bytes of a segment's header and of its groups. `docs/formats.md` has the tables.
+//! The bytes of a segment's header and of its groups. `docs/reference/formats.md` has the tables.
 
 use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

@@ -2,7 +2,7 @@
 //!
 //! The log is a row of *segment* files. Each holds *groups*: the batches of one write and one
 //! sync, each with a trailer of checks, padded to a whole block. Three rules carry the crash
-//! argument (`docs/formats.md`):
+//! argument (`docs/reference/formats.md`):
 //!
 //! - **A synced block is never written again,** so a power cut cannot tear what was acknowledged.
 //! - **A group is synced before the next is begun.** So only the last can be torn, and a bad group

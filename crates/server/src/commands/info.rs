@@ -1,5 +1,5 @@
 //! `INFO`: the fields that Redis's clients and tools look for, and our own. A field of Redis's that
-//! has no meaning here is left out, rather than given a made-up value. docs/monitoring.md lists them.
+//! has no meaning here is left out, rather than given a made-up value. docs/operate/monitoring.md lists them.
 
 use std::cell::LazyCell;
 use std::sync::atomic::Ordering::Relaxed;

@@ -10,7 +10,7 @@
 //! node. So while the client takes no replies, the connection *reads ahead*. And once no more requests
 //! will be answered, it reads and drops them.
 //!
-//! Every wait here has an end. docs/limits.md lists them.
+//! Every wait here has an end. docs/reference/limits.md lists them.
 
 use std::io;
 use std::pin::Pin;
