@@ -11,7 +11,7 @@ ROOT = Path(__file__).resolve().parents[1]
 # The decisions of each topic, the broadest first.
 TOPICS = {
     "The goal, and the shape of the code": """
-        main-job one-primary-or-shards structure last-tidying open-bugs-by-design switches
+        main-job one-primary-or-shards structure short-manual last-tidying open-bugs-by-design switches
     """,
     "Replication and failover": """
         failover replication driver driver-lock shipping zones readers current-reads one-handover fitness

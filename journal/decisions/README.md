@@ -9,6 +9,7 @@ A decision is marked if a later one has replaced it. The details of the others a
 - [The main job and its target](main-job.md)
 - [The field in January 2027, and where Abreast should go next](one-primary-or-shards.md)
 - [Structure, and readiness for the coming work](structure.md)
+- [Halving the manual without losing a fact](short-manual.md)
 - [What was simplified for 0.3, and what was left](last-tidying.md)
 - [Designing out the open bugs](open-bugs-by-design.md)
 - [Which switches are off by default](switches.md)

@@ -149,7 +149,7 @@ Nodes go on from old metadata only if three memories went back, or if an operato
 
 ### The fields
 
-Beside [the fields that elections use](../../docs/design/failover.md#the-coordinator), the metadata has these:
+Beside [the fields that elections use](../../docs/design/failover.md#the-idea), the metadata has these:
 
 | field | meaning |
 | --- | --- |

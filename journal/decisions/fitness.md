@@ -38,11 +38,11 @@ Three things looked like judging and were not, so they stayed in `node`:
    It must also be close, and have a time of day that does not keep jumping.
    If it is not ready in 0.5 s, the next backup is nominated too. After 10 s the handover fails, and writes have never stopped.
 
-Elections and handovers rank nodes in the same way: first those with a fast link, then those with no known fault, then those that have [not failed to hold a lease](../../docs/design/failover.md#a-leader-that-cannot-serve), then those that are not 20 ms and ten times as far from the rest as another, and then by how much they have replayed.
+Elections and handovers rank nodes in the same way: first those with a fast link, then those with no known fault, then those that have [not failed to hold a lease](../../docs/design/failover.md#when-the-primary-is-replaced), then those that are not 20 ms and ten times as far from the rest as another, and then by how much they have replayed.
 
 | a working primary hands over if | after | to |
 | --- | --- | --- |
-| [it keeps its writers waiting](../../docs/design/failover.md#a-slow-primary) | 3 s | a backup that passes a probe |
+| [it keeps its writers waiting](../../docs/design/failover.md#when-the-primary-is-replaced) | 3 s | a backup that passes a probe |
 | its disk is nearly full | no delay | a backup with space, if a second has space too |
 | it can connect to no node, though two have connected to it | 3 s | any backup with space |
 | its time of day keeps jumping | 3 s | any backup with space |
@@ -84,8 +84,8 @@ It keeps its lease until that fences it. So while the coordinator is down it sti
 | has a sync that does not finish | 3 s | two backups' disks have worked for the last second |
 | loses time to syncs of over 0.5 s, to hanging reads of its store, to a thread that has served none of its clients for 10 s, or to a stuck checkpoint that holds back most writes | 4 s of lost time, less a quarter of the time in between | two backups have lost under 1 s |
 | gets neither log nor checkpoint through to any backup | 4 s | two backups are healthy |
-| has no lease, because [all its links are slow](../../docs/design/failover.md#slow-and-lossy-links) | about 2 s | another node has a fast link to a third |
-| [loses packets](../../docs/design/failover.md#slow-and-lossy-links) | about 5 s, at 25% loss | two backups are healthy, and no other leader has given up for this in ten minutes |
+| has no lease, because [all its links are slow](../../docs/design/failover.md#when-the-primary-is-replaced) | about 2 s | another node has a fast link to a third |
+| [loses packets](../../docs/design/failover.md#when-the-primary-is-replaced) | about 5 s, at 25% loss | two backups are healthy, and no other leader has given up for this in ten minutes |
 | is new, and has not replayed as far as another node had at the election, or has not replayed its epoch's first record though another node has | 2 s | that node reaches the coordinator |
 
 `status` reports each of the first five, whether or not the role can move. The role does not move when all disks are bad.

@@ -30,7 +30,7 @@ Each kind of work tells the governor how much it has left, and how much more log
 | work | should be done before | or within about | rate |
 | --- | --- | --- | --- |
 | a checkpoint | 85% of the next checkpoint's log has arrived. If it is late, it goes a third faster than the log. | 30 s | at least 16 MiB of log a second |
-| the compactions that are due | four more checkpoints have arrived, or [fewer](../../docs/design/storage.md#the-bound-on-runs) | 30 s | at least 16 MiB a second |
+| the compactions that are due | four more checkpoints have arrived, or [fewer](../../docs/design/storage.md#compaction) | 30 s | at least 16 MiB a second |
 | sending a copy for a rebuild | half of the space for the log is used | | as much as does not delay writes, from 1 MiB a second up to `--rebuild-rate` |
 
 A rebuild [finds its rate](../../crates/cluster/src/transfer/pace.rs) by watching how long the log waits to be committed, which shows a shortage of network, disk or cores alike.

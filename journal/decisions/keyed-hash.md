@@ -57,7 +57,7 @@ The benchmark uses a fixed, public secret, and all three replays gave one digest
 
 ## Where the secret lives
 
-Members' hashes are in the log, and a node needs the secret before it has any data, so it comes from the coordinator. [formats.md](../../docs/reference/formats.md#hashes) lists its copies and the checks.
+Members' hashes are in the log, and a node needs the secret before it has any data, so it comes from the coordinator. [formats.md](../../crates/view/src/hash.rs) lists its copies and the checks.
 
 | option | why not |
 | --- | --- |

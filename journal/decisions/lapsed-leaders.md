@@ -1,7 +1,7 @@
 # A leader that does not serve is replaced, whatever the cause
 
 [B351](../bugs/351-primary-cut-from-other-zone.md) and [B352](../bugs/352-jumping-backup-elected.md) were two more entries missing from a list: a leader gave way only for a fault that it could name.
-[The manual](../../docs/design/failover.md#a-leader-that-cannot-serve) has the rule that now stands behind that list, and `node/lapse.rs` all of its code.
+[The manual](../../docs/design/failover.md#when-the-primary-is-replaced) has the rule that now stands behind that list, and `node/lapse.rs` all of its code.
 
 ## Options
 

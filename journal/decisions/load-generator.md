@@ -107,7 +107,7 @@ The new sampler first skipped a random number for rank 1. A test of the churn wo
 
 ## The traffic at a fixed size
 
-This is that of [`--churn`](../../docs/develop/benchmarking.md#at-a-fixed-size). The requests are the main workload's, with these differences.
+This is that of [`--churn`](../../docs/develop/benchmarking.md#the-workload). The requests are the main workload's, with these differences.
 
 - **Deleting an album** takes several writes, which count towards the rate and are timed like any other. The first measures its three collections and deletes
   its four keys. Each of the rest deletes up to six of its comments, pictures and entries in users' lists. At `--churn 50` they are about an eighth of the writes.

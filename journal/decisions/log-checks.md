@@ -86,7 +86,7 @@ It takes only records that its own log had, by epoch, epoch id and position, and
 | the search finds | result |
 | --- | --- |
 | every batch | The node has lost nothing, and the cluster goes on without an operator. |
-| only damaged copies of a batch | The node [joins them](../../docs/design/recovery.md#joining-damaged-copies). |
+| only damaged copies of a batch | The node [joins them](../../docs/design/recovery.md#damaged-logs). |
 | copies that cannot be joined | The log is restored up to that batch. Later writes may depend on it, so `accept-loss` gives them up too. |
 | that neither node knows where its log ended | `accept-loss` is needed, and may lose nothing. |
 | that a record is in no log, but another node's store is past it | The node starts a new log at that node's end, and needs a copy of its store. |
@@ -96,7 +96,7 @@ If the other node returns, this one [begins its log anew](../../docs/design/fail
 
 ### A bad end of the log
 
-A bad last [group](../../docs/reference/formats.md#the-log) is usually a torn write, which was never confirmed. But it may have been confirmed, and then damaged in both logs. So the node searches the sync set for it too, without counting as having lost data.
+A bad last [group](../../crates/log/src/disk/format.rs) is usually a torn write, which was never confirmed. But it may have been confirmed, and then damaged in both logs. So the node searches the sync set for it too, without counting as having lost data.
 That search waits for no other member. It reads `kept/` only on a node that has lost data, or has restored its log and not yet caught up.
 
 A log with a hole further back is searched for its bad last group too. If that group still has its header, the node counts as having lost data until it has caught up.

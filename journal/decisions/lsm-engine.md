@@ -128,7 +128,7 @@ A partition's newest runs are merged in either of two cases:
 Once the disk has room for less than a twelfth of the store, the share of garbage falls with that room, down to half. The thresholds differ between partitions. So they do not all compact at once, and the work of a growing store [rises smoothly](../decisions/fewer-bytes.md#the-policy) instead of in steps.
 Deleted data frees its space without any further writes, and `FLUSHALL` frees it at its checkpoint. A merge drops each tombstone for which no older run has an object.
 
-Three threads compact. While [the governor](../../docs/design/storage.md#the-io-governor) does not hold them back, more join, up to one for every four cores and 256 MiB of `--memory`. A long merge pauses for any much shorter one that falls due.
+Three threads compact. While [the governor](../../docs/design/storage.md#compaction) does not hold them back, more join, up to one for every four cores and 256 MiB of `--memory`. A long merge pauses for any much shorter one that falls due.
 Each merge needs free space for up to one partition: a thirty-second of the data, plus any single collection that is larger than that. Large merges run side by side only while they fit in a quarter of the disk's room.
 
 While a rebuild is under way, the runs that have been sent are not merged, since the result would have to be sent too. Their garbage stays until it ends,
@@ -148,7 +148,7 @@ So it makes the same files, and needs the same space, as on one thread. All merg
 | any number | The fullest partition is merged first. |
 | from 33 | Fewer runs of one size are enough for a merge. From 38, one merge takes fewer of the runs, so that short merges can always work on those above a long one. |
 | from 42 | The governor gives compaction an earlier deadline. From 48, it runs at full speed. |
-| 49 to 60 | The store's [pressure](../../docs/design/storage.md#a-stores-pressure) rises from 0 to 1. Before each checkpoint, compaction must read as much as the last checkpoint wrote, once for each run over 48. |
+| 49 to 60 | The store's [pressure](../../docs/design/storage.md#backpressure) rises from 0 to 1. Before each checkpoint, compaction must read as much as the last checkpoint wrote, once for each run over 48. |
 | 64 | Checkpoints wait for a merge of the partition's four newest runs. |
 
 A partition whose last merge found the disk full holds no checkpoint back, and none does while a `FLUSHALL` is waiting.

@@ -1,6 +1,6 @@
 # A workload with an old store
 
-**Decision, in force: `bench load --old-store` loads albums of every size in bulk, and `--viral-members` one huge album.** [Benchmarking](../../docs/develop/benchmarking.md#an-old-store) describes the traffic.
+**Decision, in force: `bench load --old-store` loads albums of every size in bulk, and `--viral-members` one huge album.** [Benchmarking](../../docs/develop/benchmarking.md#the-workload) describes the traffic.
 **It was built to reproduce the stall of replay, and has not done so.**
 
 ## The problem

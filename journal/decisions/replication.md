@@ -48,12 +48,12 @@ connection, where under load they would keep overtaking pings. Found by reading 
    - It then announces a new incarnation in the coordinator. That gives it the current epoch, and voids what its earlier process confirmed. If that process still runs, it halts.
    - It never resumes as the primary. It is *trusted* once it durably holds the leader's log, as far as that went when they connected.
 6. **The sync set follows the nodes' health,** so the cluster survives one failure after another, down to two nodes.
-   - A backup stops counting if it is silent, restarted or stuck, has fallen off the end of the log, or is behind a [slow link](../../docs/design/failover.md#slow-and-lossy-links).
+   - A backup stops counting if it is silent, restarted or stuck, has fallen off the end of the log, or is behind a [slow link](../../docs/design/failover.md#when-the-primary-is-replaced).
      It goes on counting while no other backup is *close*: one that has confirmed all that was committed a second ago.
      The primary removes it from the coordinator's sync set once a remaining backup holds every committed record and backs the lease, and those records have another witness.
    - A backup that joins counts only after the coordinator has recorded that. While the outcome of a change is unknown, only the nodes in both sets count.
      A change that was never sent, or that a full etcd has refused, leaves no such doubt.
-   - A primary that has been [out of touch](../../docs/design/recovery.md#a-primary-that-was-out-of-touch) changes nothing until it can rule out that it was replaced.
+   - A primary that has been [out of touch](../../docs/design/recovery.md#an-undetected-rollback) changes nothing until it can rule out that it was replaced.
 
 **Rule 7.** Each node uses only its own clock, which keeps counting while the machine is suspended. Rules 7 and 8 need the clocks to run within about 5% of true speed. A worse clock can make a read stale, but cannot lose a write.
 A virtual machine's clock misses a pause, but its time of day then steps forward. So before each request and each message, a node checks whether its time of day has gained over 10 ms on its clock, beyond those 5%.
@@ -61,7 +61,7 @@ If so, its lease and freshness are void, and only heartbeats sent from then on r
 A pause does not shorten the time for which a backup's promise does not count, or [a time to live](../../docs/design/time.md#how-it-works).
 
 9. **No needless elections.** The epoch is raised only when a quorum agrees that nobody leads. That is after 900 ms of silence, or as soon as the lease allows if the connection has closed.
-   - A leader that answers is replaced only [on its own word](../../docs/design/failover.md#a-leader-that-cannot-serve).
+   - A leader that answers is replaced only [on its own word](../../docs/design/failover.md#when-the-primary-is-replaced).
    - A node does not count time in which it was itself paused.
    - Failed elections are repeated with backoff, down to one in 5 s, and at once when a member starts.
    - For 2 s after the coordinator has failed to answer a node, that node leaves the election to a fitter one.
@@ -77,7 +77,7 @@ They use these fields of the metadata:
 | floor | the first record of the last leader that took office. The 64 earlier floors show where the tail of an old log was replaced. |
 | epoch ids | a random number for each of the last 64 epochs, and for 1,024 earlier ones in which a leader took office. Every batch and checkpoint carries its epoch's id, which tells this cluster's history from any other. |
 
-[Recovery](../../docs/design/recovery.md#what-the-metadata-records) lists the remaining fields.
+[Recovery](../../crates/replication/src/config.rs) lists the remaining fields.
 
 Nodes pass each new value on to each other. A node that is sent one which would end its process reads the coordinator instead, since the sender may have been given the wrong one.
 

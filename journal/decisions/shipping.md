@@ -2,7 +2,7 @@
 
 **The problem.** The primary sent each backup its own copy of the log, compressed for it with LZ4. We
 expected its outgoing bytes to run out first. Held to 1 Gbit/s it did stop at 275,000 writes a second with
-three backups, sending 126 MB/s. [separate-machines.md](../../docs/develop/benchmarking.md#on-separate-machines), as it was at `d0d5181`, has the setup and commands.
+three backups, sending 126 MB/s. [separate-machines.md](../measurements/release-on-separate-machines.md), as it was at `d0d5181`, has the setup and commands.
 
 ## Compression
 

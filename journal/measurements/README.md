@@ -40,6 +40,7 @@
 - [Trials of recovery, copied folders and the clock, by somebody who wrote none of them](recovery-and-clock-trials.md)
 - [The figures of release 0.3.0](release-0.3.0.md)
 - [Release 0.3.0 on separate machines](release-on-separate-machines.md)
+- [Parallel replay in 0.3.0, beside its targets](replay-in-0.3.md)
 - [The replay stall, at full size](replay-stall-at-full-size.md)
 - [Replay stops for a merge](replay-stall.md)
 - [The request path against its roofline](request-path-roofline.md)

@@ -76,7 +76,7 @@ scripts/bench-rebuild.py --rate 120000 --memory 4GiB --preload 2000000 --ballast
 ```
 
 An empty node got a copy of 4.2 GB at 315 MB a second, and served 14.9 s after its start. Meanwhile 2.6% of the writes took over 20 ms, so **the cluster was not quite fresh.** All four nodes shared one disk.
-In a second run the host took cores, and the figures were 225 MB a second, 22.3 s and 12%. The rate [adapts](../../docs/design/storage.md#the-io-governor) to a slower link or disk.
+In a second run the host took cores, and the figures were 225 MB a second, 22.3 s and 12%. The rate [adapts](../../docs/design/storage.md#compaction) to a slower link or disk.
 
 ## Listing keys
 
@@ -273,7 +273,7 @@ abreast bench load HOST:7000 --backups 3 --rate RATE --seconds SECONDS --warmup 
 Nothing was refused, unanswered or wrong.
 
 **Two power losses in the primary's zone lost nothing.** Each dropped all unsynced writes on both of its machines, at 100,000 writes a second with `--once`. Before the second, the zone was cut off from the others for 5 s.
-Writes resumed after 0.73 and 0.92 s, and the other zones refused no read meanwhile. [`abreast-check record`](../../docs/reference/contract.md#guarantees-and-known-limits) found no violation in 943,826 operations, and all four nodes ended identical.
+Writes resumed after 0.73 and 0.92 s, and the other zones refused no read meanwhile. [`abreast-check record`](../../docs/reference/contract.md#the-fault-model) found no violation in 943,826 operations, and all four nodes ended identical.
 
 ### Without zones
 

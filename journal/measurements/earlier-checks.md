@@ -6,7 +6,7 @@ None of these runs showed the numbered bugs, which were found by reading for an 
 ## The pool of extents
 
 **No acknowledged write was lost. The only wrong replies came from keys that expired up to a second early, which is fixed.** The latest round ran on
-[the pool of extents](../../docs/design/storage.md#space) and the new layouts, mostly with `--large`, and was repeated after the last fixes, on `35a28b1`.
+[the pool of extents](../../docs/design/storage.md#compaction) and the new layouts, mostly with `--large`, and was repeated after the last fixes, on `35a28b1`.
 
 | where | commit | runs | recorded operations | the crowd's writes | faults | changes of primary | failed runs |
 | --- | --- | --- | --- | --- | --- | --- | --- |

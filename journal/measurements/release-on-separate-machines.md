@@ -81,6 +81,6 @@ No node refused a read, but 0.6% of the reads failed for lack of a connection, s
 
 **Two power losses of the primary's whole [zone](../../docs/operate/deploying.md#zones) lost nothing.** That run had a build shortly before 0.3.0, on other machines of this kind, with the nodes in three zones and a member of etcd in each.
 The primary's zone had two nodes. Before the second loss, it was cut off for 5 s. Writes resumed after 0.73 and 0.92 s, and the other zones refused no read.
-[`abreast-check record`](../../docs/reference/contract.md#guarantees-and-known-limits) found no violation in 943,826 operations.
+[`abreast-check record`](../../docs/reference/contract.md#the-fault-model) found no violation in 943,826 operations.
 
 Clusters with 7 and 15 backups were [measured only on 0.1](../measurements/earlier-runs.md#more-backups).

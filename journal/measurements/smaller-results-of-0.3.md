@@ -1,6 +1,6 @@
 # Smaller results, of builds up to 0.3.0
 
-These were measured between 0.2.0 and 0.3.0. [The manual](../../docs/develop/benchmarking.md#other-results) sums them up.
+These were measured between 0.2.0 and 0.3.0.
 
 ## Killing the primary under load
 
@@ -66,3 +66,24 @@ These figures are for about 8 million writes of [the photo workload](../../docs/
 | `restore --memory 6GiB`, into RAM | 1.3 to 1.4 million records a second |
 | the same, onto a shared disk | 1.0 million |
 | `restore --memory 1GiB`, into RAM | 0.95 million |
+
+## The pause in a rolling upgrade
+
+In [the test of a rolling upgrade](../../crates/abreast/tests/contract/rolling_upgrade.rs), no client waited more than 80 ms between two replies. It goes from the real last release, with three nodes on one machine, data in memory, eight writers and a reader, and fails at 1 s:
+
+```sh
+cargo test --release -p abreast --test contract rolling_upgrade -- --nocapture
+```
+
+## The generator's own limits
+
+A thread with under 10,000 requests a second sends each when it is due, about 0.05 ms late. A busier
+one sends and reads once every `--tick-us` (500), which adds up to a tick at each end of every latency.
+
+| traffic | the generator's µs of CPU for a write with its reads, the kernel's included | writes a second for each of its `--threads`, by default |
+| --- | --- | --- |
+| pipelined, two reads a write | 7 to 9 | 70,000 |
+| the same, with one backup's reads | 4 to 5 | 70,000 |
+| `--pipeline 1`, which takes two system calls a request | 35 to 50 | 15,000 |
+
+The default number of threads follows from the last column and the peak rate of a burst. Once they would take a third of the cores, each thread is given more. They never take more than half.

@@ -1,6 +1,30 @@
 # Why tests of Valkey's own suite fail here
 
-Of the 1,403 tests of Valkey 8.0.1's data commands, [1,271 passed](../../docs/reference/compatibility.md#valkey-801s-own-suite-1271-of-1403), and 99 needed a command that Abreast lacks.
+Of the 1,403 tests of Valkey 8.0.1's data commands, 1,271 passed, and 99 needed a command that Abreast lacks.
+
+The counts are of a build before 0.3.0, which lacked most of the newer commands.
+The tests are unchanged, but they run under our harness, `scripts/valkey-suite.tcl`.
+That answers the requests that tune or inspect Valkey's encodings, and ends a test at the first command that Abreast lacks.
+
+| unit | passed | needs a command that is not here | other |
+| --- | --- | --- | --- |
+| string | 79 | 3 | |
+| incr | 31 | 1 | 1 |
+| hash | 72 | 3 | |
+| set | 114 | 5 | |
+| zset | 316 | 6 | |
+| list | 267 | 13 | 5 |
+| stream | 48 | | 9 |
+| stream-cgroups | 39 | | 12 |
+| sort | 53 | 1 | |
+| expire | 58 | 9 | |
+| scan | 21 | 3 | |
+| keyspace | 57 | 1 | 1 |
+| multi | 27 | 32 | 1 |
+| protocol | 19 | 6 | |
+| pubsub | 29 | 1 | 2 |
+| tracking | 41 | 15 | 2 |
+| **all** | **1,271** | **99** | **33** |
 
 Nearly all of the 99 need `DEBUG`, or `CONFIG SET` of something other than notifications. The other 33:
 
@@ -21,3 +45,5 @@ The other 62 fail: 17 want Valkey's wording of an error; 23 want what came after
 and 17 follow a test that needed a missing command, and depend on what that would have left.
 
 Redis 7.0.15's units for streams, publishing, functions, bits and geo were also run once, through the same harness. 321 tests passed and 7 failed, on `CONFIG SET`, `INFO` or the order of an unsorted search.
+
+The 350 cases of tair-opensource/resp-compatibility were those of its `cts.json` at `ed92742`.

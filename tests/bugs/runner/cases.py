@@ -74,9 +74,9 @@ def choose(cases: list[Case], words: list[str]) -> list[Case]:
     return [case for case in cases if any(is_wanted(case, word) for word in words)]
 
 
-def check_known_issues(cases: list[Case], readme: str) -> None:
-    """The README's section of known issues must name the open bugs, and no others."""
-    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
+def check_known_issues(cases: list[Case], page: str) -> None:
+    """The manual's section of known issues must name the open bugs, and no others."""
+    section = page.partition("\n## Known issues\n")[2].partition("\n## ")[0]
     differing = set(re.findall(r"\bB\d+\b", section)) ^ {case.bug for case in cases if case.state == "open"}
     if differing:
-        raise InputError(f"the cases and the README's known issues disagree about {' '.join(sorted(differing))}")
+        raise InputError(f"the cases and the manual's known issues disagree about {' '.join(sorted(differing))}")
