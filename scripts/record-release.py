@@ -1,20 +1,23 @@
 #!/usr/bin/env python3
 """Has a released program write a small cluster's data, which the tests of every later release open.
 
-The output has the coordinator's value, three data folders and two archives. Node n2 was stopped half
-way, where one archive was taken. The other followed the log to the end, where the other two nodes
-were killed. For both points it has reads of every key, with the bytes that the program answered.
+The output has the coordinator's value, four data folders and two archives. Node n3 is a reader. Node n2 was
+stopped half way, where one archive was taken. The other followed the log to the end, where the other nodes were
+killed. Then a loss was accepted, which leaves a leap in the log that n2 lacks, and they were killed again.
+For both points it has reads of every key, with the bytes that the program answered.
 """
 
 import argparse
+import contextlib
 import hashlib
+import itertools
 import random
 import shutil
 import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 Word = bytes | str | int | float
@@ -27,6 +30,8 @@ WORDS = ["album", "beach", "caffè", "写真", "dawn", "evening", "fjord", "gard
 # Some look like the store's own keys, or like a prefix that a later format might choose.
 ODD_KEYS = [b"", b"\0", b"\xff", b"\xff\x00\x01", b"\xff\x10\x00", b"\xff\xff\xff", b"k" * 5000]
 ODD_KEYS += [bytes([first, second]) + b"key" for first in (0, 0xFE, 0xFF) for second in (0, 1, 0xFE, 0xFF)]
+# A packed hash, and one whose fields are objects.
+TIMED_SIZES = 10, 600
 READS: dict[str, Request] = {
     "string": ["GET"],
     "hash": ["HGETALL"],
@@ -85,6 +90,40 @@ def writes(rng: random.Random) -> Iterator[tuple[str, Request]]:
             yield "string", ["PFADD", f"visitors:{size}", member]
             yield "string", ["SETBIT", f"bits:{size}", 100 * other, 1]
     yield "hash", ["PEXPIREAT", "hash:3000", YEAR_2100_MS]
+    for size, number in itertools.product(TIMED_SIZES, range(2)):
+        yield "hash", ["HSET", f"timed:{size}:{number}", *(word for it in range(size) for word in (it, text(2)))]
+        for field in rng.sample(range(size), size // 3):
+            yield "hash", ["HPEXPIREAT", f"timed:{size}:{number}", YEAR_2100_MS + field, "FIELDS", 1, field]
+        yield "hash", ["PEXPIREAT", f"timed:{size}:1", YEAR_2100_MS + 5]
+    # It grows at its end until its tree is tall, and then has a recent node, which some members reach late.
+    first = rng.randrange(8000)
+    for start in range(first, first + 12_000, 50):
+        scores = [*range(start, start + 50), start - rng.randrange(2000) + 0.5]
+        yield "zset", ["ZADD", "timeline", *(word for score in scores for word in (score, score))]
+
+
+def prose(language: int, rng: random.Random) -> str:
+    """Languages share no word, so each needs a vocabulary of its own."""
+    return " ".join(f"{WORDS[language]}{int(300 ** rng.random())}" for _ in range(40))
+
+
+def write_coded_texts(language: int, data: Path, keys: dict[Word, str]) -> None:
+    rng = random.Random(language)
+    # It repeats itself, so that the log stays small.
+    sample: list[Request] = [["SET", f"sample:{it}", prose(language, rng)] for it in range(20)]
+    keys.update((request[1], "string") for request in sample)
+
+    def is_coded(text: str) -> bool:
+        # A record that comes alone is not packed.
+        exchange([["SET", "sample:0", text]])
+        return subprocess.run(["grep", "-rqaF", text[:100], data / "n0/log"], check=False).returncode == 1
+
+    wait_until(lambda: bool(exchange(sample * 100)) and is_coded(prose(language, rng)))
+    for number in range(200):
+        string, fields = f"prose:{language}:{number}", f"comment:{language}:{number}"
+        exchange([["SET", string, prose(language, rng)], ["HSET", fields, "likes", 1, "text", prose(language, rng)]])
+        keys.update({string: "string", fields: "hash"})
+    exchange([["HPEXPIREAT", fields, YEAR_2100_MS, "FIELDS", 1, "text"], ["PEXPIREAT", string, YEAR_2100_MS]])
 
 
 def other_state(seed: int) -> tuple[list[Request], list[Request]]:
@@ -107,6 +146,7 @@ def other_state(seed: int) -> tuple[list[Request], list[Request]]:
 
 
 def write_and_record(seed: int, keys: dict[Word, str], stem: Path) -> None:
+    write_coded_texts(seed, stem.parent, keys)
     batch = list(writes(random.Random(seed)))
     exchange([request for _, request in batch])
     exchange(other_state(seed)[0])
@@ -114,6 +154,10 @@ def write_and_record(seed: int, keys: dict[Word, str], stem: Path) -> None:
     reads: list[Request] = [["DBSIZE"]]
     for key, kind in keys.items():
         reads += [[READS[kind][0], key, *READS[kind][1:]], ["PEXPIRETIME", key]]
+    for size, number in itertools.product(TIMED_SIZES, range(2)):
+        reads += [["HPEXPIRETIME", f"timed:{size}:{number}", "FIELDS", size, *range(size)]]
+    reads += [["HPEXPIRETIME", f"comment:{seed}:199", "FIELDS", 2, "likes", "text"]]
+    reads += [["ZRANK", "timeline", score] for score in range(0, 20_000, 100)]
     save(reads, stem)
     save([read for past in range(seed) for read in other_state(past + 1)[1]], stem.with_name(f"{stem.name}-primary"))
 
@@ -123,37 +167,71 @@ def save(reads: list[Request], stem: Path) -> None:
     stem.with_suffix(".replies").write_bytes(exchange(reads))
 
 
+def wait_until(holds: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 120
+    while not holds():
+        if time.monotonic() > deadline:
+            raise TimeoutError("the cluster did not get there")
+        time.sleep(0.2)
+
+
 def record(program: Path, data: Path) -> None:
     coordinator = ["--coordinator", f"file://{data}/coordinator"]
-    members = ",".join(f"n{i}=127.0.0.1:{PEER_PORT + i}" for i in range(3))
-    subprocess.run([program, "init", *coordinator, "--members", members], check=True)
-    nodes = []
-    try:
-        for i in range(3):
+    first, members = f"127.0.0.1:{CLIENT_PORT}", [f"n{i}=127.0.0.1:{PEER_PORT + i}" for i in range(4)]
+    processes: list[subprocess.Popen[bytes]] = []
+
+    def succeeds(*words: Path | str) -> bool:
+        return subprocess.run([program, *words], check=False).returncode == 0
+
+    def start(*numbers: int) -> None:
+        for i in numbers:
             ports = f"--listen 127.0.0.1:{CLIENT_PORT + i} --peer-listen 127.0.0.1:{PEER_PORT + i}"
             options = f"--name n{i} --dir {data}/n{i} --memory 256MiB {ports}"
-            nodes.append(subprocess.Popen([program, "node", *coordinator, *options.split()]))
-        verify: list[Path | str] = [program, "verify", f"127.0.0.1:{CLIENT_PORT}"]
-        while subprocess.run(verify, check=False).returncode != 0:
-            time.sleep(0.5)
+            processes.append(subprocess.Popen([program, "node", *coordinator, *options.split()]))
+
+    def kill_all() -> None:
+        for process in processes:
+            process.kill()
+        while processes:
+            processes.pop().wait()
+
+    assert succeeds("init", *coordinator, "--members", ",".join(members[:3]))
+    try:
+        start(0, 1, 2)
+        wait_until(lambda: succeeds("verify", first))
+        assert succeeds("member", "add", first, members[3], "--reader")
+        start(3)
+        wait_until(lambda: succeeds("verify", first))
         keys: dict[Word, str] = {}
         write_and_record(1, keys, data / "archived")
-        subprocess.run([program, "backup", f"127.0.0.1:{CLIENT_PORT}", data / "archive"], check=True)
-        nodes[2].terminate()
-        nodes[2].wait()
-        follow: list[Path | str] = [program, "backup", f"127.0.0.1:{CLIENT_PORT}", data / "followed", "--follow"]
-        nodes.append(follower := subprocess.Popen(follow, stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
+        assert succeeds("backup", first, data / "archive")
+        processes[2].terminate()
+        processes[2].wait()
+        follow: list[Path | str] = [program, "backup", first, data / "followed", "--follow"]
+        processes.append(follower := subprocess.Popen(follow, stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
         assert any(b"Following the log" in line for line in follower.stdout or ())
         write_and_record(2, keys, data / "final")
         # It fetches twice a second.
         time.sleep(3)
         follower.terminate()
         assert follower.wait() == 0
+        kill_all()
+
+        # A copy of a killed node's folder counts as having lost data.
+        for name in "n0", "n1":
+            subprocess.run(["cp", "-a", (data / name).rename(data / "original"), data / name], check=True)
+            shutil.rmtree(data / "original")
+        start(0, 1, 3)
+        wait_until(lambda: succeeds("accept-loss", first, "--yes"))
+        wait_until(has_leapt)
     finally:
-        for node in nodes:
-            node.kill()
-        for node in nodes:
-            node.wait()
+        kill_all()
+
+
+def has_leapt() -> bool:
+    with contextlib.suppress(ConnectionError):
+        return bool(exchange([["AT", 10**14, 100, "DBSIZE"]]))
+    return False
 
 
 def main() -> None:
@@ -171,7 +249,7 @@ def main() -> None:
             shutil.rmtree(scratch)
         for segment in data.glob("n*/log/*"):
             subprocess.run(["fallocate", "--dig-holes", segment], check=True)
-        subprocess.run(["tar", "--sparse", "-cJf", options.output.resolve(), "-C", data, "."], check=True)
+        subprocess.run(["tar", "--sparse", "-Ixz -9", "-cf", options.output.resolve(), "-C", data, "."], check=True)
 
 
 if __name__ == "__main__":

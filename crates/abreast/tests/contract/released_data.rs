@@ -11,9 +11,9 @@ use crate::losses::{CONFIRMED, lose_value, recover};
 /// Where the recorded cluster's first node listened for its peers.
 const RECORDED_PEER_PORT: usize = 19100;
 
-/// Three stopped nodes with the recorded data, and the rest of the recording beside them.
-fn unpack(release: &str) -> Cluster {
-    let cluster = Cluster::create(3);
+/// So many stopped nodes with the recorded data, and the rest of the recording beside them.
+fn unpack(release: &str, nodes: usize) -> Cluster {
+    let cluster = Cluster::create(nodes);
     let coordinator = cluster.dir().join("coordinator");
     fs::remove_dir_all(&coordinator).unwrap();
     let recording = &format!("{}/tests/releases/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
@@ -25,7 +25,7 @@ fn unpack(release: &str) -> Cluster {
             value.replace(&format!("\"{recorded}\""), &format!("\"{} \"", cluster.ports.peer(node)))
         };
         // The space keeps a new address from being taken for a recorded one.
-        let value = (0..3).fold(fs::read_to_string(&path).unwrap(), readdress);
+        let value = (0..nodes).fold(fs::read_to_string(&path).unwrap(), readdress);
         fs::write(&path, value.replace(" \",", "\",")).unwrap();
     }
     cluster
@@ -61,7 +61,7 @@ fn assert_answers(cluster: &Cluster, node: usize, recording: &Path) {
 
 #[test]
 fn folders_open_after_a_crash_and_go_on() {
-    let mut cluster = unpack("0.2.0");
+    let mut cluster = unpack("0.2.0", 3);
     let recording = cluster.dir().join("final");
     cluster.start_all();
     assert_holds(&cluster, &recording);
@@ -78,7 +78,7 @@ fn folders_open_after_a_crash_and_go_on() {
 
 #[test]
 fn a_value_that_was_lost_before_the_upgrade_is_recovered_from_such_a_folder() {
-    let mut cluster = unpack("0.2.0");
+    let mut cluster = unpack("0.2.0", 3);
     lose_value(&cluster);
     let members = [0, 1, 2].map(|it| cluster.member(it)).join(",");
     recover(&cluster, 1, &["--members", &members, CONFIRMED]).success();
@@ -88,7 +88,7 @@ fn a_value_that_was_lost_before_the_upgrade_is_recovered_from_such_a_folder() {
 
 /// A running cluster that has been restored from a recorded archive.
 fn restored(release: &str, archive: &str) -> Cluster {
-    let mut cluster = unpack(release);
+    let mut cluster = unpack(release, 3);
     for used in ["coordinator", "n0", "n1", "n2"] {
         fs::remove_dir_all(cluster.dir().join(used)).unwrap();
     }
@@ -119,8 +119,13 @@ fn plain_and_followed_archives_of_0_3_are_checked_and_restored() {
 }
 
 #[test]
-fn plain_and_followed_archives_of_the_last_release_are_checked_and_restored() {
+fn plain_and_followed_archives_of_9608effa_are_checked_and_restored() {
     assert_archives_are_restored("9608effa");
+}
+
+#[test]
+fn plain_and_followed_archives_of_0_4_are_checked_and_restored() {
+    assert_archives_are_restored("0.4.0");
 }
 
 #[test]
@@ -129,27 +134,42 @@ fn folders_of_0_3_open_after_a_crash_and_go_on() {
 }
 
 #[test]
-fn folders_of_the_last_release_open_after_a_crash_and_go_on() {
+fn folders_of_9608effa_open_after_a_crash_and_go_on() {
     assert_folders_open_and_go_on("9608effa");
 }
 
+/// They have coded texts, deadlines on fields, a recent node, a reader, and a leap that n2 has yet to get.
+#[test]
+fn folders_of_0_4_open_after_a_crash_and_go_on() {
+    let mut cluster = opened("0.4.0", 4);
+    crash(&mut cluster);
+    let status = cluster.admin("status", &[]).success();
+    assert!(status.lines().any(|it| it.starts_with("n3 ") && it.contains("reader")), "{status}");
+}
+
 fn assert_folders_open_and_go_on(release: &str) {
-    let mut cluster = unpack(release);
-    (0..3).for_each(|node| cluster.start_node(node));
+    let mut cluster = opened(release, 3);
+    // First at the level that can still be rolled back.
+    crash(&mut cluster);
+    assert!(cluster.admin("finish-upgrade", &[]).success().contains("format level 9"));
+    crash(&mut cluster);
+}
+
+/// A running cluster on the recorded folders.
+fn opened(release: &str, nodes: usize) -> Cluster {
+    let mut cluster = unpack(release, nodes);
+    (0..nodes).for_each(|node| cluster.start_node(node));
     // They are copies of the folders of killed nodes, so the cluster cannot tell that they are whole.
     wait_until("it is told to go on", || {
         cli(&["accept-loss", &cluster.address(0), "--yes"]).status.success()
     });
     cluster.wait_ready();
     assert_holds_all(&cluster, "final");
+    cluster
+}
 
-    let crash = |cluster: &mut Cluster| {
-        (0..3).for_each(|node| cluster.kill(node));
-        cluster.start_all();
-        assert_holds_all(cluster, "final");
-    };
-    // First at the level that can still be rolled back.
-    crash(&mut cluster);
-    assert!(cluster.admin("finish-upgrade", &[]).success().contains("format level 9"));
-    crash(&mut cluster);
+fn crash(cluster: &mut Cluster) {
+    cluster.running().into_iter().for_each(|node| cluster.kill(node));
+    cluster.start_all();
+    assert_holds_all(cluster, "final");
 }
