@@ -20,6 +20,7 @@ pub(crate) const MAX_SILENCE: Duration = Duration::from_secs(30);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) const SILENT: &str = "the node has stopped answering";
+const CLOSED: &str = "the server closed the connection: it may have stopped or restarted";
 
 /// What it takes to use a cluster's client ports.
 #[derive(Clone)]
@@ -172,6 +173,7 @@ pub(crate) fn io_kind(error: &RedisError) -> Option<io::ErrorKind> {
 }
 
 pub(crate) fn explain(error: RedisError) -> anyhow::Error {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
     match (error.code(), error.detail()) {
         (Some("NOAUTH"), _) => {
             anyhow!("the node wants a password: give --password-file, or set ABREAST_PASSWORD")
@@ -181,6 +183,9 @@ pub(crate) fn explain(error: RedisError) -> anyhow::Error {
             anyhow!("its answer is not in Redis's protocol: does it want --tls?")
         }
         _ if io_kind(&error) == Some(io::ErrorKind::Interrupted) => Paused.into(),
+        _ if matches!(io_kind(&error), Some(UnexpectedEof | ConnectionReset | BrokenPipe)) => {
+            anyhow!(CLOSED)
+        }
         _ => anyhow!("{error}"),
     }
 }

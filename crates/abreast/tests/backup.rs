@@ -294,3 +294,24 @@ fn positions_outgrow_32_bits() {
     new.start_all();
     check(&new);
 }
+
+#[test]
+fn a_backup_whose_node_dies_says_so_and_leaves_nothing() {
+    let mut cluster = Cluster::start(3);
+    let mut primary = cluster.connect_primary();
+    for key in 0..200 {
+        let value = String::from_iter((0..2000).map(|_| rand::random_range('a'..='z')));
+        assert_eq!(primary.ask(&format!("SET {key} {value}")), "OK");
+    }
+    let (node, backup) = (cluster.backups()[0], cluster.dir().join("backup"));
+    // The whole copy would take half a minute.
+    let args = ["backup", &cluster.address(node), text(&backup), "--rate", "8KiB"];
+    let complaint = std::thread::scope(|scope| {
+        let copying = scope.spawn(|| cli(&args));
+        wait_until("the copy begins", || fs::read_dir(&backup).is_ok_and(|it| it.count() > 0));
+        cluster.kill(node);
+        copying.join().unwrap().failure()
+    });
+    assert!(complaint.contains("closed the connection: it may have stopped"), "{complaint}");
+    assert!(!backup.exists());
+}
