@@ -2,14 +2,14 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use abreast_cluster::{Options, Service, Storage, Timing, Tuning, Unavailable};
-use abreast_engine::Lsm;
+use abreast_engine::{InMemory, Lsm, Operation};
 use abreast_store::{ExportedFile, IoMode, Transaction};
 use abreast_vfs::Vfs;
 use abreast_vfs::sim::SimDisk;
@@ -702,6 +702,42 @@ fn a_backup_is_given_though_the_nodes_new_store_begins_at_its_very_point() {
             cluster.set_free_bytes(backup, PLENTY);
         });
         cluster.runtime.block_on(cluster.node(backup).backup()).unwrap();
+    });
+}
+
+/// A rebuild closes the old store, which may come just as that is to be exported.
+#[test]
+fn a_backup_is_given_though_its_export_fails_on_a_store_that_is_being_replaced() {
+    let storage = |engine| Storage { engine: Arc::new(engine), ..Storage::default() };
+    let [others, engine] = [(); 2].map(|()| InMemory::new(abreast_vfs::real()));
+    let mut cluster = Cluster::start_on(storage(others), unsuspecting(), None);
+    let backup = cluster.backup();
+    cluster.kill(backup);
+    let options = Options { storage: storage(engine.clone()), ..cluster.options(backup) };
+    cluster.launch_with(backup, options);
+    cluster.settle();
+    write_noise(&cluster, 100);
+    cluster.check();
+
+    let ((began, has_begun), (fail, may_fail)) = (mpsc::channel(), mpsc::channel::<()>());
+    let mut began = Some(began);
+    engine.fail_with(move |operation| {
+        let Some(began) = began.take_if(|_| operation == Operation::Export) else { return Ok(()) };
+        began.send(()).unwrap();
+        may_fail.recv().unwrap_err();
+        Err(abreast_engine::Error::Io(io::Error::other("the store is closing")))
+    });
+    let (cluster, primary) = (&cluster, cluster.primary().0);
+    std::thread::scope(|scope| {
+        let taking = scope.spawn(|| cluster.runtime.block_on(cluster.node(backup).backup()));
+        eventually(|| has_begun.try_recv().ok());
+        // The copy waits for room, so the rebuild is under way when the export fails.
+        cluster.set_free_bytes(backup, SHORT);
+        cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
+        wait_for_trouble(cluster, primary, "needs a new copy");
+        drop(fail);
+        cluster.set_free_bytes(backup, PLENTY);
+        taking.join().unwrap().unwrap();
     });
 }
 
