@@ -16,7 +16,7 @@ A decision is marked if a later one has replaced it. The details of the others a
 
 ## Replication and failover
 
-- [Who is primary](failover.md)
+- [Who is primary](failover.md): *partly in force*
 - [The shape of the replication protocol](replication.md)
 - [Driving replication](driver.md)
 - [Only the driver takes the driver's lock](driver-lock.md)
@@ -29,7 +29,7 @@ A decision is marked if a later one has replaced it. The details of the others a
 - [A leader that does not serve is replaced, whatever the cause](lapsed-leaders.md)
 - [Reads while a lease has lapsed](lapsed-lease.md)
 - [A primary that keeps its writers waiting](sick-primary.md)
-- [A primary on a slow disk](slow-primary.md)
+- [A primary on a slow disk](slow-primary.md): *partly in force*
 - [Writes are left to a backup only once it is close behind](close-backups.md)
 - [What a failover costs under load](failover-under-load.md)
 - [Brief leases](brief-leases.md)
@@ -54,7 +54,7 @@ A decision is marked if a later one has replaced it. The details of the others a
 
 ## Parallel replay
 
-- [One analyser caps replay](replay-analyser.md)
+- [One analyser caps replay](replay-analyser.md): *partly in force*
 - [A viral album makes one chain](replay-viral.md)
 - [Snapshots pause replay](replay-snapshots.md)
 - [No append buffers: backups replay into the table](append-buffers.md)
@@ -63,7 +63,7 @@ A decision is marked if a later one has replaced it. The details of the others a
 
 ## The path of a request
 
-- [The path of a request](request-path.md)
+- [The path of a request](request-path.md): *partly in force*
 - [The primary's write path](write-path.md)
 - [The structure of a request, before the work on its speed](request-structure.md)
 - [One cheap path for requests](one-cheap-path.md)
@@ -78,7 +78,7 @@ A decision is marked if a later one has replaced it. The details of the others a
 - [When to seal, and on which threads](sealing.md)
 - [The log on disk](disk-log.md)
 - [Waiting for a hot key's lock](hot-locks.md)
-- [Large writes among hot keys](large-writes-among-hot-keys.md)
+- [Large writes among hot keys](large-writes-among-hot-keys.md): *partly in force*
 - [A large block takes the hottest key last](hottest-key-last.md)
 
 ## The table and the cache
@@ -97,8 +97,8 @@ A decision is marked if a later one has replaced it. The details of the others a
 - [Eviction guesses only while misses need the disk](guess-only-for-the-disk.md)
 - [The run cache](run-cache.md)
 - [The answer cache](answer-cache.md)
-- [A block cache of our own, or the page cache](block-cache.md)
-- [How cheap a lookup through the page cache can be](cheaper-lookups.md)
+- [A block cache of our own, or the page cache](block-cache.md): *no longer in force*
+- [How cheap a lookup through the page cache can be](cheaper-lookups.md): *no longer in force*
 
 ## The engine
 
@@ -129,7 +129,7 @@ A decision is marked if a later one has replaced it. The details of the others a
 - [A short queue at the disk](short-disk-queue.md)
 - [Runs are written past the page cache](direct-runs.md)
 - [A backup on a disk that is short of operations](slow-disk.md): *no longer in force*
-- [Scheduling: reserved cores and priorities](scheduling.md)
+- [Scheduling: reserved cores and priorities](scheduling.md): *partly in force*
 - [Checkpoints and garbage follow the room on the disk](checkpoints-by-room.md): *partly in force*
 - [Wider checkpoints, and what else could spare the disk](wider-checkpoints.md)
 - [Rebuilds that end, and disks that fill](room.md): *partly in force*

@@ -1,6 +1,8 @@
 # A block cache of our own, or the page cache
 
-**Replaced by [the run cache](run-cache.md).** It was: **the kernel's page cache holds the blocks, and a cached block costs one system call.** A cache of our own saved 0.7 µs a block, which is about 3% of a write beyond memory.
+**No longer in force.** [The run cache](run-cache.md) has replaced it, and leaves to the page cache only runs that do not fit.
+
+It was: **the kernel's page cache holds the blocks, and a cached block costs one system call.** A cache of our own saved 0.7 µs a block, which is about 3% of a write beyond memory.
 It is `a38d476`, and was removed in the next commit.
 
 **Problem.** A lookup used to cost 10 µs, of which the system call was 2.8. Mapping the files had raised a prototype's rate by 9 to 28%, but cannot ship: a page that is not cached blocks a client's thread with its locks,

@@ -1,6 +1,8 @@
 # How cheap a lookup through the page cache can be
 
-**Replaced by [the run cache](run-cache.md).** It was: **blocks still come from the page cache, by one system call each. The aim of 1 µs a lookup is missed: one that reads a block costs about 3.**
+**No longer in force.** [The run cache](run-cache.md) has replaced it, and leaves to the page cache only runs that do not fit.
+
+It was: **blocks still come from the page cache, by one system call each. The aim of 1 µs a lookup is missed: one that reads a block costs about 3.**
 Two small changes stay, which save about 0.3 µs of a write on each node. A mapping, a denser cache of objects, reads in stages and other rules for eviction were each weighed or built, and lost.
 
 ## The problem
@@ -67,7 +69,7 @@ With room left for the swing it would hold only a third more than the table does
 The last two rows' stores were about 4% younger, which favours them.
 
 **Reading all of a group's blocks first, and decoding them afterwards,** with one count and one handle for the group. The engine's own time over the kernel's was 1.15 and 1.24 on the primary, against 1.25 and 1.28, and the same as before on the backup.
-That is too little for a second way to read a block. [The patch](cheaper-lookups.patch) is kept.
+That is too little for a second way to read a block. [The patch](../patches/cheaper-lookups.patch) is kept.
 
 ## Not built
 

@@ -1,5 +1,7 @@
 # Who is primary
 
+**Partly in force.** [The fault model](fault-model.md) has tightened these rules, and holds wherever the two differ. Leases have become [briefer](brief-leases.md).
+
 **Problem.** A write is saved on the primary and *any one* of three backups. So the newest saved write may be on one survivor only, and that survivor may come back with an old disk.
 
 | option | why not, or why |

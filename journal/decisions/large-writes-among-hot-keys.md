@@ -1,5 +1,7 @@
 # Large writes among hot keys
 
+**Partly in force.** A large block now [takes the hottest key last](hottest-key-last.md), in a step of its own.
+
 ## The problem
 
 With 90 imports and deletions of 500 pictures a second among 300,000 small writes, acknowledgements had a p99 of 0.2 to 1.6 s, and three of eight client threads were idle. Counters in the locks showed a convoy.

@@ -1,5 +1,7 @@
 # One analyser caps replay
 
+**Partly in force.** Replay is still sharded, but now [installs a batch as it reads it](replay-as-it-is-read.md).
+
 **Problem.** Dependency-graph replay passes every record through one thread. Reproduced with `graph`: its analyser costs 490 ns a record
 beside 2 workers and 1,300 ns beside 16, since the nodes that it links are then in other cores' caches. So on `uniform` it peaks at
 1.7 million records/s on 4 workers and *falls* to 0.76 on 16.

@@ -1,5 +1,7 @@
 # The path of a request
 
+**Partly in force.** Requests are now [planned once](plan-then-run.md), and the small ones [pass the runner by](plain-requests.md).
+
 **Problem.** At 400,000 writes a second the nodes take over 3 million commands a second. Reading the code showed work that was done twice: each
 request was parsed again to warm its keys, and its command was found up to three times. All figures here are from a machine that other
 work kept busy, where one program's CPU time varied by 20% between runs. So pairs were run side by side, with one client thread and one backup.

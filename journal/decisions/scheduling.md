@@ -1,5 +1,7 @@
 # Scheduling: reserved cores and priorities
 
+**Partly in force.** The share of memory that it leaves to the page cache has gone to [the run cache](run-cache.md).
+
 **Decision, in force: checkpoints and merges run in [the idle class](#the-idle-class) under load. All other cores and priorities are left to the kernel.** Reserving cores for the primary's client threads was built (de7e9e8) and removed.
 A request that meets a slow request's lock [waits in a queue](large-writes-among-hot-keys.md) and takes no blocking thread, and client threads grow with the cores.
 

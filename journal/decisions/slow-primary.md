@@ -1,6 +1,6 @@
 # A primary on a slow disk
 
-**Partly in force:** it is now one case of [a wider rule](sick-primary.md). A primary hands over once its syncs have for 3 s been ten times as slow as a backup's, if that backup then passes a probe of its disk.
+**Partly in force.** It is now one case of [a wider rule](sick-primary.md). A primary hands over once its syncs have for 3 s been ten times as slow as a backup's, if that backup then passes a probe of its disk.
 A node that has done so backs off exponentially. See [one-handover.md](one-handover.md).
 
 **Problem.** A review of 0.1 saw a primary keep its role on a disk capped at 100 operations a second, with writes stopped for up to 5.5 s. 0.1 waited for 10 s of slow median syncs,
