@@ -1,4 +1,4 @@
-# Four nodes and etcd on one host, for development. docs/operate/deploying.md has the steps.
+# Four nodes and etcd on one host, for development. README.md has the steps.
 name: abreast
 
 x-environment: &environment

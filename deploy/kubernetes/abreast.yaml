@@ -1,4 +1,4 @@
-# Four nodes in three or more zones, in the namespace `abreast`. docs/operate/deploying.md has the steps.
+# Four nodes in three or more zones, in the namespace `abreast`. ../README.md has the steps.
 apiVersion: v1
 kind: ConfigMap
 metadata: { name: abreast, namespace: abreast }

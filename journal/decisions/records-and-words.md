@@ -104,4 +104,4 @@ A block has one record for each of its keys, and a lookup decodes only the keys 
 A new dictionary is adopted only if it saves 6%, or 15% once the store has over 64 MiB. A merge recompresses data with the newest one, unless a trial shows that it would grow by over a sixteenth of the merge, or at all on a nearly full disk.
 Such data [keeps its old dictionary](../../crates/engine/src/lsm/outputs.rs), in a run of its own.
 
-A string enters a dictionary only if the sample has it four times. It stays in the manifest while that dictionary is in use, [even if every value that had it is deleted](../../docs/operate/security.md#deleted-data). `FLUSHALL` drops all dictionaries.
+A string enters a dictionary only if the sample has it four times. It stays in the manifest while that dictionary is in use, [even if every value that had it is deleted](../../docs/operate/security.md#files-and-deleted-data). `FLUSHALL` drops all dictionaries.

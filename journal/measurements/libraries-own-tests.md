@@ -37,6 +37,8 @@ Many client tests skip themselves on a server that reports version 7.0, which is
 - redis-py also expects another `entries-read` after `XGROUP CREATE … ENTRIESREAD` with more entries than the stream has had.
 - Three of RQ's tests failed only here, each on a missing key that had a time to live. They were then run ten times on each. They failed in one run here and in three on Redis, and each such run had stalled for a minute or more. The stall's cause was not found.
 
+These ran once by a short script, on their main path and with no faults: arq 0.28, Socket.IO's Redis, sharded and streams adapters, Bee-Queue 2.0, node-resque 9.8, Redlock 4.2 and rate-limiter-flexible 11.10.
+
 ## What applications do and suites do not
 
 A script of 19 habits found more than the suites did. Times are single runs of `d69fb746`, from one client.

@@ -1,4 +1,17 @@
 //! The commands that ask something of a running cluster. Any node's client address will do.
+//!
+//! `resume` does nothing if there is a primary, and is refused while the coordinator is empty. The
+//! node that was asked forgets the confirmation when it restarts, or after 5 s without the
+//! coordinator.
+//!
+//! `accept-loss` waits up to 5 s for members that have just started. It needs `--unchecked` if the
+//! best log's epoch cannot be told from that of a clone of the cluster, which has two causes:
+//!
+//! - The epoch is so old that the metadata no longer has its id.
+//! - The metadata was recovered, a member is away or has lost its data, and neither the folder that
+//!   `recover` read nor another member has that epoch. After a restore of etcd, the snapshot takes
+//!   that folder's place, and so does the node that recovers the metadata if it has been running
+//!   since before.
 
 use std::process::ExitCode;
 use std::sync::mpsc;

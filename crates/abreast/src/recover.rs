@@ -1,4 +1,10 @@
 //! `abreast recover`.
+//!
+//! It refuses a key that holds another cluster's data, unless `abreast init` has only just made
+//! that, and a value in a format that it cannot read. It needs `--force` to move the metadata under
+//! another cluster name or folder than the node last ran with. A folder has no copy of the value if
+//! that file is damaged or 0.2 last used it, and `--members` must then be given on the command
+//! line. The epoch jumps by a million, to pass any that has been used.
 
 use std::path::PathBuf;
 

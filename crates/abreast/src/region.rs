@@ -1,4 +1,7 @@
 //! `abreast region`: moves the primary to another region. docs/operate/deploying.md has the runbooks.
+//!
+//! A promotion is refused if an old voter answers the command or a reader, or if the readers have
+//! had a primary in the last 5 s. journal/decisions/readers.md has the design and the measurements.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

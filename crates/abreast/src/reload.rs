@@ -1,4 +1,18 @@
 //! Keeps a node's users, peer secret and certificates in step with their files.
+//!
+//! The files are reloaded in four groups: users and password, `--tls-…`, `--etcd-…`, and the peer
+//! secret. A group keeps its old settings if it has:
+//!
+//! - a missing, empty or malformed file;
+//! - a key that does not match the certificate, or a certificate or its issuer outside its validity
+//!   period;
+//! - with TLS between peers, a certificate that no longer names the node's peer host, or no longer
+//!   passes its `--tls-ca` (a node that was started with such a certificate reports it in the same
+//!   way);
+//! - a peer secret file that has none of the current secrets, or more than eight.
+//!
+//! Of several authorities, the node warns of the expiry of the one that its certificate leads to,
+//! or else of the next to expire.
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};

@@ -1,4 +1,8 @@
 //! How many threads serve clients.
+//!
+//! A node keeps busy connections on as few threads as its load needs. If `peer-listen` is on
+//! loopback, the nodes share the machine, so the default is from a quarter of the cores to half, or
+//! more under `abreast up` with two or three nodes.
 
 use std::fmt;
 use std::num::NonZeroUsize;

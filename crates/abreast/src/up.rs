@@ -1,4 +1,8 @@
 //! `abreast up`: a whole cluster on this machine, one process a node.
+//!
+//! By default the nodes share two fifths of the machine's memory, or up to three quarters on a
+//! large machine. Of a configuration file's `cluster-listen`, only the port is taken, as the first
+//! node's.
 
 use std::ffi::OsString;
 use std::fs::{self, File};

@@ -10,6 +10,10 @@
 //! - **A folder exists while it has a file.**
 //!
 //! Each request is repeated while the connection is broken. Reads are cached, and run ahead.
+//!
+//! A command's first request is repeated for only 5 s, since the address may be wrong. The lock of
+//! a process that was killed lapses after 8 s. No metadata address is asked for credentials unless
+//! `AWS_METADATA_ENDPOINT` names it.
 
 mod client;
 mod lease;

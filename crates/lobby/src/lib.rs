@@ -13,6 +13,21 @@
 //!
 //! Two guests from one address that have sent the same bytes cannot be told apart. Among those the
 //! oldest is evicted first, and under overload the newest is served first.
+//!
+//! # The node's three lobbies
+//!
+//! | port | connections | memory | threads | time |
+//! | --- | --- | --- | --- | --- |
+//! | client, Sentinel and cluster, together | what authenticated clients leave of `--max-clients` | a sixteenth of `--memory`, from 64 to 128 MiB, or a hundredth if that is more | half of `--threads`, and at least 2; with TLS, one for each 128 MiB of `--memory`, up to half of the cores | 10 s |
+//! | peer | a sixteenth of the limit on open files, from 192 to 8,192 | 16 MiB | 1, or 2 with TLS | 2 s, or 10 s if its first bytes are a member's |
+//! | HTTP, whose connections never leave it | a twenty-fourth of that limit, from 128 to 4,096 | 16 MiB | 1, or 2 with TLS | 5 s |
+//!
+//! The memory is an estimate: 64 MiB holds 21,000 guests that have sent nothing, or 5,900 in
+//! mid-handshake. With all three lobbies flooded, a small node grew by 120 MiB. An address from
+//! which somebody has authenticated before has crowds of its own. Members are told from strangers
+//! by their first bytes, whatever their address, and may have 256 connections. A refused client
+//! that expects TLS is disconnected without a message, and the log warns of dropped connections
+//! once a minute.
 
 mod guest;
 mod hall;

@@ -6,6 +6,31 @@
 //!
 //! Each thread has one interpreter, which keeps the scripts that it has compiled. `vm` is a safe
 //! interface to Lua's C API, `sandbox` builds the globals, and `libs` has what scripts can call.
+//!
+//! # Limits
+//!
+//! | limit | result of passing it |
+//! | --- | --- |
+//! | the request's CPU time | `-ERR too much work for one request` |
+//! | the request's memory, and 1 GiB for Lua's values; a string counts each time that one command is given it | `-ERR too much data for one request` |
+//! | 4 MiB for a script, a library, or a library's descriptions; 8 MiB for all libraries; 1,024 functions in one; 256 bytes for a name | an error |
+//! | 0.5 s of CPU time for a library to register its functions | `FUNCTION LOAD timeout` |
+//! | 200 pending backtracking points in a pattern; 1,000 levels of nesting in JSON, MessagePack or a reply | a Lua error, or an error at that place in the reply |
+//! | 100 lines of `redis.log` a second on a node, of 1 KiB each | the rest are dropped |
+//!
+//! # Small differences from Redis 7.0
+//!
+//! - The libraries are `redis` (also named `server`), `cjson`, `cmsgpack`, `struct` and `bit`. They
+//!   and the globals are read-only proxies, so `pairs` and `rawget` find nothing in `_G` or
+//!   `redis`.
+//! - `cjson.new` shares `cjson`'s settings, and `cjson.decode` refuses hexadecimal fractions.
+//! - `table.insert` and `table.remove` refuse to move more elements than the script's memory could
+//!   hold.
+//! - The text of an error may differ if it comes from `table.sort`, or if what was raised has no
+//!   text.
+//! - `redis.log` may log a line more than once, since a script may be restarted.
+//! - `SLOWLOG RESET` is refused. A blocking pop answers as if its timeout had passed, where Redis
+//!   refuses it.
 
 mod cache;
 mod convert;

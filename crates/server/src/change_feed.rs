@@ -2,6 +2,11 @@
 //!
 //! A node keeps nothing for a consumer. Each request reads the committed log from the position that
 //! it names, so the next may go to any node, and a consumer that is slow or gone costs nothing.
+//!
+//! A reply takes no more records once it has 8 MiB, or once the node has read 256 MiB of log for it
+//! or spent 0.1 s. A record is never split, even if it has millions of keys. While only keys that
+//! do not match change, a blocked request looks again every 10 to 100 ms. A node that has not
+//! reached `after` answers with an empty list.
 
 use std::time::{Duration, Instant};
 

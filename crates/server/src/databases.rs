@@ -4,6 +4,19 @@
 //! the primary deletes them a few at a time. The counts show which spaces those are, so a new primary
 //! goes on where the last one stopped. If a full disk has no room even for that, and no other keys are
 //! left, it deletes them [all at once](standstill).
+//!
+//! # Costs that clients can notice
+//!
+//! - If no other database has keys, `FLUSHDB` is a `FLUSHALL`, which holds back all writers for
+//!   about a millisecond.
+//! - A flush writes `ONCE`'s replies again if they take up to 256 KiB, or 5 MiB on a nearly full
+//!   disk. If they take more, the flushed keys are deleted in the background instead.
+//! - After such a deletion, the keys of database 0 cost as much as those of the others, until
+//!   `FLUSHALL` or a later `FLUSHDB`. `SWAPDB` swaps those costs too.
+//! - Outside database 0, adding or removing a deadline also writes a count, and `DBSIZE` takes up
+//!   to a few milliseconds, depending on how many keys have been created or deleted since the last
+//!   call.
+//! - `SWAPDB` and `FLUSHDB` wait for slow writes that are being repeated, in any database.
 
 mod standstill;
 

@@ -6,6 +6,19 @@
 //!
 //! Hashes order the data on disk and are part of members' fields in the log, so all the nodes of a
 //! cluster share one secret, for as long as the data lives.
+//!
+//! The cursors and the order of scans reveal parts of the stored names' hashes, which tells nothing
+//! of the secret. But a client that can both write and scan may try names one by one, and keep
+//! those that suit it:
+//!
+//! - For about 4,096 writes each, it can find keys in one shard. Those contend for one lock, as one
+//!   hot key does, and fill that shard's Bloom filter, so that new keys there cost a disk read.
+//! - For about 1,000 writes each, it can find members within a thousandth of the range of hashes.
+//!   Those skew `SRANDMEMBER` and `SPOP` on a set that it can write anyway. Lookups use a B+ tree,
+//!   and get no slower.
+//!
+//! It cannot find keys in one bucket of a table, filter or sketch. Those use the half of the hash
+//! that cursors neither show nor depend on.
 
 use std::fmt;
 use std::hash::Hasher;

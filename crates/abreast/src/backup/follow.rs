@@ -3,6 +3,15 @@
 //! The log is fetched from before the copy is asked for, and all the while that it is being made. So
 //! the nodes need not keep their log for as long as a large copy takes. The copy comes from
 //! whichever node is giving the log, and is begun anew if that node fails.
+//!
+//! The follower rereads `--tls-ca` and `--password-file` when they change, and says when it is over
+//! 5 s behind. It gives up after three failed attempts at the copy, if no node lets it in, and if
+//! it is stopped and then gets no log for 10 s or is stopped again. It calls the archive damaged if
+//! any file is missing or truncated, if the last file of its log is damaged, or if `accept-loss`
+//! has given the log another history than the copy.
+//!
+//! In a bucket it commits once a second, with a file each time. When it resumes there, it reads
+//! only the last 64 files of its log, whereas `check-backup` reads them all.
 
 use std::fs;
 use std::io;

@@ -1,4 +1,17 @@
 //! `abreast backup`, `abreast check-backup` and `abreast restore`.
+//!
+//! A copy is kept only if the primary, a backup and the copied files have the same digest. If
+//! another node differs, the first two must also be independent stores. The command waits for as
+//! long as there is progress. It goes on without a member whose digest stalls for a minute, and
+//! starts again, up to twice, if its node is rebuilt.
+//!
+//! `--keep` goes by the time at which an archive ends. It spares any that is being written and
+//! those of other clusters, and takes an unfinished one for abandoned only in a bucket or if a
+//! follower left it.
+//!
+//! A restore replays the log on half of the cores, up to 16. So that the new cluster shows the
+//! restored digest, flushed keys and idle clients of `ONCE` are not deleted until its first write,
+//! unless a disk is nearly full.
 
 mod follow;
 mod herald;

@@ -1,4 +1,13 @@
 //! `abreast export`.
+//!
+//! In two rare cases it writes the file, names what may not load correctly, and exits with 1:
+//!
+//! - A library uses Lua's name `server`, which the file must declare for Redis, and that takes it
+//!   over Lua's limits on variables. An import removes the declaration again.
+//! - A stream's field or value has exactly 16,378 or 2,097,146 bytes, which Redis 8.8.0 to 8.8.4
+//!   and 8.10.0 to 8.10.3, and Valkey 8.0.8 and 9.1.0 to 9.1.2, misread.
+//!
+//! While a node sends a file, it cannot reuse that data's disk space.
 
 use std::path::{self, PathBuf};
 

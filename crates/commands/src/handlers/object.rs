@@ -1,4 +1,9 @@
 //! `OBJECT` and `MEMORY USAGE`. Neither counts as a use of its key.
+//!
+//! `MEMORY USAGE` leaves out a stream's groups. It estimates a large collection from 32 elements,
+//! or from `SAMPLES n`, or from all if `n` is 0. `OBJECT FREQ` samples one use in 128, so it says
+//! little about a cold key. `OBJECT ENCODING` is `listpack` for a collection that is stored as one
+//! object, and `OBJECT REFCOUNT` is always 1.
 
 use abreast_resp::Reply;
 use abreast_view::{Counting, View};

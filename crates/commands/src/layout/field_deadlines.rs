@@ -18,6 +18,11 @@
 //!
 //! An expired field is hidden from every command until it is swept or written again. When all have
 //! expired, the key is treated as any expired key is, whatever its size.
+//!
+//! In a hash that is not packed, each deadline takes two more objects, and reading a field one more
+//! lookup. `INFO` counts a hash with such deadlines among the keys that `expires`, and its `DUMP`
+//! needs Redis 7.4. A hash whose last field has expired counts in `DBSIZE` until the primary has
+//! deleted it.
 
 use std::collections::HashSet;
 use std::ops::ControlFlow::{self, Break, Continue};

@@ -1,5 +1,8 @@
 //! `keymiss` events. A read has no record to put them in, so they are [noted](abreast_view::Notes),
 //! and the server sends them to its own subscribers once the request has its reply.
+//!
+//! One is dropped for a command that is refused for its arguments or a key's type, for a key of
+//! over 1,024 bytes, after 1,024 misses in one request, and while 8,192 are undelivered.
 
 use abreast_view::{Counting, Interrupted, KeyMiss, View};
 

@@ -3,6 +3,13 @@
 //! Few handlers know of them. While they are switched on, a handler runs on an [`observer`] that
 //! notes what becomes of each key, and the command's [rule](rules) then names the events. Those go into
 //! the same record as the writes, so every node's subscribers get them once the writes are committed.
+//!
+//! An event is logged even if nobody listens. To keep a transaction's events in the order of its
+//! commands, it locks all its keys at its start, and so holds a hot key for longer.
+//!
+//! Unlike in Redis, `RESTORE … REPLACE` of an existing key sends no `new`, the letters `e` and `d`
+//! never fire, and a key whose channel would have over 1,024 bytes gets only its `__keyevent@`
+//! message.
 
 mod classes;
 mod misses;

@@ -7,6 +7,17 @@
 //!
 //! Only quick attempts are made that way. If one needs the disk, memory or a thread, its own connection
 //! is woken and [runs it](crate::session) like any other request, while the rest of the queue waits.
+//!
+//! A push is normally acknowledged once the pops that it causes are committed too. It leaves them
+//! to another thread after 64 pops, at a pop that is large or needs the disk or a lock, and while
+//! the waiter is being served for another write.
+//!
+//! A timeout is put off by up to 1 s while a write has yet to be offered to its key's waiters. If
+//! an earlier waiter is still held up then, the command gets `-TRYAGAIN` and pops nothing. A node
+//! that is cut off ends a wait after 5 s, or after 2 s once the timeout has passed.
+//!
+//! Each key that a command waits for counts as 1 KiB of client memory. The command starts only once
+//! its client has read all but 32 KiB of its earlier replies.
 
 mod line;
 mod queues;

@@ -1,6 +1,9 @@
 //! `MONITOR`: a line for each command that this node runs, sent to the connections that have asked.
 //!
 //! No request waits for a monitor. One that falls too far behind is disconnected, as in Redis.
+//!
+//! A line has up to 128 arguments of 2 KiB, and a block or a script up to 1 MiB of lines.
+//! Administrative commands are shown too, and unknown ones are not.
 
 use std::fmt::Display;
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,4 +1,8 @@
 //! `CLIENT subcommand …`: naming, listing and closing connections.
+//!
+//! `CLIENT MAX-DELAY` counts only the time for which the node is behind with the connection.
+//! Waiting for a clock check does not count, nor does a wait that the client asked for. A slow
+//! request that has begun to run is finished.
 
 use std::collections::HashSet;
 use std::sync::Arc;

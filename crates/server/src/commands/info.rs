@@ -1,5 +1,20 @@
 //! `INFO`: the fields that Redis's clients and tools look for, and our own. A field of Redis's that
 //! has no meaning here is left out, rather than given a made-up value. docs/operate/monitoring.md lists them.
+//!
+//! - `INFO keyspace` is a read, and gives the counts that `DBSIZE` would. A plain `INFO` is
+//!   answered in any state, and leaves the keyspace out while the node refuses reads. With keys
+//!   outside database 0 its counts may be a second old, and in a transaction that writes they may
+//!   lack other clients' latest writes.
+//! - `mem_fragmentation_ratio` is `used_memory_rss` over the sum of `used_memory`, `index_bytes`,
+//!   `run_cache_bytes` and `mem_clients_normal`. The peak of `used_memory` is sampled twice a
+//!   second.
+//! - `disk_free_bytes` includes the node's own reserve.
+//! - `read_requests` and `write_requests` count a transaction or a script as one.
+//! - `cache_fills` counts lookups that went to the engine, whether or not they needed the disk.
+//! - `expired_keys` counts only what this node deleted while it was the primary.
+//! - `userstats` counts from the node's start, and any user can see it.
+//! - `hotkeys` has the ten hottest keys of the last seconds, each with its share of this node's
+//!   reads or of the cluster's writes. About one use in 250 is sampled.
 
 use std::cell::LazyCell;
 use std::sync::atomic::Ordering::Relaxed;

@@ -8,6 +8,20 @@
 //! Some clients ask only when they connect, and never check what they find. So no connection that
 //! may have been made to the master is served as a backup's: it is closed, once the other nodes
 //! no longer name this one.
+//!
+//! A primary that steps down closes its data connections then, or after 0.9 s. One that is cut off
+//! from the other nodes and the coordinator cannot learn of a successor, so it closes a connection
+//! after refusing it. A connection that was idle, or was made while the node was frozen, cut off or
+//! stepping down, is likewise refused its next data command and closed.
+//!
+//! A node that is probably out of date makes the client ask another:
+//!
+//! - If it hears too few others to elect a primary, it answers nil to `get-master-addr-by-name`,
+//!   whose reply has no flags.
+//! - If it knows of no primary, and either cannot reach two or more members or hears one that has
+//!   had a primary for 0.9 s, it answers `-TRYAGAIN` to `SENTINEL master`. On the Sentinel port it
+//!   also refuses redis-rs's questions: `SENTINEL slaves` with `-TRYAGAIN`, and `SENTINEL masters`
+//!   with `-LOADING`.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;

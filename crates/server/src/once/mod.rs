@@ -12,6 +12,18 @@
 //! `TRYAGAIN`, saves nothing and leaves the number unused.
 //!
 //! No write sets a deadline. The primary [sweeps](sweep) the tables for idle clients.
+//!
+//! An idle client usually goes within two minutes after its ten have passed, or within twelve of
+//! the start of the primary's process.
+//!
+//! # Special cases
+//!
+//! - For a user who may not write, `ONCE` has no effect.
+//! - If a retry uses the other version of RESP, each value is converted. The nesting stays the
+//!   original's, and RESP2's arrays and strings do not become maps or doubles.
+//! - The reply counts towards its record's 64 MiB, and takes disk space while its number is
+//!   remembered. So does what a pop takes. On a nearly full disk, a transaction that both deletes
+//!   and reads is therefore refused if its reply has over 48 bytes.
 
 mod history;
 pub(crate) mod sweep;

@@ -5,6 +5,11 @@
 //! puts it in the [mailboxes](crate::client::mailbox) of the connections that listen. So all
 //! subscribers get messages in the log's order, and none gets a message that a failover could undo.
 //! Sentinel's news does not come from the log: each node gives its own to the broker.
+//!
+//! Every message is matched against every pattern on the node. Undelivered messages and
+//! invalidations share 32 MiB, in which each counts once. Beyond that, the subscribers that are
+//! over 1 s behind are disconnected and logged, the furthest first. A node that is rebuilt
+//! disconnects them all. The Sentinel port carries only Sentinel's channels.
 
 pub(crate) mod delay;
 pub(crate) mod feed;

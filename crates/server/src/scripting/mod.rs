@@ -3,6 +3,17 @@
 //! Nobody can tell beforehand whether a script will write. So it starts as a read, on a snapshot and on
 //! any node. At its first write it is [interrupted](Interrupted::MustWrite) and started again as a write,
 //! which a backup refuses. A script that has once tried to write starts as a write on the primary.
+//!
+//! A script that uses keys which it has not declared is restarted more often. It can be killed once
+//! it has run for 50 ms. Among keys that keep expiring, a slow script runs with `TIME` standing
+//! still. If it waits for `TIME` to advance, it runs once more while no key expires, and requests
+//! that need the time to advance wait or are refused.
+//!
+//! A script from `SCRIPT LOAD` on the primary is stored until `SCRIPT FLUSH`, or until it and those
+//! loaded since its last load pass 8 MiB. One from `EVAL`, or from `SCRIPT LOAD` on a backup or by
+//! a read-only user, is only in that node's cache of 16 MiB, where those in use stay longest.
+//! `SCRIPT FLUSH` leaves a backup's cached copies until it becomes the primary. A refused request
+//! changes no cache. `FUNCTION DUMP` and `FUNCTION RESTORE` use Redis's format.
 
 mod functions;
 mod host;

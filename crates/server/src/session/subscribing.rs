@@ -3,6 +3,15 @@
 //! A subscriber is owed every message that is published after its `SUBSCRIBE` is confirmed, and is acknowledged
 //! before it sends `UNSUBSCRIBE`. So each of those waits until the node knows where in the log that is. If the
 //! node cannot find out, it closes the connection, which every client library takes for a gap.
+//!
+//! | request | waits until | at most | and otherwise gets |
+//! | --- | --- | --- | --- |
+//! | `SUBSCRIBE`, but for Sentinel's channels | the node has finished loading | 3 s | `-LOADING`, and is closed |
+//! | `UNSUBSCRIBE`, or a subscriber's `RESET` | the node has those messages | 10 s | `-MASTERDOWN`, and is closed |
+//! | a subscriber's `PING` or `QUIT` | the same, unless the node is refusing reads | 1 s | its usual reply |
+//!
+//! A backup needs a heartbeat to know that it has them, which takes up to about 60 ms. Requests
+//! that are sent together share the wait.
 
 use std::time::{Duration, Instant};
 

@@ -11,6 +11,31 @@
 //! It is off until a connection sends `CLIENT TRACKING ON`, since each tracked read takes the table's
 //! lock. A client with a cache turns it on, and saves a round trip for each read that hits.
 //! See journal/decisions/client-tracking.md.
+//!
+//! # What a client is told
+//!
+//! - Everything is invalidated by a flush, `SWAPDB`, a rebuild, invalidations that have fallen 1 s
+//!   behind the log, each second for which a slow request on the same connection holds one up, a
+//!   request that reads about 60,000 keys and, with `BCAST`, some writes to keys of over 256 bytes.
+//! - A node that is no longer fresh does that ahead of replies that wait for a commit, and with
+//!   `BCAST` again each second. It refuses the `PING` of a caching client with current reads.
+//! - A key is invalidated twice if it is read while a write to it is in flight, or is deleted well
+//!   after its deadline.
+//! - Without `BCAST`, a write to the same name in another database invalidates nothing.
+//! - The keys that `SORT` reads for `BY` and `GET` are tracked too. With `NOLOOP`, a key stays
+//!   tracked after the client's own write.
+//! - With `BCAST`, the target of a `REDIRECT` is closed when the redirecting connection ends.
+//!
+//! # Costs
+//!
+//! A tracked key counts as 128 bytes plus its name for each client (twice the name if that is long
+//! or outside database 0), and 64 more for a deadline. A prefix counts as 384 bytes plus 1.25 times
+//! its length. Once a node's prefixes take an eighth of its client memory, a connection may have
+//! only 32 KiB of them.
+//!
+//! While a backup has a tracking client, one thread reads every key that the log writes. While any
+//! node has one with `BCAST`, another does, so a slow client with `BCAST` never delays one without
+//! it.
 
 pub(crate) mod broadcast;
 pub(crate) mod commands;

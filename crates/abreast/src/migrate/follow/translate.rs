@@ -3,6 +3,13 @@
 //! Redis sends effects: a script comes as its writes, an expiry as a deletion, and a random pop as the
 //! removal of what it drew. So nearly every command is passed on as it is. A few have a result that Redis
 //! leaves open for some data, such as `SORT` with ties. Their handlers report that in an import's block.
+//!
+//! Those are `SORT … BY … ALPHA STORE` with ties, a stored geo search whose `COUNT` cuts through a
+//! tie or is reached with `ANY`, a range by members among differing scores or with a negative
+//! offset, and a trim by `MAXLEN` with `ACKED` that passes a pending entry. From Redis 6, so are a
+//! stored geo search of over 500 km, and a script that is sent in place of its writes. Redis 6 also
+//! sends times to live, which then last longer by the lag. An entry that `XNACK` released becomes
+//! pending for the consumer with the empty name.
 
 use abreast_commands::limits::MAX_STRING_BYTES;
 use abreast_commands::{Command, keyword};

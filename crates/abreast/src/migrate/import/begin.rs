@@ -1,4 +1,9 @@
 //! How the load of a snapshot begins: what becomes of the cluster's own data, and of an unfinished run's.
+//!
+//! A run that was killed while it loaded a server's snapshot cannot be resumed, so the next takes a
+//! new one. That needs `--replace` or `--flush`, unless the cluster was empty and nobody else has
+//! written to it. What only the first snapshot had is deleted, or is named if somebody else may
+//! have touched it.
 
 use anstream::println;
 use anyhow::ensure;

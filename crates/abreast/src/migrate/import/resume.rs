@@ -3,6 +3,13 @@
 //! The mark says which of the source's commands were applied. That the cluster still has their result takes
 //! two more proofs, which the cluster [records](crate::migrate::cluster::records): no client has written a
 //! key of the copy, and no expired key has been deleted.
+//!
+//! Expired keys are held back for the import, but a client's write still deletes one that it meets,
+//! and so may a read on the primary once the cluster has stopped keeping track of clients' writes.
+//! After any such deletion, a run names the keys that the source renewed or sorted in between, and
+//! missing ones that a write such as `INCR` would have built on. For a replica, "in between"
+//! includes the writes that are still on their way to it, or all later ones if its master cannot be
+//! asked.
 
 use std::time::{Duration, Instant};
 

@@ -3,6 +3,11 @@
 //! Nothing that a replica knows shows that it has all of its master's writes: a link that delays everything
 //! looks like a prompt one. So there are two proofs only, the master's own offset and the operator's marker.
 //! Nor does a promotion show that it had them all.
+//!
+//! After a promotion with no marker, the cut-over fails if the old master is still a master and has
+//! gone further, or answers and does not tell. A run with a marker on the new master accepts that
+//! loss. If the old master cannot be reached, any write on the new one other than a deletion is
+//! taken to show that the application has moved.
 
 use std::time::{Duration, Instant};
 

@@ -1,4 +1,7 @@
 //! `WATCH`, and the keys that a connection watches.
+//!
+//! `EXEC` may return nil although no watched key changed. That can happen if the node has evicted
+//! from its cache since the `WATCH`, and a watched key is absent or was partly evicted.
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
