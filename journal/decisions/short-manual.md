@@ -21,6 +21,8 @@ Two earlier attempts shortened the pages sentence by sentence, and kept every fa
 | a promise, a limit that a client can meet, or a warning about losing data | the manual, once |
 | byte layouts, the lists of events, system tables, marker files and connections, and the steps for changing a format | the top of the module that writes them. `docs/reference/formats.md` is their index. |
 | corner cases of elections, searches, joins, `trust`, `accept-loss`, full disks and evictions | the top of their module |
+| rare cases and exact sizes of scripts, blocking, messages, tracking, databases, imports, archives, lobbies and `INFO` | the top of their module |
+| the container recipes, which have never run; the details of node-redis's patch | `deploy/README.md`, `clients/node-redis/README.md` |
 | thresholds that no client can act on | their constants |
 | what each check of `abreast-check` requires; the generator's JSON; the rules for handlers | `check/src/judge`, `bench/src/load/report.rs`, `commands/src/handlers` |
 | figures of earlier builds | [replay](../measurements/replay-in-0.3.md), [smaller results](../measurements/smaller-results-of-0.3.md), [separate machines](../measurements/release-on-separate-machines.md), [Valkey's suite](../measurements/valkey-suite.md) |
@@ -33,6 +35,7 @@ The old text is `git show 3011e0ec:docs/NAME.md`. It has a few rounded threshold
 ## The check
 
 The pages were divided between two writers. Each wrote against [the list of promises](../../tests/promises/PROMISES.md), and then compared the other's pages with the old text for lost or weakened promises, warnings and limits.
+In the reference and design pages that found no lost promise, and six lost limits, which were put back. The most serious was that a copy written over a data folder in place can go unnoticed.
 
 ## What is weaker
 
