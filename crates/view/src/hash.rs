@@ -124,8 +124,8 @@ fn sip_hash(key: u128, bytes: &[u8]) -> u64 {
         [a ^ word, b, c, d]
     };
     let (low, high) = (key as u64, (key >> u64::BITS) as u64);
-    let [a, b, c, d] =
-        [b"somepseu", b"dorandom", b"lygenera", b"tedbytes"].map(|it| u64::from_be_bytes(*it));
+    let word = |text: &[u8; 8]| u64::from_be_bytes(*text);
+    let [a, b, c, d] = [word(b"somepseu"), word(b"dorandom"), word(b"lygenera"), word(b"tedbytes")];
     let (words, rest) = bytes.as_chunks();
     let last = match bytes.last_chunk() {
         Some(end) => u64::from_le_bytes(*end) >> 8 >> (56 - 8 * rest.len()),

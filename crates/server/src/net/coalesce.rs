@@ -5,8 +5,8 @@
 //! each round, where they do not wake it. A round is a small part of the time between one connection's
 //! requests, so clients that wait for each answer are hardly slowed, and a few are not at all.
 //!
-//! While cores are scarce it is a larger part, since the work that this saves is then what others wait
-//! for. journal/decisions/rounds.md has the measurements.
+//! While cores are scarce it is a larger part for connections that send seldom, since the work that this
+//! saves is then what others wait for. journal/decisions/rounds.md has the measurements.
 
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ const MOST_DELAY: Duration = Duration::from_millis(2);
 /// A round takes at most one such part of the time between a connection's requests.
 const PARTS: u32 = 8;
 const PARTS_WHILE_SCARCE: u32 = 3;
+/// Connections that send more often than this probably wait for each answer, and would lose that part of their rate.
+const SELDOM: Duration = Duration::from_millis(4);
 /// Cores are scarce if the thread waits for one for this share of the time that it works.
 const SCARCE: f32 = 0.08;
 /// Each period's share of the averages of those two times.
@@ -52,10 +54,12 @@ impl Coalescer {
         let queued = last.queued_in_all.saturating_sub(before);
         self.queued += WEIGHT * (queued.as_secs_f32() - self.queued);
         self.busy += WEIGHT * (last.busy.as_secs_f32() - self.busy);
-        let parts = if self.queued > SCARCE * self.busy { PARTS_WHILE_SCARCE } else { PARTS };
         let longest = MOST_DELAY / (1 + u32::from(last.has_writes));
         let between_reads = last.period.checked_div(last.reads)?;
-        let length = (between_reads * last.connections / parts).min(longest);
+        let between_requests = between_reads * last.connections;
+        let is_stretched = self.queued > SCARCE * self.busy && between_requests >= SELDOM;
+        let parts = if is_stretched { PARTS_WHILE_SCARCE } else { PARTS };
+        let length = (between_requests / parts).min(longest);
         (length >= SHORTEST.max(2 * between_reads)).then_some(length)
     }
 }
@@ -92,6 +96,13 @@ mod tests {
         assert_eq!(settle(40, 32, true, 1000), Some(1000));
         for (reads, connections) in [(1, 1), (300, 1), (40, 5)] {
             assert_eq!(settle(reads, connections, false, 5000), None, "{reads} from {connections}");
+        }
+    }
+
+    #[test]
+    fn clients_that_send_often_get_no_longer_rounds_while_cores_are_scarce() {
+        for has_writes in [false, true] {
+            assert_eq!([0, 5000].map(|us| settle(400, 64, has_writes, us)), [Some(200); 2]);
         }
     }
 }
