@@ -121,6 +121,37 @@ fn a_cache_is_invalidated_before_the_reply_to_any_later_read_or_ping() {
     }
 }
 
+/// B756: a key that is read while its write is under way is invalidated at a later write's position.
+#[test]
+fn a_ping_on_the_primary_follows_the_invalidation_of_a_key_that_was_read_as_it_was_written() {
+    let cluster = Cluster::start(2);
+    let (mut writer, mut other) = (cluster.connect_primary(), cluster.connect_primary());
+    let mut reader = current(&cluster, cluster.primary());
+    reader.pipeline(&["HELLO 3", "CLIENT TRACKING ON"]);
+    let mut ask = |request: &str| {
+        reader.queue(request);
+        let mut pushes = String::new();
+        loop {
+            match reader.receive() {
+                push @ Value::List(_) => pushes += &push.to_string(),
+                reply => return (reply, pushes),
+            }
+        }
+    };
+    for round in 0..5 * ROUNDS {
+        let key = format!("key{round}.");
+        writer.queue(&format!("SET {key} new")).flush().unwrap();
+        // The next write should be in the next batch.
+        std::thread::sleep(Duration::from_micros(10 * (round as u64 % 50)));
+        other.queue("INCR other").flush().unwrap();
+        let (value, _) = ask(&format!("GET {key}"));
+        assert_eq!(writer.receive(), "OK");
+        let (_, pushes) = ask("PING");
+        assert!(value == "new" || pushes.contains(&key), "round {round}: only {pushes:?}");
+        other.receive();
+    }
+}
+
 /// The median of how long `step` takes.
 fn median_time(mut step: impl FnMut()) -> Duration {
     let mut times = Vec::from_iter((0..101).map(|_| {

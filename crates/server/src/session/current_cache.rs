@@ -2,7 +2,7 @@
 //!
 //! The node cannot stop a client from reading its own cache. It can see to it that whoever asks it anything
 //! learns what has changed: a current read, or a `PING`, is answered only after the invalidations of every
-//! write that any client had seen when it came.
+//! write that had been acknowledged when it came.
 
 use std::time::Instant;
 
@@ -12,6 +12,7 @@ use super::Session;
 use crate::exec::current::{STALENESS_POLL, await_current};
 use crate::exec::runner::RequestFlags;
 use crate::key_changes::feed::Feed;
+use crate::key_changes::newest_position;
 use crate::pause::{Pause, Reason, WakesOn};
 use crate::refusal::Refusal;
 
@@ -56,11 +57,22 @@ impl Session {
             _ => service.store.readable().position,
         });
         if *self.client.server.keys_passed[feed as usize].borrow() < position {
-            let next_look = Some(Instant::now() + STALENESS_POLL);
-            return Err(Pause::wait(Reason::Current, WakesOn::KeyFeed(feed, position), next_look));
+            return Err(wait_for(WakesOn::KeyFeed(feed, position)));
+        }
+        // A key is invalidated only once, and that may have been for a later write, which is not yet readable.
+        let last = *self.request.last_invalidation.get_or_insert_with(|| {
+            let mailbox = &self.client.entry.mailbox;
+            mailbox.last_invalidation(newest_position(service)).unwrap_or_default()
+        });
+        if !self.is_due(last) {
+            return Err(wait_for(WakesOn::Position(last)));
         }
         self.take_mail(flags.patience).map(|()| None)
     }
+}
+
+fn wait_for(event: WakesOn) -> Pause {
+    Pause::wait(Reason::Current, event, Some(Instant::now() + STALENESS_POLL))
 }
 
 fn again() -> Pause {

@@ -40,7 +40,7 @@ impl Session {
 
     /// Whether a push that is added to the output now will be sent only once `position` is readable.
     /// If not, the connection is to wait for that.
-    fn is_due(&mut self, position: Position) -> bool {
+    pub(super) fn is_due(&mut self, position: Position) -> bool {
         let is_ahead = self.service.as_ref().is_some_and(|service| {
             // A position beyond the newest is one that an earlier primary has lost.
             position > service.store.readable().position
