@@ -63,6 +63,11 @@ promises: build test-tools released
 	python3 tests/promises/zone_check.py target/release/abreast --seed $(SEED) --rounds 3 --crowd 5000
 	python3 tests/promises/data_checks.py target/release/abreast
 	python3 tests/promises/client_checks.py target/release/abreast
+	python3 tests/promises/load_checks.py target/release/abreast
+	python3 tests/promises/current_check.py target/release/abreast --seed $(SEED) --crowd 5000 --bucket --doctor
+	python3 tests/promises/current_check.py target/release/abreast --seed $(SEED) --crowd 5000 --regions
+	unshare --net python3 tests/promises/forgetful_check.py target/release/abreast --seed $(SEED)
+	target/release/abreast-check run --seed $(SEED) --seconds 120 --current-reads --large
 	python3 tests/promises/keyspace_check.py target/release/abreast --seed $(SEED)
 	python3 tests/promises/feed_check.py target/release/abreast --seed $(SEED) --crowd 5000
 	python3 tests/promises/feed_check.py "$$(scripts/build-released.sh)" --seed $(SEED) --next target/release/abreast
