@@ -4,7 +4,7 @@
 //! what many clients send and get back, and [`judge()`]s that history against each promise. [`run`]
 //! also starts a cluster of real processes, and injects faults while it records.
 //! [`fuzz()`] attacks such a cluster with hostile requests instead.
-//! `docs/reference/contract.md` says which check stands behind which promise.
+//! The top of `judge/mod.rs` says which check stands behind which promise.
 
 mod command;
 mod fuzz;

@@ -1,30 +1,64 @@
 //! `docs/reference/commands.md`: the table, for people.
 
 use crate::absent::ABSENT;
-use crate::command::Access;
+use crate::command::{Access, Command};
 use crate::limits::{HASH_PACKING, MAX_STRING_BYTES, MOST_MOVED_BYTES, PACKING, Sizes};
-use crate::table::GROUPS;
+use crate::table::{GROUPS, Group};
 
 /// The reference page, in Markdown.
 pub fn reference_page() -> String {
     let mut page = introduction();
-    for group in GROUPS {
-        page += &format!("\n## {}\n\n", group.title);
-        page += "| command | runs on | does | cost, where it is not Redis's |\n";
-        page += "| --- | --- | --- | --- |\n";
-        for command in group.commands {
-            let mut rows = command.subcommands.iter().chain([command]);
-            let writes = rows.any(|row| row.access == Access::Write);
-            let node = if writes { "primary" } else { "any node" };
-            let (name, cost) = (command.name.to_uppercase(), command.cost.unwrap_or_default());
-            page += &format!("| `{name}` | {node} | {} | {cost} |\n", command.summary);
-        }
-    }
+    page.extend(GROUPS.iter().map(section));
     page += "\n## Not here\n\n| command | why, or what to do instead |\n| --- | --- |\n";
     for (names, advice) in ABSENT {
         page += &format!("| `{}` | {advice} |\n", names.join("`, `").to_uppercase());
     }
     page
+}
+
+/// A group's names by where they run, then their summaries, and then their costs.
+fn section(group: &Group) -> String {
+    let mut text = format!("\n## {}\n", group.title);
+    let (writes, others): (Vec<_>, Vec<_>) =
+        group.commands.iter().partition(|command| needs_the_primary(command));
+    for (place, commands) in [("any node", others), ("the primary", writes)] {
+        if !commands.is_empty() {
+            text += &format!("\nOn {place}: {}.\n", names(&commands));
+        }
+    }
+    let notes = list(group, "", notable_summary) + &list(group, "Cost of ", |command| command.cost);
+    if notes.is_empty() { text } else { format!("{text}\n{notes}") }
+}
+
+fn needs_the_primary(command: &Command) -> bool {
+    command.subcommands.iter().chain([command]).any(|row| row.access == Access::Write)
+}
+
+/// A data command's summary is no news to a reader who knows Redis, unless it has a second sentence.
+fn notable_summary(command: &Command) -> Option<&'static str> {
+    (command.access == Access::Server || command.summary.contains(". ")).then_some(command.summary)
+}
+
+/// One item for each note, with all the commands that share it.
+fn list(group: &Group, label: &str, note_of: fn(&Command) -> Option<&'static str>) -> String {
+    let mut notes: Vec<(&str, Vec<&Command>)> = Vec::new();
+    for command in group.commands {
+        let Some(note) = note_of(command) else { continue };
+        match notes.iter_mut().find(|(known, _)| *known == note) {
+            Some((_, commands)) => commands.push(command),
+            None => notes.push((note, vec![command])),
+        }
+    }
+    let items: Vec<_> = notes
+        .iter()
+        .map(|(note, commands)| format!("- {label}{}: {note}\n", names(commands)))
+        .collect();
+    items.concat()
+}
+
+fn names(commands: &[&Command]) -> String {
+    let names: Vec<_> = commands.iter().map(|command| command.name.to_uppercase()).collect();
+    format!("`{}`", names.join("`, `"))
 }
 
 fn introduction() -> String {
@@ -37,30 +71,25 @@ fn introduction() -> String {
 <!-- Generated from crates/commands/src/table. To bring it up to date:
      UPDATE_DOCS=1 cargo test --release -p abreast-commands --test commands table -->
 
-These commands take Redis 7's arguments and give its replies and errors, in RESP2 and RESP3. Any other gets
-`ERR unknown command`. [Compatibility](compatibility.md) says how that is tested, and what differs.
+These commands take Redis 7's arguments and give its replies and errors, in RESP2 and RESP3. Any other gets `ERR unknown command`.
+`COMMAND DOCS name` says what one does, and [Compatibility](compatibility.md) what differs from Redis. All that a command or a transaction writes must fit in one *record* of {record} MiB.
 
-[Limits](limits.md) has the bounds on sizes, memory and CPU time. In particular, a command or a `MULTI` transaction writes one record of at most {record} MiB.
-
-A cursor of `SCAN`, `HSCAN`, `SSCAN` or `ZSCAN` is valid on any node, and never expires. It is below 2^32, so a signed 64-bit integer or a double holds it.
-If its database is swapped or flushed meanwhile, `SCAN` may start again, with a page of up to about 250,000 keys, or 4,000 in a script, and so list keys twice. Its later pages may be large too.
-In a cluster of over 10 million keys, or 160,000 for a scan in a script, it needs time to end between two such moves.
+A cursor of `SCAN`, `HSCAN`, `SSCAN` or `ZSCAN` is valid on any node, never expires, and is below 2^32.
+If its database is swapped or flushed meanwhile, `SCAN` may start again, and so list keys twice, in pages of up to about 250,000 keys, or 4,000 in a script.
 
 ## Costs
 
 A command costs what Redis documents, within a logarithm, in both time and bytes logged. That holds however large its key is, whatever was
-deleted from it, and also when it reads from disk. [`abreast bench commands`](../develop/benchmarking.md#every-command) measures this. The exceptions are in the tables, and in this list:
+deleted from it, and also when it reads from disk. The exceptions are noted with each group, and here:
 
-- A collection of up to {} members and {} bytes (for a hash, {} and {}) is stored as one object. Once it has been larger, each
-  member is stored by itself, and a hash's fields no longer come back in the order in which they were added.
+- A collection of up to {} members and {} bytes (for a hash, {} and {}) is stored as one object. Once it has been larger, each member is stored by itself.
 - A string of more than {piece} KiB is stored in pieces. The first change to part of a piece logs that whole piece once more, and so does the first change to the deadline of a shorter string.
-  A string that was written at once and is within 128 KiB of the limit is not divided: any command reads all of it, and any change logs all of it.
-- Scans have to step over deleted members. So now and then a deletion also moves a few dozen live members away from deleted ones. Members of more than
-  {moved} KiB are not moved, so a scan of a collection that has one may meet all that was deleted since the last compaction.
-- The first scan to meet a long stretch of deleted members steps over it once, as after `SSCAN` and `SREM` have drained part of a set.
+  A string that was written at once and is within 128 KiB of the limit is not divided, so any command reads all of it, and any change logs all of it.
+- The first scan to meet a long stretch of deleted members steps over it once. Now and then a deletion also moves a few dozen live members away from deleted ones.
+  Members of more than {moved} KiB are not moved, so a scan of a collection that has one may meet all that was deleted since the last compaction.
 - In a sorted set, ranks and counts walk through the members that share both a score and their first kilobyte.
-- A hash's field is stored with its value. So a command that needs only the field, such as `HKEYS`, `HDEL` or `HSET`, reads the value too.
-- Setting or moving a deadline may also write an entry of the expiry index, which [costs CPU time](../develop/performance.md#the-cost-of-deadlines).
+- A hash's values, a list's elements and a sorted set's members are stored whole. So a command that needs only a hash's field, such as `HKEYS`, reads its value too.
+- Setting or moving a deadline may also write an entry of the expiry index.
 ",
         PACKING.members, PACKING.bytes, HASH_PACKING.members, HASH_PACKING.bytes,
     )

@@ -4,6 +4,33 @@
 //! [`Mark`](crate::Mark) carries it, so all nodes change at one position, and a checkpoint, a copy or
 //! an archive knows its own. Code that writes asks the mark that it builds on, and uses a form only
 //! from that form's level on. Code that reads takes every form that it knows.
+//!
+//! | what is written | its level |
+//! | --- | --- |
+//! | a record or a value | the view's `level()`, which is never ahead of the log's |
+//! | a batch | `Sequencer::end().level` |
+//! | a run, a checkpoint or an archive | that of the checkpoint's mark |
+//! | a peer message | `Store::readable().level`, or `Config::level` in the state machine |
+//!
+//! # Changing a format
+//!
+//! | change | what it needs |
+//! | --- | --- |
+//! | to a form whose level has not been released | Nothing. |
+//! | a new field in `Config`, `Report` or `Gossip` that an older node may ignore | `#[serde(default)]`. An older node drops the field when it changes the metadata. |
+//! | a new field in what `ABREAST STATUS` answers | `#[serde(default)]`, since the new program reads the reports of old nodes. |
+//! | a new field in a checksummed JSON file | `default` and `skip_serializing_if`. Give it no value until the level is raised. |
+//! | a new peer message, log entry, value kind, codec or file layout | Raise `FormatLevel::NEWEST`, once in a release. Name a constant for the form, as `FormatLevel::LEAPS` is, and write it only from that level on. |
+//! | to any other peer message | Add a variant at the end of its enum, since postcard is positional, and treat it as a new message. |
+//!
+//! A node accepts every form that its build knows, since the log can bring a new one before the metadata
+//! does. Remove the code that writes a level one release after the next level appears. Never remove code
+//! that reads stored data.
+//!
+//! The tests of upgrades run the real last release, which `make released` builds from the repository's
+//! history, or which `RELEASED_ABREAST` names. After a release, put its commit in
+//! `scripts/build-released.sh`, run `scripts/record-release.py` with its program, and add the output to
+//! `crates/abreast/tests/contract/released_data.rs`.
 
 use std::fmt;
 

@@ -5,6 +5,16 @@
 //!
 //! An event is its tag, a byte for its kind, and its payload after its length. A record that has
 //! events begins with the first of them, so its first byte tells whether it has any.
+//!
+//! Replay, digests and audits skip events, and every reader skips the kinds that it does not know:
+//!
+//! | kind | event | see |
+//! | --- | --- | --- |
+//! | 1, 2 | a published message | `commands/src/events.rs` |
+//! | 3 | a keyspace notification | `commands/src/notifications` |
+//! | 4 | the record's author | `view/src/author.rs` |
+//! | 5, 6 | a long key's name; the databases' spaces | `view/src/annotations.rs` |
+//! | 7 | the batch's true time | `log/src/true_time.rs` |
 
 use std::ops::Index;
 

@@ -7,6 +7,10 @@
 //! A member names its zone when it starts, which says nothing about where earlier records were
 //! saved. So elections go by [`Config::placement`]. Only the primary changes that, as it changes the
 //! sync set: once everything that is committed is in two domains of the new placement too.
+//!
+//! Zones first come into force once a backup outside the primary's zone has confirmed all that was
+//! committed a second ago. A recovered config may have an old placement, so its first election treats every
+//! node as a domain by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

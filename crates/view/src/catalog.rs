@@ -3,6 +3,25 @@
 //! A database's keys lie in a *space*, which is a prefix of stored keys. Space 0 has no prefix.
 //! `SWAPDB` exchanges two databases' spaces, and `FLUSHDB` gives its database an empty one, so both
 //! write one small object however many keys there are.
+//!
+//! The catalog is one of the *system tables*, which are the store's own keys: `0xff` and a big-endian
+//! number of two bytes. They have members and no header, and are replicated like any key. `FLUSHALL` keeps
+//! them, by writing them again in its own record, unless this table says otherwise.
+//!
+//! | number | holds | see |
+//! | --- | --- | --- |
+//! | below 4,096 | a shard's expiry index, and then its counts of keys; flushed | `store/src/expiry.rs` |
+//! | 4,096 | libraries of functions | `server/src/scripting/libraries.rs` |
+//! | 4,097 | loaded scripts | `server/src/scripting/loaded.rs` |
+//! | 4,098 | the catalog, and imports' claims | here, and `claims.rs` |
+//! | 4,099 | the vocabularies of coded texts; flushed | `engine/src/lsm/text_coder.rs` |
+//! | 4,112 | imports' holds on expired keys | `commands/src/handlers/import/holds.rs` |
+//! | 4,113 | the libraries that imports have loaded | `commands/src/handlers/import/libraries.rs` |
+//! | 4,128 | the field `u`, once `ONCE` has been used | `once.rs` |
+//! | 4,144 | the clock offset before the last `reset-clock`; flushed | `clock.rs` |
+//! | 4,352 to 4,361 | imports' progress marks and notes; flushed | `commands/src/handlers/import/mod.rs` |
+//! | 4,362 to 4,370 | the keys that imports have lost, and keys' owners; may be flushed | `commands/src/handlers/import/owners.rs` |
+//! | 8,192 to 9,215 | the numbers and replies of `ONCE` | `server/src/once/history.rs` |
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

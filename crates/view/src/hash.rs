@@ -19,6 +19,10 @@
 //!
 //! It cannot find keys in one bucket of a table, filter or sketch. Those use the half of the hash
 //! that cursors neither show nor depend on.
+//!
+//! That secret is three independent keys of 128 bits: for keys, members and digests. `abreast init` puts it
+//! in the metadata, each node copies it to `node.json`, and an archive carries it to a restored cluster.
+//! Each checkpoint and each handshake between peers has its fingerprint, and is refused if that differs.
 
 use std::fmt;
 use std::hash::Hasher;

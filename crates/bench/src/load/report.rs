@@ -1,5 +1,29 @@
 //! The results, for people and as JSON. In JSON, a time that is infinite because of misses, or
 //! unknown for want of samples, is `null`.
+//!
+//! | JSON field | holds |
+//! | --- | --- |
+//! | `rate`, `fresh`, `not_fresh_because` | what was asked for, and the verdict |
+//! | `writes_per_second`, `reads_per_second`, `objects_per_second` | what was achieved |
+//! | `ack_ms`, `lag_ms`, `read_ms` | each has `count`, `missed`, `p50`, `p99`, `p999` and `max` |
+//! | `misses`, `wrong_answers`, `wrong_examples` | misses by kind; wrong answers, from warm-ups too |
+//! | `refused_reads`, `worst_lag_ms` | by node. Both understate a long stall, since a backup that Sentinel calls down is not read. |
+//! | `longest_ack_gap_ms`, `topology_changes` | what a failover cost, with up to 250 ms for the generator to notice it |
+//! | `generator_fell_behind`, `generator_delay_ms`, `generator_cpu_us_per_write` | the generator itself |
+//! | `core_time` | the shares of the machine that were `idle`, and `stolen` by its host. Quote them with every run. |
+//! | `series` | the same for each second |
+//! | `fresh_write_rate`, `steps` | with `--search`; the other fields are then the best step's |
+//! | `server`, `backups`, `wait`, `workload`, `seed` and others | the setup |
+//!
+//! | kind of miss | means |
+//! | --- | --- |
+//! | `TRYAGAIN`, `READONLY` and the like | The server refused, with that word. |
+//! | `unanswered` | Its connection owed an answer for 10 s, and was closed. |
+//! | `disconnected`, `unreachable` | Its connection broke, or there was none that would take it. |
+//! | `backlog` | Its thread already had 250,000 requests unanswered. |
+//! | `shed` | A write was not sent, because of `--shed-writes-at`. |
+//! | `unsent` | The generator was over a second late for it. |
+//! | `wrong` | The answer was wrong. |
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -6,6 +6,13 @@
 //! played again by itself. A round builds some data, attacks it in a few *steps* of concurrent
 //! bursts, has the nodes checkpoint and compare it, and deletes it. Nodes are killed and started
 //! again in between, so that whatever was acknowledged must also be replayed and read from disk.
+//!
+//! A node may refuse any hostile request. It also fails if it logs an error, sends something that is not
+//! RESP, or keeps a connection that was reset. `--short-pipelines` leaves out the huge arguments, the
+//! disconnects and the collections that are larger than memory.
+//!
+//! It leaves out whether replies are right, malformed input, the peer and HTTP ports, TLS, thousands of
+//! connections, and data that is much larger than memory.
 
 mod bounds;
 mod burst;

@@ -1,4 +1,18 @@
 //! Checks a history against each promise.
+//!
+//! | name in a report | what must hold |
+//! | --- | --- |
+//! | `Saved` | Every acknowledged write is there when everything is read back from every node. |
+//! | `OnePrefix` | Writes are run on a model in the order of their positions, and every reply is the model's at its own. An unanswered write takes effect whole, once or never, and at one position for all. No key expires over 250 ms early, or comes back. |
+//! | `Monotonic` | No reply has a lower position than one that its node gave before it was sent, even across restarts. |
+//! | `Fresh` | No read is behind a write that was acknowledged 2 s before it was sent, or behind its `min`. |
+//! | `OneWriter` | No two writes share a position, each epoch has one writer, and no write of an older epoch follows one of a newer. |
+//! | `Linearizable` | A write comes after all that anyone had seen when it was sent. A primary's read, a write that changes nothing, or a current read is behind nothing that any of those had answered. |
+//! | `ConnectionOrder` | Positions never fall along a pipeline, and its unanswered blocks take effect in order. |
+//! | `Errors` | A refused write leaves no trace, and only the contract's errors occur. |
+//! | `Watch` | No block runs if its watched key has changed since it was read. |
+//! | `Expiry` | No key is met over 3 s late. |
+//! | `Recovers` | Writes resume during a fault that the store should ride out. Within 60 s after any fault, every node serves and names the true primary. No node exits or panics, and `abreast verify` passes. |
 
 mod model;
 mod order;
@@ -16,7 +30,7 @@ use pauses::Pauses;
 /// How many violations of each promise a report spells out.
 const EXAMPLES: usize = 3;
 
-/// What a violation breaks. `docs/reference/contract.md` says what each means.
+/// What a violation breaks. The top of this module says what each means.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Promise {
     Saved,

@@ -388,7 +388,7 @@ impl Scene<'_> {
         self.kill(&[node])
     }
 
-    /// `docs/reference/formats.md` names the draft, which is there for only a few milliseconds. So some kills
+    /// The manifest's draft is there for only a few milliseconds. So some kills
     /// come just after its rename, and we go on until one has come before it.
     fn during_commit(&mut self) -> Result<()> {
         let node = self.anyone();

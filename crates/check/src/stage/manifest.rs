@@ -1,4 +1,4 @@
-//! Reads from a store's manifest where its runs lie, as `docs/reference/formats.md` describes it.
+//! Reads from a store's manifest where its runs lie, as the top of the engine's `manifest.rs` describes it.
 
 use std::ops::Range;
 

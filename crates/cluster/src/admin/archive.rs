@@ -8,6 +8,13 @@
 //!
 //! An archive may also have the committed log after its copy. A node's [`log_source`] gives it out in
 //! pieces, a follower's [`log_writer`] adds those, and a restore can [`roll_forward`] to any position.
+//!
+//! An archive is a folder with the checkpoint's files and `backup.json`. That has the format level, the
+//! cluster's id, the checkpoint's mark, its digest and the members that found it, the hash secret, each
+//! file's name and size, and a checksum. It is written last, so a folder that has it is complete.
+//!
+//! A follower locks `follow.lock`. The file `unfinished` marks a copy that is under way: if there is no
+//! `backup.json`, the next follower deletes the copy and the log, and starts over.
 
 pub(crate) mod coverage;
 mod log_files;

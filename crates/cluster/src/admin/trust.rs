@@ -1,4 +1,19 @@
 //! `abreast trust` and `abreast rebuild`: an operator says whose data is right, or whose is wrong.
+//!
+//! `trust` works without a primary. It refuses in these cases:
+//!
+//! - The named node is down or empty, is waiting for a copy through no fault of its store, or has a cache
+//!   that differs from its files.
+//! - The primary would be put in doubt, and the named node cannot take over: the coordinator is down, full
+//!   or out of its reach, or it is outside the sync set or busy with another command.
+//! - There is a primary, and the node that was asked does not hear some member of the sync set.
+//!
+//! While a member is down, `trust` runs a `verify` itself, so that only the absent member is put in doubt.
+//! A doubt outlasts the member's removal and the loss of etcd. A member in doubt is not rebuilt while one
+//! that is not in doubt is down, since that may be the trusted one.
+//!
+//! `rebuild` is refused for the primary, unless `verify` has made all the backups suspect and shown them to
+//! be alike. It then trusts them.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -18,6 +18,13 @@
 //!
 //! [`agreement`] has the rules, with no I/O. `docs/design/time.md` describes what users see, and
 //! `journal/decisions/steady-clocks.md` has the proofs of what cannot be done.
+//!
+//! While the log's time is ahead of most wall clocks, the steady clocks outvote each other instead. Two
+//! nodes then each keep their own time once they have agreed. Until they have, they follow the later clock,
+//! without any jump that it has made alone.
+//!
+//! The tests run the rules under seeded faults. For more seeds:
+//! `CLOCK_SEEDS=20000 cargo test --release -p abreast-cluster --lib clock::`.
 
 mod agreement;
 mod cluster_clock;

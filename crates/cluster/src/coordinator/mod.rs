@@ -1,4 +1,14 @@
 //! The cluster's [`Config`] and its [`HashSecret`] in the coordinator, as JSON that a person can read.
+//!
+//! The value is `{"format": 2, "hash_secret": "…", "stamp": {…}, "config": {…}}`. The optional stamp shows
+//! a restore of the coordinator. It has etcd's cluster id and Raft index, or the identity of a folder's
+//! first file.
+//!
+//! | key in etcd | holds |
+//! | --- | --- |
+//! | `/abreast/CLUSTER` | that value, changed by compare-and-swap on its revision |
+//! | `/abreast/CLUSTER/watermark-ID` | the watermark, as `EPOCH-POSITION` in 20 digits each. `ID` is the cluster's random id. |
+//! | `/abreast/CLUSTER/padding` | nothing. It is written to lengthen a new etcd's Raft log, so that entries which change no key cannot hide a restore. |
 
 mod client;
 pub(crate) mod endpoints;

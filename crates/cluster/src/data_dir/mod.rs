@@ -1,4 +1,31 @@
-//! The data folder: who it belongs to, and what lies where. `docs/reference/formats.md` lists its entries.
+//! The data folder: who it belongs to, and what lies where.
+//!
+//! `docs/reference/formats.md` lists the entries that an operator meets. These are the others:
+//!
+//! | file | meaning |
+//! | --- | --- |
+//! | `lock` | A running node keeps it locked. |
+//! | `.archives.json` | What the node has heard of archives. It can do without. |
+//! | `keep-log` | The log has had a consumer, so some of it is kept. |
+//! | `balanced` | The last process passed the `/primary` check and did not stop cleanly, so a start waits 1.5 s for load balancers to forget that. |
+//! | `restored.json` | The log has been restored, and the node has not caught up since. So `kept/` may have part of a write that it confirmed. |
+//! | `store/digests.json` | The last digests of slices, the comparisons that are lost or open, and whom `abreast trust` last judged. |
+//! | `store/lineage.json` | The stores that this one was copied from. |
+//! | `store/scrub.json` | The slices that have matched another node's. |
+//! | `store/health.json` | The judgement of the store's digests, if there has been one. |
+//! | `store/verdict.json` | The stores that it may be rebuilt from after `abreast trust`. |
+//! | `store/way_back.json` | The records that the log had before a search began a new one beyond this store, and whether the next start goes back to them. |
+//! | `store/condemned` | Damage was found in the store. |
+//!
+//! A store also counts as damaged if it has data and no manifest, lacks a run or its pool, or has another
+//! hash secret's fingerprint. `seen.json` and `coordinator.json` are ignored if they are missing or
+//! damaged. If neither `node.json` nor `seen.json` says whose the data is, it is set aside. The folder
+//! holds no election promise: a starting node takes that from the coordinator.
+//!
+//! Replacing the store is safe to interrupt. A copy arrives in `scratch/`, which a start empties. It is
+//! checked and synced before it is named `store.new/`, and the next start finishes the replacement. A log
+//! that does not hold the new checkpoint is then set aside. Records that are restored to a log stay in
+//! `log.damaged/` too, and the loss stays on record, until the last of them is synced.
 
 mod config_copy;
 pub(crate) mod format;

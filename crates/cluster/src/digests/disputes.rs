@@ -11,6 +11,11 @@
 //! Every node keeps a checkpoint's log until its digest has matched. Should no audit be possible all
 //! the same, the primary is the reference: a backup that differs from it is suspect, and wrong if
 //! another backup agrees with the primary.
+//!
+//! While an audit runs, a backup becomes suspect only if the primary and another backup agree against it.
+//! The primary does only if two or more backups all agree against it on writes from before its election. A
+//! starting node waits for the result before it serves. One whose own audit contradicts it, with no other
+//! store left, stops serving until an operator runs `trust`.
 
 use std::ops::RangeInclusive;
 

@@ -15,6 +15,11 @@
 //!
 //! State digests are of a store's files. A node whose cache differs from those is suspect until it
 //! is restarted or rebuilt.
+//!
+//! A side wins clearly if it has more independent votes than any other would have with all the nodes that
+//! did not vote. A backup that has lost returns to service by itself if it then wins that vote, or later
+//! ones on the same keys. A suspect node that has the only copy of writes which are no longer in its log
+//! makes elections fail, until a node with a good copy is back.
 
 mod case;
 mod coverage;

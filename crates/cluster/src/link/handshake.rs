@@ -8,6 +8,11 @@
 //!
 //! The called end does its part in a [lobby](abreast_lobby), where a call has one descriptor and
 //! no thread.
+//!
+//! The caller sends the handshake's version, the cluster's id, the hash secret's fingerprint, both nodes'
+//! names, the connection's purpose and its nonce. It gets the other's nonce, and sends its BLAKE3 hash. It
+//! then gets the other's hash, or the reason for a refusal. With TLS it also offers a hash of the id and
+//! the fingerprint as an ALPN protocol, which proves nothing, but puts its connection ahead of strangers'.
 
 use std::time::Duration;
 use std::{fmt, io};

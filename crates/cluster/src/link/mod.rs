@@ -1,6 +1,27 @@
 //! A connection between two nodes: checksummed frames of bounded size, after a handshake.
 //!
 //! This is the only module that knows what the bytes travel on.
+//!
+//! | bytes | a frame holds |
+//! | --- | --- |
+//! | 4 | the payload's size |
+//! | 4 | 0 for a message. For data, its size; a payload that is shorter than that is compressed with Zstandard. |
+//! | 4 | the payload's checksum |
+//! | the rest | the payload |
+//!
+//! A *message* is in postcard, and has up to 256 KiB, or 4 MiB on a control connection or in a search,
+//! where it may list every epoch of a log. A config, a report and gossip are nested in it as maps with
+//! named fields, so that they can gain more. *Data*, such as one batch, has up to 67 MiB.
+//!
+//! | purpose | the caller sends | the other end sends |
+//! | --- | --- | --- |
+//! | control | replication's messages, reports on digests, gossip and clock checks, each with the sender's clocks | a request to connect back |
+//! | log | the stream's id and start; batches, or their fingerprints and the backup to fetch them from; how far the log is committed | confirmations |
+//! | relay | a position | the batches after it |
+//! | checkpoint | the stream's id and its store's lineage; rounds of files to delete and to add, each with its mark; the order to install | that each step is done, or that the copy is damaged |
+//! | search | the end of its log; the records that it wants | the epochs that its log has and had; those batches, and damaged bytes that may be the others |
+//! | request | an operator's request | the outcome |
+//! | call back | as for control, log or checkpoint, with the ends exchanged | |
 
 mod handshake;
 mod transport;

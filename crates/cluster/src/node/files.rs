@@ -6,6 +6,11 @@
 //! | any other file that has lost its name, or a small one that is cut short | a [guard](abreast_vfs::Guard). The store calls on its own. |
 //! | a truncated segment | going on in a new one, and a checkpoint past the old |
 //! | the folder itself | nothing. The node stops, and a folder that was moved has all its data. |
+//!
+//! A segment that is copied back may draw on the reserve. Checkpoints and merges wait while the pool is
+//! copied back. Behind a truncated segment the node serves from memory, and a crash before the next
+//! checkpoint leaves a damaged log. A backup whose replay lags beyond the log in memory saves what it has
+//! replayed, restarts, and gets the rest from another node.
 
 use std::io::ErrorKind;
 use std::sync::Arc;

@@ -9,6 +9,11 @@
 //!
 //! A bad last group is usually a torn write, which nobody was told of. But it may have been confirmed,
 //! and damaged in both logs since. So it is looked for too, though the disk does not count as damaged.
+//!
+//! All nodes are asked at once, and a failed search is repeated, so a sector that becomes readable again is
+//! still used. On a full disk the finds are saved in the reserve, if that would hold them twice. If a
+//! record is in no log but another node's store is past it, the node takes a copy of that store. If neither
+//! node knows where its log ended, an operator must accept a loss, which may lose nothing.
 
 use std::io;
 use std::sync::Arc;

@@ -4,6 +4,11 @@
 //! then frees. What that needs is held in the [reserve](crate::space::ballast), so none of this has to be
 //! exact: a write that finds the disk full all the same draws on that, and is tried again. All of it
 //! ends by itself once there is room.
+//!
+//! Log that is kept only for lagging members counts as free, since it can be given up. A deletion is
+//! refused if it would log over a quarter of the spare space or of the smallest reserve on that disk, or if
+//! it would take the next merge's room while over 256 MiB are yet to be merged. The second rule does not
+//! apply if that merge cannot fit anyway, and never to `FLUSHALL`.
 
 mod measure;
 

@@ -7,6 +7,14 @@
 //!
 //! A user's quota does not show in the disk's free space. So when a write is refused by a disk that shows
 //! plenty, the node finds out how much it can allocate, and takes the rest to be *hidden* from then on.
+//!
+//! | the reserve has | for |
+//! | --- | --- |
+//! | 32 MiB | the log of deletions |
+//! | the size of the largest partition, less what compactions have written so far | one compaction |
+//! | a sixty-fourth of the data | deletions that are not yet compacted |
+//! | the unpacked size of the log that the store has yet to write | the next checkpoints |
+//! | twice the log that the primary may have uncommitted, beyond 8 MiB | writes that are on their way when the disk fills |
 
 mod retrying;
 

@@ -1,5 +1,20 @@
 //! What each command means. Checks come in Redis's order, so that of two faults the same one is
 //! reported, and all of them come before the first write.
+//!
+//! A handler knows nothing of threads, the log or roles. `layout` says how to open a key most cheaply, and
+//! only layouts call a view's `read`, `read_members`, `write` and `erase`. The rules are:
+//!
+//! - Touch only the keys that the row declares, and get them from `args`. Only those are locked.
+//! - An error is `Err(…)`, which discards the reply so far, but does not undo writes.
+//! - Change nothing but the view and the reply. A handler may be interrupted at any `?` and run again.
+//! - Keep a closure that is lent bytes short. It may run under a lock that writers wait for.
+//! - Charge what grows with the input to an `abreast_budget::Charge` before allocating it, and call
+//!   `abreast_budget::step()` in a long loop that does not read the view.
+//! - Give clients no number of the server's choosing above 2^53, such as a cursor. They keep those in
+//!   doubles.
+//! - A `STREAMED` command takes the words after its first argument from `args.words_from(…)` or
+//!   `args.keys(…)`, since they may not be listed.
+//! - A command that waits for a key has the flag `BLOCKING`, and returns a `Wait`.
 
 pub(crate) mod algebra;
 pub(crate) mod bitfield;

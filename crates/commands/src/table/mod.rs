@@ -1,9 +1,19 @@
-//! Every command, in one file for each group. Lookup, locking, users' rights, `COMMAND` and the
-//! reference page all come from here. `CONTRIBUTING.md` is the recipe for a new row.
+//! Every command, in one file for each group. Lookup, locking, users' rights, `COMMAND` and the reference
+//! page all come from here. `CONTRIBUTING.md` has the recipe for a new command.
 //!
-//! A data command's row has a name, an arity (see [`Command::arity`]), its [`KeySpec`], a handler
-//! and a summary. The row of a command that the server answers has a [`ServerCommand`] in place of
-//! the keys and the handler. The methods at the end of this file add the optional parts.
+//! A data command's row has a name, an arity (see [`Command::arity`]), its [`KeySpec`], a handler and a
+//! summary. It is made by `read`, which runs on any node, by `write`, or by `delete`, which is a write that
+//! a full disk still allows. The methods at the end of this file add the optional parts. A new group gets a
+//! file here, and a line in `GROUPS`.
+//!
+//! The row of a command that the server answers has a [`ServerCommand`] in place of the keys and the
+//! handler. The server matches on that, and never on the name:
+//!
+//! | if the command | the server answers it in | and its row needs |
+//! | --- | --- | --- |
+//! | changes only the connection's settings, so it can be part of a transaction | `Client::answer_on` | nothing more |
+//! | changes anything else of the client | `Client::answer` | `NO_MULTI`, and `CHANGES_CONTEXT` if it changes the user or the database |
+//! | waits, or needs the session | `session/dispatch.rs` | `NO_MULTI` or `UNQUEUED`, unless `answer_on` also has a form that does not wait |
 
 mod bits;
 mod connection;

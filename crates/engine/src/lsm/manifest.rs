@@ -1,4 +1,17 @@
 //! The manifest: one small file that names the runs of a checkpoint, and is replaced atomically.
+//!
+//! It has, in order:
+//!
+//! - `abrlsm-6`, and a checksum of the rest.
+//! - In postcard: the checkpoint's position, the hash secret's fingerprint, the size of an extent, the
+//!   dictionaries with two symbol tables each, and each partition's runs, newest first. A run has its
+//!   random id, its size, its dictionary, the place and checksum of its index, and its extents. One that
+//!   came in a copy has no extents, and is the file `ID.run`.
+//! - Each dictionary's words, end to end, after their total length.
+//! - In postcard, each dictionary's two lists of templates.
+//!
+//! Two older forms are read too. `abrlsm-5` lacks only the templates, and `abrlsm-4`, from 0.2, has no
+//! words either.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

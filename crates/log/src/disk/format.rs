@@ -1,4 +1,31 @@
-//! The bytes of a segment's header and of its groups. `docs/reference/formats.md` has the tables.
+//! The bytes of a segment's header and of its groups. Numbers are little-endian, and checksums are XXH3.
+//!
+//! A segment is a file of 64 MiB in blocks of 4 KiB. Its first block is a header:
+//!
+//! | bytes | holds |
+//! | --- | --- |
+//! | 8 | checksum of the rest of the block |
+//! | 8 | `abrstlog` |
+//! | 4 | version, now 4 |
+//! | 8 | salt, which is random for each use of the file |
+//! | 7 × 8 + 2 | the mark before its first record |
+//!
+//! A mark has the position, the time, the numbers of keys and of expiring keys, the epoch, the epoch's id,
+//! the clock offset, and the scrub's cursor plus 4,096 for each format level after 8. The log's time is the
+//! milliseconds since 1970 plus that offset, which is 0 until `abreast reset-clock` raises it.
+//!
+//! Then come groups. Each holds the batches of one write and one sync, padded with zeros to a whole block:
+//!
+//! | bytes | holds |
+//! | --- | --- |
+//! | 8 | checksum of the next 24 bytes, seeded with the salt |
+//! | 8 | the group's own offset |
+//! | 8 | the size of its batches, with their trailers |
+//! | 8 | a hash of their headers, which in turn cover their records |
+//! | the rest | the batches, each followed by its trailer |
+//!
+//! Segments of version 3, from 0.2, have no trailers. They are read as they are, and the log goes on in a
+//! new segment.
 
 use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

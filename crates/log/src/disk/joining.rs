@@ -8,6 +8,17 @@
 //! A wrong join would be a value that nobody wrote. So a solution must be the only one, 32 equations
 //! are left over to confirm it, and the whole batch must then pass its own checksum. That checksum is
 //! tried once for each set of copies, and never used to choose.
+//!
+//! Provided that no byte is wrong in every copy, this joins:
+//!
+//! - any number of sectors of garbage or zeros, including the batch's header and its checks;
+//! - up to 96 separate bytes or bursts in each piece;
+//! - garbage that switches between the copies at most twice in a piece, but for one piece in a million.
+//!
+//! A byte that is wrong in every copy is lost, unless each of its bits is right in some copy. If the checks
+//! read as zeros in every copy, or 0.2 logged none, a join works only if the other damage is zeros too.
+//! After a long hole, a batch with no intact header is found only if two copies still share the checksum of
+//! its body or the check of its header.
 
 use std::ops::Range;
 

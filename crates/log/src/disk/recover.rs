@@ -1,4 +1,21 @@
 //! Finds out, on opening, what the files hold.
+//!
+//! A start checks every group's header, and all of the log after the checkpoint. The last segment ends
+//! before its first bad group. Only the last group can be torn, so a bad group is:
+//!
+//! | verdict | if |
+//! | --- | --- |
+//! | damaged | it has a bad sector, or a later group's header follows it, or the next segment starts beyond it |
+//! | damaged | it is the last, the node has seen a committed record of its epoch beyond the log's end, and its header or its first batch's survives |
+//! | kept | it is the last and only its header is bad: its batches give that again, and five of the checksum's eight bytes agree |
+//! | torn | none of these holds. Its segment is kept until there is a primary, in case it can be joined with another node's copy. |
+//!
+//! The loss of the whole last segment shows nothing at all, which is one reason why a restarted node is not
+//! trusted.
+//!
+//! Each change of the files is safe to interrupt. A new segment gets its name last. A cut removes segments
+//! newest first and writes the one that marks it last, so a crash leaves a log that the node once had. A
+//! trim removes them oldest first, and syncs each removal.
 
 use std::collections::VecDeque;
 use std::io;

@@ -5,6 +5,10 @@
 //! it writes, so damage to a trailer costs no sound batch and never spreads.
 //!
 //! `journal/decisions/log-checks.md` has the measurements behind the sizes.
+//!
+//! A piece has 384 bytes, and a check is a CRC-64/NVME followed by a CRC-64/XZ. In the body's checks, the
+//! first is xored with the piece's number, from 0, and the second with the body's checksum. Trailers add
+//! 4.2% to a busy log.
 
 use crc_fast::{CrcAlgorithm, checksum};
 

@@ -9,6 +9,10 @@
 //! The same quorum is asked twice. Before the epoch is raised it is asked of the nodes that miss
 //! their leader, which keeps one node with a bad link from deposing a working primary, and a
 //! cluster that cannot elect from trying for ever.
+//!
+//! A node whose disk is stuck cannot send its log, so it counts only if it is trusted and another node of
+//! the quorum has as good a log. Nodes that are all in one domain do not stand, since they could not take
+//! office.
 
 use std::cmp::Reverse;
 use std::time::Duration;

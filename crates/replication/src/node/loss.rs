@@ -7,6 +7,18 @@
 //!
 //! The swap that raises the epoch records the loss, with the best log that there was. The candidate
 //! leads with no worse one.
+//!
+//! The operator is told a position up to which nothing is given up. It is the earliest of the end of the
+//! best log, the position where a later primary began, and the position of any loss that was accepted since
+//! that log's primary took office. It is 0 if a second history may be out of sight:
+//!
+//! - Nodes have halted because the config is old.
+//! - The config was recovered, and members are away or have lost data, or the best log is older than it.
+//! - The best log is from before an upgrade, and cannot be shown to belong to the present history.
+//!
+//! The node that was asked leads, unless it is empty or might not be able to go on with the best log. Then
+//! the one with an intact store and the least to fetch does. Data that is too old for its epoch id to be
+//! checked is used only if there is no other, and the operator names it.
 
 use abreast_log::{Epoch, EpochId, Position};
 

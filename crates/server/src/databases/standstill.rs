@@ -2,6 +2,12 @@
 //!
 //! The room there comes and goes, since a checkpoint that does not fit takes it for each attempt. So
 //! one measurement cannot tell that saved replies have to be given up, and only time can.
+//!
+//! A flush keeps the numbers and replies of `ONCE`. If those are too large to be written again, it leaves
+//! them in place, and the keys go in the background. The flush is finished here as soon as the replies fit.
+//! If deletions have been refused for 5 s, or have freed nothing for 30 s, only the short replies of each
+//! client's last one to four numbers are written again. The other numbers get `-TOOOLD`, so none runs
+//! twice. If even those do not fit, the flush waits until enough clients have been forgotten.
 
 use std::time::{Duration, Instant};
 

@@ -2,6 +2,12 @@
 //!
 //! A run here is long enough to be spoiled, so this has the retries. A write goes on to be run
 //! [optimistically](super::optimistic).
+//!
+//! All the runs of a job share one limit of CPU time, except one that is given up to wait for a clock check
+//! or a reserved key. A job that is behind its own connection's uncommitted writes stops at a thirty-second
+//! of the limit, and starts again after them. A checkpoint waits up to 5 s for a slow run if that costs
+//! writers nothing, and after two attempts a read uses the last checkpoint's files, which cannot be
+//! overtaken.
 
 use std::time::{Duration, Instant};
 

@@ -10,6 +10,10 @@
 //! A file in a bucket cannot grow, so there each commit has one segment of its own. A follower that has been
 //! replaced can then do no harm, however late its requests come. Its segment has the name that its successor
 //! chooses too, and only one is created. And its state is refused, since the successor's first act is to rewrite that.
+//!
+//! The state also has the format level, the cluster's id, the time up to which the log has every
+//! acknowledged write, and the members' addresses. If only it is damaged, `restore --until POSITION` goes
+//! by the batches' own checksums. The log may begin before the copy's position.
 
 use std::io;
 use std::path::{Path, PathBuf};
