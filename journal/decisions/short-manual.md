@@ -34,7 +34,7 @@ The old text is `git show 3011e0ec:docs/NAME.md`. It has a few rounded threshold
 
 ## The check
 
-The pages were divided between two writers. Each wrote against [the list of promises](../../tests/promises/PROMISES.md), and then compared the other's pages with the old text for lost or weakened promises, warnings and limits. That put back about sixteen conditions and limits, each of a sentence or less. No promise had gone, but three sentences had come to promise more than holds, by dropping an exception.
+The pages were divided between two writers. Each wrote against [the list of promises](../../tests/promises/PROMISES.md), and then compared the other's pages with the old text for lost or weakened promises, warnings and limits. That put back about sixteen conditions and limits, each of a sentence or less. No promise had gone, but two sentences had come to promise more than holds, by dropping an exception.
 In the reference and design pages that found no lost promise, and six lost limits, which were put back. The most serious was that a copy written over a data folder in place can go unnoticed.
 
 ## What is weaker
