@@ -14,8 +14,10 @@ A read that finds its key already written invalidates it at the log's newest pos
 
 It waits for the last position that is in its mailbox when it comes, which is at most one commit.
 
-The promise is of *acknowledged* writes. Another client can read a write a moment before its own request has queued the invalidations. Closing that gap would take a shared count of the writes in between, on every commit.
+There was a second gap. A write can be committed, and read by another client, before its own request has queued the invalidations. The first fix left that, since the manual speaks of *acknowledged* writes. But a current read promises all that any client has seen, and the check met such a case once in 19,000 hits, from either cause.
+So a write of an awaited key is now announced before it takes its position, until its report has been acted on, and the `PING` waits for those that may be readable. Other writes pay one atomic load.
 
 ## Test
 
 `a_ping_on_the_primary_follows_the_invalidation_of_a_key_that_was_read_as_it_was_written`, in `contract/current_reads.rs`. Without the fix it failed in its first round.
+The second gap has `a_write_is_announced_until_its_own_report_is_dropped` in the store, and `tests/promises/current_check.py`.

@@ -6,11 +6,14 @@
 //!
 //! A client's request keeps its [own reports](OwnReports), so that it can act on them before it is
 //! answered. Those of any other writer go to whoever asks next.
+//!
+//! A write may be committed and read before its request has acted. So it is [announced](Announcement) before
+//! it takes its position, and stays so for as long as its report exists.
 
 use std::collections::BTreeSet;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::{Arc, OnceLock, Weak};
 
 use abreast_log::{Position, Record};
 use abreast_view::{Author, HashedKey, author_of};
@@ -42,11 +45,23 @@ pub struct Written {
     pub authors: BTreeSet<(Position, Author)>,
     /// The last flush or swap of databases, which may have changed any key. It is reported even if no key is awaited.
     pub everything: Option<Position>,
+    /// That of the first of those writes.
+    pub announcement: Option<Announcement>,
 }
+
+/// Says, while it exists, that a write of an awaited key may follow this position, and has not been acted on.
+pub type Announcement = Arc<Position>;
 
 /// What one writer has reported. Only it can [take](AwaitedKeys::take_written) that, and it must.
 #[derive(Debug, Default)]
 pub struct OwnReports(Option<Box<Written>>);
+
+impl OwnReports {
+    /// Keeps `announcement` with what has been reported, if anything has.
+    pub(crate) fn keep(&mut self, announcement: Announcement) {
+        self.0.as_mut().map(|written| written.announcement.get_or_insert(announcement));
+    }
+}
 
 /// The keys whose writes are to be reported. Transactions report theirs, and replay does not.
 #[derive(Default)]
@@ -56,6 +71,7 @@ pub struct AwaitedKeys {
     /// Whether `written` has anything. It changes only under that lock.
     has_written: CachePadded<AtomicBool>,
     written: Mutex<Written>,
+    announced: Mutex<Vec<Weak<Position>>>,
 }
 
 impl AwaitedKeys {
@@ -82,6 +98,32 @@ impl AwaitedKeys {
         self.count.load(SeqCst) == 0
     }
 
+    fn filter(&self, keys: impl Iterator<Item = KeyId>) -> impl Iterator<Item = KeyId> {
+        keys.take_while(|_| !self.is_empty()).filter(|key| self.slot(*key).load(SeqCst) > 0)
+    }
+
+    /// Announces a write that will come `after` a position, if it will be reported. Readers must already be
+    /// kept from its keys, so that whoever awaits one later finds that it [may have changed](Store::may_have_changed).
+    pub(crate) fn announce(
+        &self,
+        after: Position,
+        keys: impl Iterator<Item = KeyId>,
+        changes_everything: bool,
+    ) -> Option<Announcement> {
+        (changes_everything || self.filter(keys).next().is_some()).then(|| {
+            let (announcement, mut announced) = (Arc::new(after), self.announced.lock());
+            announced.retain(|it| it.strong_count() > 0);
+            announced.push(Arc::downgrade(&announcement));
+            announcement
+        })
+    }
+
+    /// Whether every writer that keeps its own reports has dropped those of its writes up to `position`,
+    /// which must have been assigned.
+    pub fn has_acted_through(&self, position: Position) -> bool {
+        self.announced.lock().iter().filter_map(Weak::upgrade).all(|after| *after >= position)
+    }
+
     /// Reports the keys of the record at `position`, after it has been installed.
     pub fn report(
         &self,
@@ -90,10 +132,7 @@ impl AwaitedKeys {
         changes_everything: bool,
         own: Option<&mut OwnReports>,
     ) {
-        let mut keys = keys
-            .take_while(|_| !self.is_empty())
-            .filter(|key| self.slot(*key).load(SeqCst) > 0)
-            .peekable();
+        let mut keys = self.filter(keys).peekable();
         if !changes_everything && keys.peek().is_none() {
             return;
         }

@@ -2,7 +2,7 @@
 //!
 //! The node cannot stop a client from reading its own cache. It can see to it that whoever asks it anything
 //! learns what has changed: a current read, or a `PING`, is answered only after the invalidations of every
-//! write that had been acknowledged when it came.
+//! write that any client had seen when it came.
 
 use std::time::Instant;
 
@@ -13,7 +13,7 @@ use crate::exec::current::{STALENESS_POLL, await_current};
 use crate::exec::runner::RequestFlags;
 use crate::key_changes::feed::Feed;
 use crate::key_changes::newest_position;
-use crate::pause::{Pause, Reason, WakesOn};
+use crate::pause::{Pause, Reason, SHORTEST_PAUSE, WakesOn};
 use crate::refusal::Refusal;
 
 /// Whether `command` is answered after those invalidations. `EXEC` is too.
@@ -51,13 +51,16 @@ impl Session {
             return refusal.map(Some).ok_or_else(again);
         }
         let feed = if tracker.broadcasts() { Feed::Broadcast } else { Feed::Awaited };
-        let position = *self.request.invalidated_through.get_or_insert_with(|| match feed {
-            // A primary's own transactions invalidate what has been read before they are answered.
-            Feed::Awaited if service.sequencer.is_some() => service.began_at,
-            _ => service.store.readable().position,
-        });
+        let seen =
+            *self.request.invalidated_through.get_or_insert(service.store.readable().position);
+        // A primary's own transactions invalidate what has been read, just after they take their positions.
+        let is_own = matches!(feed, Feed::Awaited) && service.sequencer.is_some();
+        let position = if is_own { service.began_at } else { seen };
         if *self.client.server.keys_passed[feed as usize].borrow() < position {
             return Err(wait_for(WakesOn::KeyFeed(feed, position)));
+        }
+        if is_own && !service.store.awaited().has_acted_through(seen) {
+            return Err(Pause::until(Reason::Current, Instant::now() + SHORTEST_PAUSE));
         }
         // A key is invalidated only once, and that may have been for a later write, which is not yet readable.
         let last = *self.request.last_invalidation.get_or_insert_with(|| {

@@ -2,6 +2,7 @@
 //!
 //! These tests are one program, since each program is linked and optimized by itself.
 
+mod awaited;
 mod bound;
 mod cache;
 mod deep;

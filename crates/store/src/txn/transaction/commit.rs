@@ -10,7 +10,7 @@ use crate::cache::reader::Reader;
 use crate::key::{IndexShard, Key};
 use crate::mvcc::rows::Context;
 use crate::txn::leftovers::Leftovers;
-use crate::{IoMode, KeyId, Obstacle, OwnReports, Undeclared};
+use crate::{Announcement, IoMode, KeyId, Obstacle, OwnReports, Undeclared};
 
 impl Transaction<'_> {
     /// Whether it must give way, since it has written a key that another has [reserved](crate::Store::reserve).
@@ -68,9 +68,10 @@ impl Transaction<'_> {
     pub fn commit_when(
         &mut self,
         is_due: impl FnOnce() -> bool,
-        reports: Option<&mut OwnReports>,
+        mut reports: Option<&mut OwnReports>,
     ) -> Result<Position, Refusal> {
-        let outcome = self.log_and_install(is_due);
+        let mut announcement = None;
+        let outcome = self.log_and_install(is_due, &mut announcement);
         self.reader.locks = None;
         if let Ok(position) = outcome
             && !self.writes.is_empty()
@@ -79,13 +80,19 @@ impl Transaction<'_> {
             let awaited = &self.reader.store.awaited;
             if !awaited.is_empty() || self.has_wiped() {
                 let keys = self.writes.keys().map(|(key, _)| KeyId(key.hash));
-                awaited.report((position, self.writes.record()), keys, self.has_wiped(), reports);
+                let own = reports.as_deref_mut();
+                awaited.report((position, self.writes.record()), keys, self.has_wiped(), own);
+                reports.into_iter().zip(announcement).for_each(|(own, it)| own.keep(it));
             }
         }
         outcome
     }
 
-    fn log_and_install(&mut self, is_due: impl FnOnce() -> bool) -> Result<Position, Refusal> {
+    fn log_and_install(
+        &mut self,
+        is_due: impl FnOnce() -> bool,
+        announcement: &mut Option<Announcement>,
+    ) -> Result<Position, Refusal> {
         // First, since a new reservation waits only for the transactions that keep readers out.
         let Reader { locks, io_mode, .. } = &mut self.reader;
         if !self.writes.is_empty() && locks.as_mut().is_some_and(|it| !it.exclude_readers(*io_mode))
@@ -93,6 +100,12 @@ impl Transaction<'_> {
             return Err(Refusal::Outdated);
         }
         self.check_reservations().map_err(|_| Refusal::Outdated)?;
+        let awaited = &self.reader.store.awaited;
+        if !awaited.is_empty() {
+            let keys = self.writes.keys().map(|(key, _)| KeyId(key.hash));
+            *announcement =
+                awaited.announce(self.reader.prefix.end.position, keys, self.has_wiped());
+        }
         let Reader { store, locks, prefix, valid_before_ms, io_mode, .. } = &mut self.reader;
         let locks = locks.as_mut().expect("a rehearsal is not committed");
         assert!(locks.holds_all(), "a transaction locks all its keys before it commits");
