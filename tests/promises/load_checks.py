@@ -166,6 +166,7 @@ def sweeps_under_load(bed: Bed) -> None:
             few, many = sweep(1000), sweep(150_000)
         expect("P32", few < 2, f"{name}: 1,000 keys went {few} s after their deadline")
         expect("P223", many < 120, f"{name}: 150,000 keys went {many} s after their deadline")
+        expect("P226", bed.primary() == 0, f"{name}: the primary has kept its role")
 
 
 if __name__ == "__main__":

@@ -149,8 +149,21 @@ class CurrentFaults(Faults):
         self.hold(5.5, 6)
 
     def freeze_reader(self) -> None:
+        """Every voter's Sentinel must announce that it has gone, and then that it is back."""
+        time.sleep(1)  # for the news of an earlier fault
+        listeners = {slot: self.bed.access.connect(slot, timeout=30) for slot in self.bed.members}
+        for listener in listeners.values():
+            listener("SUBSCRIBE", "+sdown", "-sdown")
         self.expect(writes=True)
         self.pause(self.bed.readers, 6)
+        self.end_expectation()
+        for slot, listener in listeners.items():
+            heard: list[str] = []
+            with contextlib.suppress(OSError), contextlib.closing(listener):
+                while "-sdown" not in heard:
+                    kind, channel, about = listener.read()
+                    heard += [channel.decode()] * (kind == b"message" and ip(self.bed.readers[0]).encode() in about)
+            self.note("announced", node=slot, heard=heard)
 
     def stall_relay(self) -> None:
         """Each of the far readers is frozen in turn, so one of them is the relay."""

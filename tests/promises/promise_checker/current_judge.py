@@ -226,6 +226,10 @@ def regions(h: History) -> Complaints:
             yield f"Sentinel does not offer its own region's backups: {offer}"
 
 
+def announcements(h: History) -> Complaints:
+    yield from (str(event) for event in h["announced"] if event["heard"] != ["+sdown", "-sdown"])
+
+
 def archives(h: History) -> Complaints:
     positions = Highest((ack["time"], ack["got"]["position"]) for ack in h.acks)
     for archive in h["archive"]:
@@ -254,7 +258,7 @@ def recovers(h: History) -> Complaints:
 
 
 SAFETY = (current, fresh, prefixes, saved, one_writer, jumps, fields, archives)
-SERVICE = (sweeps, waits, stalls, writes_resume, regions, memory, recovers)
+SERVICE = (sweeps, waits, stalls, writes_resume, regions, announcements, memory, recovers)
 CHECKS: dict[str, Callable[[History], Complaints]] = {check.__name__: check for check in SAFETY + SERVICE}
 
 

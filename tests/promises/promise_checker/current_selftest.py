@@ -123,6 +123,7 @@ CASES: list[tuple[str, str, Callable[[History], object]]] = [
     ("writes_resume", "a bulk load is refused", lambda h: add(h, "bulk", errors=["TRYAGAIN"])),
     ("regions", "a region stops with its relay", lambda h: add(h, "serves", nodes=[3], time=2)),
     ("regions", "a far backup is offered", offer_far_backup),
+    ("announcements", "a reader's return is not told", lambda h: add(h, "announced", heard=["+sdown"])),
     ("archives", "an archive lacks a write", lambda h: add(h, "archive", sent=2**53, position=1, hung=False)),
     ("memory", "a node outgrows it", lambda h: add(h, "stop", peak_mib=1.1 * h.settings["memory"] + 201)),
     ("recovers", "an unknown error", lambda h: stray(h).update(error="ERR")),
