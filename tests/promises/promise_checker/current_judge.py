@@ -68,11 +68,10 @@ def within(moment: float, span: Event) -> bool:
 def behind(h: History, current: bool, slack: float) -> Complaints:
     """The reads of that sort that miss what was written, or read as current, so long before they were sent."""
     for writer, reads in h.reads.items():
-        written = [(write["time"], write["n"]) for write in answered(h.writes[writer])]
-        seen = [(read["time"], read["got"]["heads"][0]) for read in reads if read["how"] != "fresh"]
-        acknowledged, known = Highest(written), Highest(written + seen)
+        known = [(write["time"], write["n"]) for write in answered(h.writes[writer])]
+        known += [(read["time"], read["got"]["heads"][0]) for read in reads if read["how"] != "fresh"]
+        heads = Highest(known)
         for read in reads:
-            heads = acknowledged if read["how"] == "cache" else known  # a cache is promised no more
             if (read["how"] != "fresh") == current and read["got"]["heads"][1] < heads.before(read["sent"] - slack):
                 yield f"it misses write {heads.before(read['sent'] - slack)}: {read}"
     positions = Highest((ack["time"], ack["got"]["position"]) for ack in h.acks)
