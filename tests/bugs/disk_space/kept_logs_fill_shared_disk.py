@@ -8,6 +8,7 @@ Should: "the log that is kept for other members does not count, since it is give
 Needs root, for unshare -m.
 usage: kept_logs_fill_shared_disk.py ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""
 
+import layout
 from cluster import *
 
 DISK, WRITES, LIMIT = "2g", 1200, 60
@@ -39,6 +40,7 @@ def main():
         if isinstance(reply := c("SET", f"k{n % 20}", value), Err):
             assert "nearly full" in reply, reply
             refused += 1
+    assert refused or layout.is_trimmed(f"{cl.dir}/n0"), "there was room for all the log that n3 lacks"
     cl.start(3)
     began, is_back = time.time(), False
     while not is_back and time.time() < began + LIMIT:

@@ -10,6 +10,9 @@ The runbook's remedy for that is "Wait". It should say to start a second node, o
 
 One command must keep the old store, as its dry run has shown. With `control` a second node is started on an empty
 folder first. With `other` that node is also the one that is asked. With `running` n1 is not restarted.
+
+Only the plain case shows B652 itself. The others guard its fix: `other` fails if an acceptance is not passed on to n1,
+and `running control` if the command is not repeated after n1's restart. All fail if the offer leaves out the old log.
 """
 
 import os
@@ -41,9 +44,8 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
     def dry_run() -> list[tuple[str, str]]:
         return re.findall(r"add (--yes --after (\d+).*) to go on", cluster.command("accept-loss", asked)[1])
 
-    need(wait_for(dry_run, 30), "no loss is offered")
     if not wait_for(lambda: any(int(after) > 1000 for _, after in dry_run()), 20):
-        return True, f"the offer leaves out the old store: {dry_run()}"
+        return True, f"no offer keeps the old store: {dry_run()}"
     offer = dry_run()[0][0]
     said = cluster.command("accept-loss", asked, *offer.split())[1].splitlines()[-1]
     if not has_company:

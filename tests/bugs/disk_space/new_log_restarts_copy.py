@@ -81,6 +81,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
             cluster.kill(2)
         time.sleep(5)
         begun = [line for line in cluster.log(0) if "sending a checkpoint" in line]
+        need(begun, "no copy was sent")
         cluster.close()
         if len(begun) > 1:
             return True, "the copy began again:\n" + "\n".join(begun)

@@ -27,6 +27,10 @@ def main() -> None:
     own_mounts()
     rig = Rig(sys.argv[1], disk_mib=2000).up()
     client, numbers = rig.conn(rig.primary()), itertools.count(1)
+    first_epoch = rig.report(rig.primary())["epoch"]
+
+    def handovers() -> int:
+        return sum(rig.text(f"n{i}.log").count("handing over") for i in rig.p)
 
     def ask(*words: Any) -> Any:
         """Follows the primary, which hands over if a backup's disk has room again before its own."""
@@ -36,6 +40,8 @@ def main() -> None:
                 if not (isinstance(reply := client(*words), Err) and reply.startswith("READONLY")):
                     return reply
             time.sleep(0.1)
+            if not handovers():
+                verdict(1, "the primary ended a connection, or lost its role, with no handover")
             client = rig.conn(rig.primary())
         raise RuntimeError("no node stays primary")
 
@@ -71,6 +77,8 @@ def main() -> None:
     has_recovered = wait_for(lambda: pop(1) or takes_writes(), patience)
     keys, store_mib = ask("DBSIZE"), int(rig.metrics(0)["store_bytes"]) >> 20
     print(rig.cli("status", 0)[1])
+    if (elections := rig.report(rig.primary())["epoch"] - first_epoch) > handovers():
+        verdict(1, f"there were {elections} elections, and only {handovers()} handovers")
     outcome = "taken again" if has_recovered else "still refused"
     verdict(
         not has_recovered,

@@ -74,6 +74,7 @@ def shows():
     print(f"after {gap:.1f} s and in epoch {cl.epoch()},", "no node takes writes" if primary is None else f"n{primary} takes writes")
     if primary is None:
         print(cl.log(0, 6) + cl.cli("status", 2)[1])
+    assert HOW != "full" or primary != 0, "the primary's disk had room"
     # The successor raises the epoch, so a handover to the node that is cut off would leave that as it was.
     if primary is None or HOW == "switchover" and primary == 0:
         return True

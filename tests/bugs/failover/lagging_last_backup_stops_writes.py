@@ -7,7 +7,7 @@ writes on c. But a second later admission control shuts its gate completely, and
 is overloaded" until c has caught up. The outage grows with the length of the load.
 
 storage.md: "While most backups are catching up from far behind, writes get under half of the backups' replay
-speed." P120: "Writes go on while any one backup runs". The brief: backups "must take over within seconds".
+speed." P120: "Writes go on while any one backup runs".
 
 With `control` a fourth node keeps up too, and writes resume within a second.
 """

@@ -8,7 +8,7 @@ backup are both in zone a, so nothing holds the primary back, and b1 and c1 both
 The outage grows with the length of the load.
 
 deploying.md: with three zones, "Writes resume by themselves within about a second, and the other backups serve reads
-throughout". The brief: backups "must take over within seconds".
+throughout".
 
 With `control` there is no a3. The median backup is then b1 or c1, and the same loss costs a second or two.
 """

@@ -132,7 +132,7 @@ class SlowDisk(Shim):
         char link[32], path[512] = "";
         if (access(SWITCH, F_OK)) return 0;
         snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-        return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/store") && on_thread("");
+        return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/store") && on_thread("") && struck();
     }
     int fsync(int fd) { if (is_slow(fd)) usleep(SYNC_MS * 1000); return syscall(SYS_fsync, fd); }
     int fdatasync(int fd) { if (is_slow(fd)) usleep(SYNC_MS * 1000); return syscall(SYS_fdatasync, fd); }

@@ -71,7 +71,8 @@ def shows():
         save(cl, "new")
         threading.Thread(target=fill, args=(cl,), daemon=True).start()
         time.sleep(3)
-        print("SET:", cl.conn(0)("SET", "more", 1), "DEL:", cl.conn(0)("DEL", keys.pop()))
+        print("SET:", reply := cl.conn(0)("SET", "more", 1), "DEL:", cl.conn(0)("DEL", keys.pop()))
+        assert reply != "OK" or "control" in sys.argv, "the disks had room"
         open(f"{scratch}/fails", "w").close()
         cl.conn(0).s.sendall(enc(("DEL", *keys)))
         time.sleep(0.4)

@@ -39,6 +39,9 @@ def main() -> None:
     words = ["timeout", "40", rig.bin, "backup", f"127.0.0.1:{BASE + 1}", f"{rig.dir}/archive", "--rate", "1GiB"]
     code = subprocess.run(words, check=False).returncode
     print(rig.cli("status", 0)[1])
+    is_stranded = any("no room to write it again" in rig.text(f"n{i}.log") for i in rig.p)
+    if code == 0 and not is_stranded and "control" not in sys.argv:
+        verdict(2, "the pools had room for their copies")
     verdict(code != 0, f"the archive exited with {code}, and a write gets: {rig.conn(0)('SET', 'a', 1)}")
 
 

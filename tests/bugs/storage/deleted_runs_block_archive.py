@@ -50,6 +50,9 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
             size = shutil.disk_usage(folder).used + FREE
             subprocess.run(["mount", "-o", f"remount,size={size}", folder], check=True)
         time.sleep(1)
+        for folder in [] if is_control else folders:
+            runs = sum(map(os.path.getsize, glob.glob(f"{folder}/store/*.run")))
+            need(runs > shutil.disk_usage(folder).free, "the runs have room for their copies")
         for path in glob.glob(f"{cluster.dir}/n?/store/*.run"):
             os.remove(path)
         time.sleep(8)

@@ -1,5 +1,4 @@
 # case: B532 mended
-# case: B532 mended -- idle
 """On a full disk a deleted log is not written again, `verify` passes, and a clean restart then needs `accept-loss`.
 
 Another program has filled the disks. To make room, the operator deletes every `*.log`. That frees nothing, since the
@@ -8,14 +7,13 @@ stops the nodes, makes room, and starts them. There is no primary.
 
 Promise (formats.md): a deleted segment that a start would need is copied back, and "may draw on the reserve".
 
-With `idle`, the logs must be back before any write, since a checkpoint that one brings on can hide the bug.
+The logs must be back before any write, since a checkpoint that one brings on can hide the bug.
 `control` leaves 100 MiB free. It needs root, to mount small file systems in a namespace of its own.
 """
 
 import contextlib
 import glob
 import os
-import sys
 import time
 
 from small_disks import SmallDisks
@@ -37,7 +35,7 @@ def scene(program: str, is_control: bool) -> tuple[bool, str]:
         with contextlib.suppress(FileNotFoundError):
             os.unlink(path)
     time.sleep(3)
-    if "idle" in sys.argv and not wait_for(lambda: all(glob.glob(f"{it}/log/*.log") for it in cluster.folders), 15):
+    if not wait_for(lambda: all(glob.glob(f"{it}/log/*.log") for it in cluster.folders), 15):
         return True, "a log has not been written again"
     if not wait_for(lambda: any(cluster.ask(i, "DEL", "key:1") in (0, 1) for i in range(2)), 30):
         return True, "no node takes a deletion"

@@ -25,7 +25,7 @@ ssize_t pwrite64(int fd, const void *bytes, size_t size, off64_t at) {
     char link[32], path[512] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     int is_draft = readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".new");
-    if (is_draft && (strstr(path, "/log/") || strstr(path, "/pool")) && on_thread("")) {
+    if (is_draft && (strstr(path, "/log/") || strstr(path, "/pool")) && struck()) {
         if (IS_HUNG) sleep(600);
         return errno = EIO, -1;
     }
