@@ -15,7 +15,7 @@ install -D -m 644 -t "$tree/lib/systemd/system" deploy/*.{service,timer}
 install -D -t "$tree/usr/lib/abreast" deploy/nightly-backup
 install -D -m 644 -t "$tree/usr/share/abreast" deploy/*.{toml,env,yml,cfg}
 # In the repository's layout, so that the links between the pages hold.
-find README.md CHANGELOG.md docs -name '*.md' -o -name '*.svg' -o -name '*.png' |
+find *.md docs deploy clients/*/README.md -name '*.md' -o -name '*.svg' -o -name '*.png' |
   xargs -I PAGE install -D -m 644 PAGE "$tree/usr/share/doc/abreast/PAGE"
 install -m 644 LICENSE "$tree/usr/share/doc/abreast/copyright"
 install -D -t "$tree/DEBIAN" deploy/debian/{postinst,prerm}
