@@ -23,6 +23,7 @@ Its first scene was unsteady. It took every free byte for 3 s, beginning while t
 drew on the reserve, and the script took that too. With under 6 MiB left, the copy of 10 MiB did not fit, and deletions were refused, which the script took for having no primary.
 Now it waits for the checkpoint, takes only what is free, and checks that the reserve is there. It also checks the keys after the restart.
 It passed 42 runs of each case on busy cores. With the fix taken out, `idle` failed in 3 runs of 3. The log that is lost without a reserve is [B694](694-deleted-log-is-lost-without-reserve.md).
+What `idle` did is now the only case.
 
 ## Cost
 

@@ -55,4 +55,4 @@ A test such as "the first segment is gone" was true of any log whose files had o
 A shim calls `struck()` at its fault, and the runner takes a pass without that for "no scene". Having each script assert it was rejected: they end in too many ways, and a new one could forget.
 The proof is for the whole source, so a shim with two faults proves one of them. A few shims still use `assert_struck`, or have no proof.
 
-**Not done:** 44 scripts size their disks for today's bytes and margins. Nothing checks that they still reach their fault if those change.
+**Not done:** 44 scripts size their disks for today's bytes and margins. Nothing checks that they still reach their fault if those change. [An audit](../measurements/audit-of-the-groundwork.md#scripts-with-small-disks) has since added most of those checks.

@@ -3,6 +3,7 @@
 <!-- Written by scripts/index-journal.py. -->
 
 - [An audit of late changes, edited tests and unsteady tests](audit-of-late-changes.md)
+- [An audit of the groundwork, before 0.4.0](audit-of-the-groundwork.md)
 - [The baseline](baseline.md)
 - [Figures that the manual gave before 0.3.0](before-0.3.0.md)
 - [The commit path's cost and tail](commit-path.md)

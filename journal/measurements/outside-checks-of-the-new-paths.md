@@ -53,7 +53,7 @@ The first guess was that the engine's caches take the table's memory. It led to 
 
 **A command on a bucket gives up after 5 s if it starts during an outage.** That is meant, and the manual now says so.
 
-**`abreast backup` says only "unexpected end of file"** when its node dies. That is not mended.
+**`abreast backup` says only "unexpected end of file"** when its node dies. That was mended later.
 
 ## Changed fault tests
 
