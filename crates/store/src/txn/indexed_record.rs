@@ -14,7 +14,7 @@ use hashbrown::HashTable;
 use crate::key::{Key, are_equal, shard_of};
 use crate::mvcc::install::apply;
 use crate::mvcc::pages::Window;
-use crate::mvcc::rows::Context;
+use crate::mvcc::rows::{Context, compare};
 use crate::mvcc::shard::Shard;
 use crate::txn::lock_set::Locks;
 
@@ -107,10 +107,12 @@ impl KeyWrites {
     #[inline]
     fn search(&self, record: &RecordBuilder, field: &[u8]) -> Result<usize, usize> {
         // A collection that is built whole is written in order.
-        if self.members.len() > 4 && record[self.members[self.members.len() - 1].0] < *field {
+        if self.members.len() > 4
+            && compare(&record[self.members[self.members.len() - 1].0], field).is_lt()
+        {
             return Err(self.members.len());
         }
-        self.members.binary_search_by(|(other, _)| record[*other].cmp(field))
+        self.members.binary_search_by(|(other, _)| compare(&record[*other], field))
     }
 }
 
