@@ -81,6 +81,7 @@ Rounds of 2 ms on every busy thread were switched on and off every four seconds,
 
 Acknowledgements have 20 ms and a disk that stalls, so writes were not given the longer rounds. Reads have 100 ms.
 A larger part at all times was dropped on paper: a client that waits for each answer loses up to that part of its rate, and on a machine with cores to spare nobody gains.
+Such clients [lost 30%](../measurements/families-against-the-last-release.md#clients-that-wait-for-each-answer) while cores were scarce, too. So the larger part now also needs connections that send at most every 4 ms.
 
 ## Limits
 

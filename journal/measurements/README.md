@@ -20,6 +20,7 @@
 - [Edited tests, run on their bugs](edited-tests-on-their-bugs.md)
 - [A review of the edits to tests and promises since 0.3.0](edited-tests-since-0.3.0.md)
 - [The review's leads about failover](failover-leads.md)
+- [Every family of commands, against the last release](families-against-the-last-release.md)
 - [The features of 0.3 tested together](features-together.md)
 - [The first speed work, at full size](first-speed-work-at-full-size.md)
 - [What the first outside tests found](first-user.md)
