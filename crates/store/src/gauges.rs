@@ -76,7 +76,9 @@ pub(crate) struct MemoryUse {
     pub(crate) used: u64,
     /// What it and the engine's indexes may hold together.
     pub(crate) budget: u64,
-    /// What is left of that for it.
+    /// What the engine's caches have of that. They give it back only by and by.
+    pub(crate) of_engine: u64,
+    /// What is left for the memory layer.
     pub(crate) room: u64,
     /// How far eviction may lag before writers have to wait.
     pub(crate) most_excess: u64,
@@ -103,6 +105,7 @@ impl Shared {
             memory: MemoryUse {
                 used: self.memory.bytes(),
                 budget: self.budget,
+                of_engine: self.run_cache_bytes.load(Relaxed),
                 room: self.room.load(Relaxed),
                 most_excess: self.most_excess(),
                 is_short: self.is_short_of_memory(),

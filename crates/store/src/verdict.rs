@@ -70,7 +70,7 @@ impl Gauges {
     /// is marked further on in the log, and not on a full disk, since a wipe must get in.
     pub(crate) fn admit_huge_batch(&self, bytes: u64) -> bool {
         let fits = self.queue.unsaved_bytes() + bytes <= self.usual_unsaved_bytes
-            && !self.would_overflow(bytes);
+            && !self.would_overflow(bytes + self.memory.of_engine);
         fits || self.queue.due == 0 || self.disk.any()
     }
 
@@ -218,6 +218,15 @@ mod tests {
         assert!(gauges.admit_huge_batch(50 * MIB) && !gauges.admit_huge_batch(51 * MIB));
         gauges.disk.is_compaction_held_up = true;
         assert!(gauges.admit_huge_batch(500 * MIB) && behind(0, 0).admit_huge_batch(500 * MIB));
+    }
+
+    #[test]
+    fn a_huge_batch_does_not_count_on_the_memory_that_the_engines_caches_hold() {
+        let mut gauges = behind(1, CHECKPOINT);
+        gauges.memory.used = 400 * MIB;
+        assert!(gauges.admit_huge_batch(300 * MIB));
+        gauges.memory.of_engine = 800 * MIB;
+        assert!(gauges.admit_huge_batch(50 * MIB) && !gauges.admit_huge_batch(300 * MIB));
     }
 
     /// [`Shared::may_be_congested`](crate::Shared::may_be_congested) relies on it.
