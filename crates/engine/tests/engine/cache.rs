@@ -145,6 +145,32 @@ fn a_block_that_is_damaged_only_in_memory_is_read_again() {
     }
 }
 
+/// Such a block begins with a size, which no checksum covers.
+#[test]
+fn any_byte_at_the_start_of_a_large_values_block_may_be_damaged_in_memory() {
+    let (disk, key) = (SimDisk::new(1), key(0));
+    let value = noise(100_000, &mut seeded());
+    let objects = vec![(Vec::new(), Some(value.clone()))];
+    let change = Change { key: key.clone(), clears: false, objects };
+    ingest(&*open(&disk), &[change], 0, false, true).unwrap();
+    let pool = disk.vfs().open(POOL.as_ref(), abreast_vfs::Open::Write).unwrap();
+    let lookup = Lookup::new(borrowed(&key), Target::Object(Bytes::new()));
+    for offset in 0..16 {
+        let flip = || {
+            let byte = &mut [0];
+            pool.read_exact_at(byte, offset).unwrap();
+            pool.write_all_at(&[!byte[0]], offset).unwrap();
+        };
+        let engine = open(&disk);
+        engine.read(&lookup).unwrap();
+        flip();
+        settle(&*engine, PLENTY_OF_MEMORY);
+        flip();
+        assert!(engine.cache_bytes() > 0);
+        assert!(engine.read(&lookup).unwrap() == Found::Object(Some(value.clone())));
+    }
+}
+
 #[test]
 fn readers_are_right_while_it_is_emptied_and_filled() {
     let (engine, is_done) = (open(&SimDisk::new(1)), AtomicBool::new(false));
