@@ -113,9 +113,13 @@ impl Entry {
         true
     }
 
+    /// A scan's range then takes in all fields, so that it shows at once that the key has no members.
     pub(super) fn clear_members(&mut self) {
         if let Self::Range(rows) = self {
             rows.rows.clear();
+            if rows.kind != MEMBER {
+                rows.range = FieldRange::default();
+            }
         }
     }
 
