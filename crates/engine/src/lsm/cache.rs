@@ -9,7 +9,8 @@
 //! from the file. A block's checksum is verified whenever it is used, wherever it came from, and one that
 //! has rotted here is read again.
 //!
-//! If the runs do not fit, the [answers] that had to be read from the file take a growing part of that memory.
+//! If the runs do not fit, the [answers] that had to be read from the file take a growing part of that memory,
+//! as far as the store allows. Where the page cache has the rest, they cost more CPU than they save.
 //!
 //! journal/decisions/run-cache.md has the measurements.
 
@@ -86,6 +87,8 @@ struct Checkpoints {
     open: usize,
     /// The size of the answer cache that is to be made at the next chance.
     wanted_bytes: u64,
+    /// What it may take at present, if the store has said.
+    limit: Option<u64>,
     /// Those that are no longer used. Freeing one is too slow for a client's thread.
     retired: Vec<Arc<Answers>>,
 }
@@ -151,13 +154,18 @@ impl Cache {
         }
     }
 
+    pub(super) fn limit_answers(&self, bytes: u64) {
+        self.checkpoints.lock().limit = Some(bytes);
+    }
+
     /// See [`Engine::fit_cache`](crate::Engine::fit_cache).
     pub(super) fn fit(&self, tree: &Tree, allowed: u64, may_load: bool) -> bool {
         let (files, account) = (files_of(&tree.current()), &tree.pool.cached);
         let total: u64 = files.iter().map(|file| file.pieces.len()).sum();
         let most = allowed - allowed / LEAST_FOR_RUNS;
-        let for_answers = (total.saturating_sub(allowed) / OVERFLOW_AN_ANSWER).min(most);
         let mut checkpoints = self.checkpoints.lock();
+        let limit = checkpoints.limit.map_or(most, |limit| limit.min(most));
+        let for_answers = (total.saturating_sub(allowed) / OVERFLOW_AN_ANSWER).min(limit);
         let least = if checkpoints.wanted_bytes > 0 { 0 } else { allowed / HYSTERESIS };
         checkpoints.wanted_bytes = if for_answers > least { most } else { 0 };
         self.provide_answers(&mut checkpoints, tree);

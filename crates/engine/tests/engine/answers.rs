@@ -84,6 +84,37 @@ fn what_has_been_read_stays_through_checkpoints_and_merges() {
     expect(&*engine, Some(49));
 }
 
+#[test]
+fn without_an_allowance_of_its_own_it_leaves_the_memory_to_the_runs() {
+    let disk = SimDisk::new(1);
+    let engine = large_store(&disk);
+    let misses_after_reading = [0, ALLOWED].map(|limit| {
+        engine.limit_answer_cache(limit);
+        engine.fit_cache(ALLOWED, false);
+        expect(&*engine, Some(0));
+        misses(&*engine, &disk)
+    });
+    assert_eq!(misses_after_reading, [HOT as usize, 0]);
+}
+
+/// A store on a full disk asks this, to learn whether it has yet to save a deletion.
+#[test]
+fn a_scan_of_a_key_that_has_been_cleared_ends_at_once() {
+    let (engine, key) = (large_store(&SimDisk::new(1)), key(0));
+    write_version(&*engine, 1, true);
+    let scan = || {
+        let first = Target::Members { from: None, direction: Direction::Forward, limit: 1 };
+        match engine.read(&Lookup::new(borrowed(&key), first)).unwrap() {
+            Found::Members(members) => (members.iter().count(), members.range.end.is_some()),
+            found => panic!("{found:?}"),
+        }
+    };
+    assert_eq!(scan(), (1, true));
+    let clear = Change { key: key.clone(), clears: true, objects: Vec::new() };
+    ingest(&*engine, &[clear], 0, false, true).unwrap();
+    assert_eq!(scan(), (0, false));
+}
+
 /// A quick disk answers most reads before a lookup has to wait, so those cannot be the only ones that are kept.
 #[test]
 fn a_group_that_does_not_wait_fills_it_and_is_answered_by_it() {

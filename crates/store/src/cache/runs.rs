@@ -59,6 +59,8 @@ struct Reading {
 struct Split {
     /// The part of its share that the engine gets whatever the runs' size.
     claim: f64,
+    /// That in bytes. Only it may go to answers, which spare the disk and not the CPU.
+    claimed: u64,
     /// The lookups when the claim was last judged.
     judged: [u64; 2],
     /// What unsaved data has lately needed. It fades as the claim does.
@@ -71,9 +73,10 @@ impl Split {
         let Reading { available, least_table, claimable, short_table, runs, lookups } = reading;
         let faded = self.for_unsaved.saturating_sub((available as f64 / FALLING_POLLS) as u64);
         self.for_unsaved = short_table.unwrap_or(faded);
-        let share = (available as f64 * SHARE).min(available.saturating_sub(least_table) as f64);
+        let whole_share = (available as f64 * SHARE).max(1.0);
+        let share = whole_share.min(available.saturating_sub(least_table) as f64);
         let by_size =
-            ((FADING[1] - runs as f64 / share.max(1.0)) / (FADING[1] - FADING[0])).clamp(0.0, 1.0);
+            ((FADING[1] - runs as f64 / whole_share) / (FADING[1] - FADING[0])).clamp(0.0, 1.0);
 
         let [all, from_disk] = [0, 1].map(|kind| lookups[kind] - self.judged[kind]);
         if all >= LEAST_LOOKUPS {
@@ -88,15 +91,15 @@ impl Split {
                 _ => {}
             }
         }
-        let claimed = claimable.min((share * self.claim) as u64);
-        claimed.max((share * by_size) as u64).min(available.saturating_sub(self.for_unsaved))
+        self.claimed = claimable.min((share * self.claim) as u64);
+        self.claimed.max((share * by_size) as u64).min(available.saturating_sub(self.for_unsaved))
     }
 }
 
 fn read(store: &Shared, engine: &dyn Engine) -> Reading {
     let stats = engine.stats();
-    // Two checkpoints are unsaved at a time, and each shard has three chunks that are partly empty.
-    let to_work = 3 * (store.checkpoint_bytes() + store.options.chunk_bytes());
+    // Eviction races with room for fewer checkpoints. Each shard also has three chunks that are partly empty.
+    let to_work = 4 * store.checkpoint_bytes() + 3 * store.options.chunk_bytes();
     Reading {
         available: store.budget.saturating_sub(stats.memory_bytes + store.withheld.load(Relaxed)),
         least_table: to_work.max(least_room(store.budget)),
@@ -113,6 +116,7 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine) -> Result<(), Error> {
     let mut split = Split::default();
     loop {
         let (allowed, polled) = (split.poll(read(store, engine)), Instant::now());
+        engine.limit_answer_cache(split.claimed);
         // Loading must not outrun eviction.
         while engine.fit_cache(allowed, store.has_room_for(0, Need::Slight))
             && polled.elapsed() < POLL
@@ -153,6 +157,11 @@ mod tests {
         let hundreds =
             [0, 7000, 8750, 10_500, 12_250, 100_000].map(|runs| allowances(runs, [(1000, 0)])[0]);
         assert_eq!(hundreds, [70, 70, 70, 35, 0, 0]);
+    }
+
+    #[test]
+    fn runs_that_give_way_to_the_least_table_keep_the_rest() {
+        assert_eq!(Split::default().poll(Reading { least_table: 5000, runs: 8750, ..USUAL }), 5000);
     }
 
     #[test]
