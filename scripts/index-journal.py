@@ -33,8 +33,8 @@ TOPICS = {
     """,
     "The table and the cache": """
         storage memory-layer log-structured-headers lock-free-headers keyed-hash one-miss-path group-lookups
-        cost-of-a-miss misses second-miss hit-density guess-only-for-the-disk run-cache answer-cache block-cache
-        cheaper-lookups
+        cost-of-a-miss misses second-miss hit-density guess-only-for-the-disk late-split run-cache answer-cache
+        block-cache cheaper-lookups
     """,
     "The engine": """
         engine engine-bake-off lsm-engine extent-pool block-codec fewer-bytes records-and-words templates

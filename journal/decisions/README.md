@@ -95,6 +95,7 @@ A decision is marked if a later one has replaced it. The details of the others a
 - [Caching on the second miss](second-miss.md)
 - [Evicting by learned hit density](hit-density.md): *partly in force*
 - [Eviction guesses only while misses need the disk](guess-only-for-the-disk.md)
+- [The split of memory, late in a run](late-split.md)
 - [The run cache](run-cache.md)
 - [The answer cache](answer-cache.md)
 - [A block cache of our own, or the page cache](block-cache.md): *no longer in force*

@@ -51,7 +51,7 @@ The gain is that of memory which the page cache had. **Taken from the table, it 
 | of which reads of the file | 1.6; 0.67 | 0.77; 0.34 |
 | µs a write, in all | 58; 36 | 93; 60 |
 
-Most of the loss is outside the client threads, probably because a table that is mostly unsaved data keeps the evictor racing. So the engine's share fades out between 1.25 and 1.75 times the size that fits, unless lookups go to the disk, and the table always has room for three checkpoints.
+Most of the loss is outside the client threads, probably because a table that is mostly unsaved data keeps the evictor racing. So the engine's share fades out between 1.25 and 1.75 times the size that fits, unless lookups go to the disk, and the table always has room for three checkpoints, which is [now four](late-split.md).
 Those thresholds, and the share of 70%, come from arithmetic on this one run and from the main job's size. They were not searched for.
 
 ## What it costs
