@@ -276,7 +276,11 @@ fn accept_loss(
     let report = access.report(&node.address)?;
     print_report(&report);
     let Some(shown) = report.cluster.loss_after else {
-        bail!("nothing was done: the cluster can go on without a loss");
+        bail!(match report.cluster.primary {
+            Some(_) => "nothing was done: the cluster can go on without a loss",
+            None =>
+                "nothing was done: there is no primary, but no loss to accept so far. See the status again shortly",
+        });
     };
     println!(
         "\nWrites that only the unreachable nodes hold will be lost, even if they were \
