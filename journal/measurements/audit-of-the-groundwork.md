@@ -77,8 +77,13 @@ The scripts take 14,500 s in all, 30 at a time at most, after 2.4 minutes for th
 So a better order gains nothing, and each other step raises the load on timed tests. [The last rise](../decisions/quick-strict-ci.md) had already been taken back in part. None was taken so near a release.
 Fifteen minutes needs a second machine, or scenes that do not depend on time.
 
-## Two late finds
+## Late finds
 
 **A backup during a rebuild** (`3011e0ec`). Its window is a few instructions wide, and has no hook. The test makes an export fail while the rebuild is under way, which takes the same branch. It fails without the fix.
+
+**The same backup was then refused as "not confirmed",** 20 times in 147 with a rebuild every 0.7 s. The first guess was that the node had given no digest. In fact all four agreed, every time.
+An order to rebuild withdraws the node's digests a moment before the rebuild begins, and a withdrawn digest was taken for a disputed one. The backup is now taken again: 348 of 348 succeeded. A unit test covers the distinction, and none the race.
+
+**`accept-loss` said that the cluster could go on without a loss** while an election was under way that could not end. With no primary, it now says that there is no loss to accept so far.
 
 **"unexpected end of file".** Every tool now says that the server closed the connection, by one rule in `explain`.

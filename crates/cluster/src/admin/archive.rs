@@ -354,9 +354,15 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
                 continue;
             }
             let primary = requests::primary(shared).await?;
-            let (digest, confirmed_by) = confirm(verification, shared.name, primary)
-                .filter(|_| shared.events.digests.lock().is_corroborated(mark.into()))
-                .ok_or(BackupError::Unconfirmed)?;
+            let (digest, confirmed_by) =
+                confirm(verification, shared.name, primary).ok_or(BackupError::Unconfirmed)?;
+            let is_corroborated = shared.events.digests.lock().is_corroborated(point);
+            match is_corroborated {
+                Some(true) => {}
+                Some(false) => return Err(BackupError::Unconfirmed),
+                // An order to rebuild withdraws the digests a moment before the rebuild begins.
+                None => continue,
+            }
             // The digest has read every byte, and so may have found a file that is to be rewritten.
             if files.iter().any(ExportedFile::is_damaged) {
                 drop(files);

@@ -308,11 +308,12 @@ impl Digests {
     }
 
     /// Whether this node's state digest at `at` is undisputed, or has a witness that is no mere copy.
-    pub(crate) fn is_corroborated(&self, at: LogId) -> bool {
+    /// None if it has no such digest, as after it was [overruled](Self::overrule).
+    pub(crate) fn is_corroborated(&self, at: LogId) -> Option<bool> {
         let voters = self.others.values().chain([&self.own]);
         let votes: Vec<_> = voters.filter_map(|voter| vote(voter, at)).collect();
         let is_upheld = |own| votes.iter().all(|vote| vote.0 == own) || support(&votes, own) >= 2;
-        self.own.states.find(at).is_some_and(is_upheld)
+        self.own.states.find(at).map(is_upheld)
     }
 
     /// Whether the primary has `entry` in the same `list`, or on the primary whether any backup has.

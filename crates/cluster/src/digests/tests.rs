@@ -592,3 +592,18 @@ fn a_copy_of_a_store_that_was_stopped_by_a_forgotten_digest_is_not_like_the_trus
     nodes.settle();
     assert_eq!(nodes.alike(0, &[name(1)]), [true, false, true, false]);
 }
+
+/// An archive is refused for the one, and taken again for the other.
+#[test]
+fn a_digest_that_was_withdrawn_is_told_from_one_that_is_disputed() {
+    let Nodes { digests: [mut own, mut other, ..], .. } = Nodes::new();
+    (own.own.is_witness, other.own.is_witness) = (true, true);
+    for (position, digest) in [(1, 7), (2, 8)] {
+        own.verified(at(position), Digest(7));
+        other.verified(at(position), Digest(digest));
+    }
+    own.heard(name(1), other.announcement(), name(0));
+    assert_eq!([1, 2].map(|it| own.is_corroborated(at(it))), [Some(true), Some(false)]);
+    own.overrule();
+    assert_eq!(own.is_corroborated(at(1)), None);
+}
