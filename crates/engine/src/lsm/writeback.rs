@@ -13,6 +13,8 @@ use parking_lot::{Condvar, Mutex};
 
 /// No write is larger. The filter of a large run has tens of megabytes, and a value may have hundreds.
 pub(super) const MOST_BYTES: usize = 1 << 20;
+/// A disk can slow down at any moment, and the slowest that will do writes this in a second.
+const LARGEST_WINDOW: u64 = 3 << 20;
 /// The queue may take this many times as long as the quickest recent write.
 const LATENCIES: u32 = 4;
 const SHORTEST_QUEUE: Duration = Duration::from_millis(2);
@@ -67,7 +69,7 @@ impl Window {
     }
 
     fn has_room_for(&self, bytes: u64) -> bool {
-        self.in_flight == 0 || self.in_flight + bytes <= self.size
+        self.in_flight == 0 || self.in_flight + bytes <= self.size.min(LARGEST_WINDOW)
     }
 
     /// Returns how many bytes the disk has to write before this write is done.
@@ -112,7 +114,7 @@ mod tests {
         let disks = [(50, 150), (10_000, 500), (0, 30_000), (0, 150_000)];
         let lengths =
             disks.map(|(latency, each)| queue_length(&mut <_>::default(), 9, latency, each));
-        assert_eq!(lengths, [10, 10, 3, 1]);
+        assert_eq!(lengths, [6, 6, 3, 1]);
     }
 
     #[test]
@@ -121,7 +123,7 @@ mod tests {
         assert_eq!(queue_length(window, 9, 0, 500), 4);
         assert_eq!(queue_length(window, 9, 0, 2000), 1);
         assert_eq!(queue_length(window, 2, 0, 500), 4);
-        assert_eq!(queue_length(window, 1000, 10_000, 500), 10);
+        assert_eq!(queue_length(window, 1000, 10_000, 500), 6);
     }
 
     #[test]

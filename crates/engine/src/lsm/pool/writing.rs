@@ -25,8 +25,11 @@ impl Pool {
             let write = || self.scatter(direct, bytes, places).map(|()| direct.write_back(places));
             self.writeback.run(size, || self.write_backs.time(write))?;
         } else {
-            self.writes.time(|| self.scatter(file, bytes, places))?;
-            self.writeback.run(size, || self.write_backs.time(|| file.write_back(places)));
+            // Bytes that waited for their turn in the page cache would all go with another thread's sync.
+            self.writeback.run(size, || {
+                let written = self.writes.time(|| self.scatter(file, bytes, places));
+                written.map(|()| self.write_backs.time(|| file.write_back(places)))
+            })?;
         }
         if are_kept {
             places.iter().for_each(|it| file.forget(it.start, it.end - it.start));
