@@ -7,6 +7,7 @@
 #   MEMORY        each node's after the restart; default 1GiB. PRELOAD_MEMORY is that before it; default 4GiB
 #   TOTAL_MEMORY  a limit for all nodes and their page cache after the restart, such as 8G. It needs
 #                 root, for a cgroup. By default there is none.
+#   KVROCKS       runs this server in place of Abreast: see bench-kvrocks.sh
 #   NODE_OPTIONS, BACKUPS, PORT, TMPDIR, ABREAST   as for bench-local.sh
 set -euo pipefail
 source "$(dirname "$0")/bench-common.sh"
@@ -25,6 +26,20 @@ limit_memory() {
   find "$dir/data" -type f -exec dd if={} iflag=nocache count=0 status=none \;
 }
 
+# Starts the nodes with memory $1. A second argument says that this is for the preload.
+start_nodes() {
+  if [[ -z ${KVROCKS:-} ]]; then
+    start_cluster --memory "$1"
+  else
+    # It syncs each transaction by itself, so a durable preload would take hours.
+    start_kvrocks "$1" "$([[ -n ${2:-} ]] && echo no || echo yes)"
+  fi
+}
+
+verify() {
+  [[ -n ${KVROCKS:-} ]] || "$abreast" verify "127.0.0.1:$port" || status=1
+}
+
 # The CPU seconds of each kind of thread in a process, the largest first.
 print_threads() {
   sed -E 's/^[0-9]+ \(([a-z]*).*\) /\1 /' "/proc/$1"/task/*/stat 2>/dev/null |
@@ -33,7 +48,7 @@ print_threads() {
     sort -rnk2 | paste -sd ' ' || true
 }
 
-start_cluster --memory "${PRELOAD_MEMORY:-4GiB}"
+start_nodes "${PRELOAD_MEMORY:-4GiB}" preload
 # The load remembers what it wrote, so it has to wait through the restart.
 pause="touch '$dir/preloaded'; while [ -e '$dir/preloaded' ]; do sleep 0.1; done"
 (
@@ -47,11 +62,11 @@ until [[ -e $dir/preloaded ]]; do
   sleep 0.1
 done
 # It takes a checkpoint, so that the start has no log to replay into memory.
-"$abreast" verify "127.0.0.1:$port" >/dev/null || status=1
+verify >/dev/null
 kill "$cluster"
 wait "$cluster" || true
 [[ -z ${TOTAL_MEMORY:-} ]] || limit_memory "$TOTAL_MEMORY"
-start_cluster --memory "${MEMORY:-1GiB}"
+start_nodes "${MEMORY:-1GiB}"
 rm "$dir/preloaded"
 # Each second, the bytes that each node has read from the disk.
 while kill -0 "$load" 2>/dev/null; do
@@ -66,6 +81,6 @@ tail -20 "$dir/reads" | head -17 | sed -n '1p;$p' | awk 'NR == 1 { split($0, fir
   printf "pages a second that each node read from the disk, near the end:"
   for (i = 1; i < NF; i++) printf " %.0f", ($i - first[i]) / 4096 / ($NF - first[NF]); print "" }'
 for pid in $nodes; do echo "CPU s by thread: $(print_threads "$pid")"; done
-"$abreast" verify "127.0.0.1:$port" || status=1
+verify
 # shellcheck disable=SC2086 # One argument for each process.
 finish $nodes

@@ -20,18 +20,24 @@ servers=()
 cgroup=
 status=0
 clean_up() {
-  kill "${servers[@]}" 2>/dev/null || true
+  # Only those that still run: the id of one that has ended may be another process's by now.
+  # shellcheck disable=SC2046 # One argument for each process.
+  kill $(jobs -pr) 2>/dev/null || true
   wait
   rm -rf "$dir"
 }
 trap clean_up EXIT
 trap 'exit 130' INT TERM
 
+join_cgroup() {
+  [[ -z $cgroup ]] || echo "$BASHPID" >"$cgroup/cgroup.procs"
+}
+
 # Starts Abreast with these node options, and sets $cluster to the parent of its nodes.
 start_cluster() {
   # shellcheck disable=SC2086 # The options are meant to be split.
   (
-    [[ -z $cgroup ]] || echo "$BASHPID" >"$cgroup/cgroup.procs"
+    join_cgroup
     exec "$abreast" up --dir "$dir/data" --port "$port" --backups "$backups" -- "$@" ${NODE_OPTIONS:-}
   ) >>"$dir/server.log" 2>&1 &
   cluster=$!
@@ -61,6 +67,28 @@ start_valkey() {
     servers+=($!)
     follow="--replicaof 127.0.0.1 $1"
   done
+}
+
+# As start_cluster, but for $KVROCKS. $1 is each node's memory, and $2 says whether it syncs: yes or no.
+start_kvrocks() {
+  # Half is left for its write buffers.
+  local cache=$(($(numfmt --from=iec-i "${1%B}") >> 21)) node follow=()
+  (
+    join_cgroup
+    trap 'kill $(jobs -pr); wait; exit' TERM
+    for node in $(seq 0 "$backups"); do
+      mkdir -p "$dir/data/kvrocks-$node"
+      # shellcheck disable=SC2086 # The options are meant to be split.
+      "$KVROCKS" --port $((port + node)) --dir "$dir/data/kvrocks-$node" --log-dir stdout \
+        --rocksdb.write_options.sync "$2" --replication-group-sync yes \
+        --rocksdb.block_cache_size "$cache" --rocksdb.wal_size_limit_mb 1024 \
+        ${KVROCKS_OPTIONS:-} "${follow[@]}" &
+      follow=(--slaveof "127.0.0.1 $port")
+    done
+    wait
+  ) >>"$dir/server.log" 2>&1 &
+  cluster=$!
+  servers+=("$cluster")
 }
 
 # Passes the load's output on as it comes, but holds its JSON back.
