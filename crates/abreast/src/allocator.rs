@@ -16,10 +16,12 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::collections::HashSet;
 use std::ffi::{c_int, c_long};
 use std::hint::black_box;
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use libmimalloc_sys::{mi_malloc, mi_option_t, mi_zalloc};
 use mimalloc::MiMalloc;
+use rustix::mm::{Advice, madvise};
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
@@ -98,6 +100,9 @@ const HUGE_PAGE: usize = 2 << 20;
 /// there is only one for each block that the reserve is short of.
 const MAX_TOUCHERS: usize = 4;
 const POLL: Duration = Duration::from_millis(10);
+/// No thread can map memory while huge pages are split. So that goes by steps, for one part in so many of the time.
+const SPLIT_STEP: usize = 8 * HUGE_PAGE;
+const SPLIT_SHARE: u32 = 8;
 
 /// `mi_option_purge_delay`: how long freed memory is kept before it goes back to the system.
 const PURGE_DELAY_MS: mi_option_t = 15;
@@ -165,6 +170,32 @@ fn set_option(option: mi_option_t, value: c_long) {
 pub(crate) fn purge() {
     // SAFETY: it has no preconditions, and other threads may allocate meanwhile.
     unsafe { libmimalloc_sys::mi_collect(true) };
+}
+
+/// Has the kernel take back the parts of huge pages that a [`purge`] has given up.
+///
+/// They no longer count as resident, but the kernel keeps each huge page whole until it has almost no page cache
+/// left to drop. Calling a range cold splits the huge pages in it that have holes, and leaves the others whole.
+#[expect(unsafe_code, reason = "advice about memory has no safe wrapper")]
+pub(crate) fn free_holes() {
+    for mapping in anonymous_mappings() {
+        // A step that ended within a huge page would split it.
+        for start in (mapping.start.next_multiple_of(HUGE_PAGE)..mapping.end).step_by(SPLIT_STEP) {
+            let (address, began) = (std::ptr::without_provenance_mut(start), Instant::now());
+            // SAFETY: this advice changes no byte, whatever is mapped there by now.
+            _ = unsafe { madvise(address, SPLIT_STEP.min(mapping.end - start), Advice::LinuxCold) };
+            std::thread::sleep(began.elapsed() * (SPLIT_SHARE - 1));
+        }
+    }
+}
+
+fn anonymous_mappings() -> Vec<Range<usize>> {
+    let range_of = |line: &str| {
+        let mut ends = line.split(['-', ' ']).map(|end| usize::from_str_radix(end, 16).ok());
+        Some(ends.next()??..ends.next()??)
+    };
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    maps.lines().filter(|line| line.trim_end().ends_with(" 00:00 0")).filter_map(range_of).collect()
 }
 
 /// The allocator uses addresses that it has used before in preference to new ones. So these blocks
@@ -247,6 +278,13 @@ mod tests {
                 assert_eq!(size, bytes);
             }
         }
+    }
+
+    #[test]
+    fn the_heap_lies_in_anonymous_mappings_and_the_program_does_not() {
+        let (block, mappings) = (vec![1_u8; HUGE_PAGE], anonymous_mappings());
+        let is_in_one = |address| mappings.iter().any(|mapping| mapping.contains(&address));
+        assert!(is_in_one(block.as_ptr().addr()) && !is_in_one("a constant".as_ptr().addr()));
     }
 
     #[test]

@@ -50,7 +50,14 @@ const WAIT_SHARE: u32 = 3;
 pub(crate) fn start(node: Arc<Node>, memory: u64, budget: &'static Budget) -> io::Result<()> {
     // A purge of a large heap can take longer than writers may wait, so it has a thread of its own.
     let (purger, levels) = mpsc::sync_channel(0);
-    std::thread::Builder::new().name("purge".into()).spawn(move || purge(&levels, memory))?;
+    // So has what follows a purge, which must not delay the next.
+    let (splitter, purges) = mpsc::sync_channel(1);
+    let purge = move || purge(&levels, memory, &splitter);
+    std::thread::Builder::new().name("purge".into()).spawn(purge)?;
+    if memory >= allocator::PLENTY {
+        let split = move || purges.iter().for_each(|()| allocator::free_holes());
+        std::thread::Builder::new().name("split".into()).spawn(split)?;
+    }
     let control = move || {
         let (mut controller, mut polled) = (Controller::new(memory), Instant::now());
         while let Some(resident) = abreast_server::resident_memory() {
@@ -71,7 +78,7 @@ pub(crate) fn start(node: Arc<Node>, memory: u64, budget: &'static Budget) -> io
     std::thread::Builder::new().name("resident".into()).spawn(control).map(drop)
 }
 
-fn purge(levels: &mpsc::Receiver<Level>, memory: u64) {
+fn purge(levels: &mpsc::Receiver<Level>, memory: u64, splitter: &mpsc::SyncSender<()>) {
     let (mut last, mut took) = (Instant::now(), Duration::ZERO);
     for level in levels {
         // A small node means to keep no free pages, but the allocator gives them back only when it is used.
@@ -81,6 +88,7 @@ fn purge(levels: &mpsc::Receiver<Level>, memory: u64) {
             let began = Instant::now();
             allocator::purge();
             (last, took) = (Instant::now(), began.elapsed());
+            _ = splitter.try_send(());
         }
     }
 }
