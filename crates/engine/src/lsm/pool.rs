@@ -93,6 +93,8 @@ pub(super) struct Pool {
     writeback: Throttle,
     /// How many lookups the [reading threads](super::reads) are waiting for the disk for.
     pub(super) awaited_reads: CachePadded<AtomicUsize>,
+    /// See [`Stats::queued_reads`](crate::Stats::queued_reads).
+    pub(super) queued_reads: CachePadded<AtomicU64>,
     /// See [`Stats::hidden_damage`](crate::Stats::hidden_damage).
     pub(super) hidden_damage: AtomicU64,
     waiting_reads: Tally,
@@ -185,6 +187,7 @@ impl Pool {
             has_sync_failed: false.into(),
             writeback: Throttle::default(),
             awaited_reads: CachePadded::default(),
+            queued_reads: CachePadded::default(),
             hidden_damage: AtomicU64::default(),
             waiting_reads: Tally::default(),
             quick_reads: Tally::default(),
@@ -533,6 +536,11 @@ impl RunFile {
                     self.pool.quick_reads.count(|| file.try_read_exact_at(piece, place))
                 }
             };
+            if matches!((&was_read, on_miss), (Ok(false), OnMiss::GiveUp))
+                && self.pool.is_disk_behind()
+            {
+                self.pool.queued_reads.fetch_add(1, Relaxed);
+            }
             let was_read = was_read.map_err(|error| match error.kind() {
                 ErrorKind::UnexpectedEof => Error::corrupt("a file ends too soon"),
                 _ => error.into(),

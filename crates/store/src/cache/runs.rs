@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | fit in its share | what they take |
 //! | do not, and the page cache has them | less and less as they grow, since the table makes better use of it |
-//! | do not, and lookups go to the disk | more, until few do |
+//! | do not, and lookups queue for the disk | more, until few do |
 //!
 //! The table has whatever the engine does not take, and unsaved data can take all of it back.
 //! journal/decisions/run-cache.md has the measurements.
@@ -28,8 +28,8 @@ const LOADING_PAUSE: Duration = Duration::from_millis(10);
 const SHARE: f64 = 0.7;
 /// Runs of this many times that share still get all of it, and those of that many get none.
 const FADING: [f64; 2] = [1.25, 1.75];
-/// The engine's claim falls while a smaller part of the lookups wait for the disk, and rises while a larger does.
-/// One that does costs as much as twenty others.
+/// The engine's claim falls while a smaller part of the lookups queue for the disk, and rises while a larger does.
+/// Reads that the disk keeps up with do not count, since the claim costs more CPU than it saves.
 const DISK_SHARES: [f64; 2] = [0.005, 0.02];
 /// The claim leaves the table this much. A smaller one is mostly its shards' fixed costs, and holds writers back.
 const UNCLAIMED_BYTES: u64 = 128 << 20;
@@ -51,7 +51,7 @@ struct Reading {
     /// What the engine may take because of reads of the disk.
     claimable: u64,
     runs: u64,
-    /// Since the start: all, and those that have waited for the disk.
+    /// Since the start: all, and those that have queued for the disk.
     lookups: [u64; 2],
 }
 
@@ -107,7 +107,7 @@ fn read(store: &Shared, engine: &dyn Engine) -> Reading {
         short_table: store.is_short_of_memory().then(|| store.memory.bytes() + store.most_excess()),
         // Their indexes and filters are in memory already.
         runs: stats.disk_bytes.saturating_sub(stats.memory_bytes),
-        lookups: [store.fills.total(), stats.disk_reads],
+        lookups: [store.fills.total(), stats.queued_reads],
     }
 }
 
