@@ -87,3 +87,5 @@ An order to rebuild withdraws the node's digests a moment before the rebuild beg
 **`accept-loss` said that the cluster could go on without a loss** while an election was under way that could not end. With no primary, it now says that there is no loss to accept so far.
 
 **"unexpected end of file".** Every tool now says that the server closed the connection, by one rule in `explain`.
+
+**B19's node once died of `SIGSEGV`,** in 61 runs, and **the cause is not proven.** The script scans 256 MiB of the node's memory, and then wrote to places that may have been used again meanwhile. It now reads each place once more just before it writes.

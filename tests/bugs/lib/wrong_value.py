@@ -29,7 +29,9 @@ def flip(pid: int, right: bytes = RIGHT, wrong: bytes = WRONG) -> None:
                     # A small node uses only the start of its allocator's arena.
                     data, at = os.pread(memory.fileno(), min(end - start, 256 << 20), start), -1
                     while (at := data.find(right, at + 1)) >= 0:
-                        found += os.pwrite(memory.fileno(), wrong, start + at) > 0
+                        # The node may have used that place again since the scan read it.
+                        if os.pread(memory.fileno(), len(right), start + at) == right:
+                            found += os.pwrite(memory.fileno(), wrong, start + at) > 0
     assert found, "the value is not in the node's memory"
 
 
