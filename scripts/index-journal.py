@@ -46,6 +46,7 @@ TOPICS = {
         direct-runs slow-disk
         scheduling checkpoints-by-room wider-checkpoints room disk-reserve rebuild-rate memory-budget
         fair-shares resident-memory
+        small-nodes-keep-no-spares
         quota-alone
         arenas
     """,

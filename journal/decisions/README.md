@@ -139,6 +139,7 @@ A decision is marked if a later one has replaced it. The details of the others a
 - [One memory budget for requests, write sets and replies](memory-budget.md)
 - [One rule for clients' memory](fair-shares.md)
 - [Resident memory](resident-memory.md)
+- [Small nodes keep no spare buffers](small-nodes-keep-no-spares.md)
 - [Admission by a quota alone](quota-alone.md)
 - [The size of the allocator's arenas](arenas.md)
 

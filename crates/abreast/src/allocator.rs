@@ -90,6 +90,8 @@ unsafe impl GlobalAlloc for Allocator {
 
 /// Huge pages and the reserve cost about 200 MiB, which a smaller node cannot afford.
 pub(crate) const PLENTY: u64 = 1 << 30;
+/// In a smaller node, the pages that its seventy threads keep for themselves matter to the bound.
+const SCARCE: u64 = 256 << 20;
 /// The largest reserve: two seconds' growth at full load.
 const MAX_RESERVE: u64 = 256 << 20;
 /// Just under the 32 MiB in which the allocator gives its address space out.
@@ -111,6 +113,10 @@ const UNTIL_ASKED: c_long = 100 * 365 * 24 * 3600 * 1000;
 /// `mi_option_page_reclaim_on_free`: whether a thread that frees an object takes over its page.
 const PAGE_RECLAIM_ON_FREE: mi_option_t = 35;
 const NEVER: c_long = -1;
+/// `mi_option_page_full_retain`: how many full pages of each size a thread keeps.
+const FULL_PAGES_KEPT: mi_option_t = 36;
+/// `mi_option_generic_collect`: after how many slow allocations a thread gives up its empty pages.
+const COLLECT_EVERY: mi_option_t = 34;
 /// `mi_option_arena_reserve`: the size of the first arenas, in KiB. It doubles after every eight.
 const ARENA_RESERVE_KIB: mi_option_t = 23;
 /// The allocator fails to make an arena of 16 GiB, and silently makes one of 128 MiB instead.
@@ -125,6 +131,10 @@ pub(crate) fn tune(memory: u64) -> std::io::Result<()> {
     provide_arenas(memory)?;
     // Otherwise the evictor collects half-empty pages, whose room no other thread can use.
     set_option(PAGE_RECLAIM_ON_FREE, NEVER);
+    if memory < SCARCE {
+        set_option(FULL_PAGES_KEPT, 0);
+        set_option(COLLECT_EVERY, 1000);
+    }
     if memory < PLENTY {
         // A kernel that refuses has none to give.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
