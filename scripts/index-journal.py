@@ -68,8 +68,9 @@ TOPICS = {
         proof-of-the-last-write
     """,
     "Building, testing and measuring": """
-        build pgo quick-strict-ci outside-check crash-tests engine-tests fuzzer strict-tests tests-that-raced
-        tests-that-see-crashes three-workers-at-one-claim load-generator old-store-workload every-family
+        build pgo quick-strict-ci outside-check check-of-current-reads crash-tests engine-tests fuzzer strict-tests
+        tests-that-raced tests-that-see-crashes three-workers-at-one-claim load-generator
+        old-store-workload every-family
     """,
 }
 STATE = re.compile(r"^\*\*(No longer in force|Partly in force)\.\*\*", re.MULTILINE)

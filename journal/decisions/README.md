@@ -205,6 +205,7 @@ A decision is marked if a later one has replaced it. The details of the others a
 - [Profile-guided optimization](pgo.md)
 - [A CI that is strict, and runs many tests at once](quick-strict-ci.md)
 - [Checking histories from outside](outside-check.md)
+- [A recorded check for the promises since 9608effa](check-of-current-reads.md)
 - [A disk that tests can crash](crash-tests.md)
 - [Testing the engine](engine-tests.md)
 - [The fuzzer, and a limit on a request's CPU time](fuzzer.md)

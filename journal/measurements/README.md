@@ -38,6 +38,7 @@
 - [Outside checks of ONCE, the change feed and restores](once-and-feed-checks.md)
 - [Outside checks of the rewritten paths, brief leases, field deadlines and buckets](outside-checks-of-the-new-paths.md)
 - [Checks of the promises, after the fixes](promise-checks.md)
+- [The promises of 0.4.0, checked under load and faults](promises-0.4.0.md)
 - [The promises before and after the manual's rewrite](promises-after-the-rewrite.md)
 - [Trials of recovery, copied folders and the clock, by somebody who wrote none of them](recovery-and-clock-trials.md)
 - [The figures of release 0.3.0](release-0.3.0.md)
