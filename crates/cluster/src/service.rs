@@ -293,6 +293,11 @@ impl Service {
         self.allowance.update(|room| Some(room.refunded(bytes as u64)));
     }
 
+    /// Whether it is a backup's, or that of a primary which is giving its role up.
+    pub(crate) fn is_read_only(&self) -> bool {
+        self.read_only.load(SeqCst)
+    }
+
     fn may_log(&self, effect: Effect) -> Result<(), Unavailable> {
         match self.may_read() {
             Err(Unavailable::Ended) => Err(Unavailable::Ended),

@@ -4,12 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use abreast_engine::Engine;
 use abreast_log::{Point, Position};
 use parking_lot::Mutex;
 
 use crate::cache::admission::Need;
 use crate::checkpoint::queue::PRESSED;
 use crate::{Backlog, Bucket, Error, Shared, Store, Verdict, cache, checkpoint, options};
+
+/// A disk that takes this long over one of the engine's writes gets them one at a time.
+const SLOW_WRITE: Duration = Duration::from_millis(100);
 
 impl Store {
     /// Whether it [is congested](Verdict::is_congested). It is cheap enough for every write.
@@ -141,6 +145,11 @@ impl Store {
         self.shared.governor.lock().note_slow_sync(self.shared.opened.elapsed());
     }
 
+    /// Whether a checkpoint is due, and the disk takes so long over each write that others should leave it turns.
+    pub fn awaits_slow_disk(&self) -> bool {
+        self.shared.awaits_slow_disk()
+    }
+
     /// How long background work that reads or writes the disk should wait before its next `bytes`.
     pub fn delay(&self, bucket: &mut Bucket, backlog: Backlog, bytes: u64) -> Duration {
         self.shared.delay(bucket, backlog, bytes)
@@ -165,6 +174,14 @@ impl Shared {
 
     pub(crate) fn is_short_of_memory(&self) -> bool {
         self.is_short_of_memory.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn awaits_slow_disk(&self) -> bool {
+        let is_slow = |engine: &Arc<dyn Engine>| {
+            let [write, write_back, _] = engine.write_times();
+            write.into_iter().chain(write_back).map(|it| it.mean).sum::<Duration>() >= SLOW_WRITE
+        };
+        self.queue.due() > 0 && self.engine.load().as_deref().is_some_and(is_slow)
     }
 
     pub(crate) fn checkpoint_bytes(&self) -> u64 {

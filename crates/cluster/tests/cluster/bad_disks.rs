@@ -235,6 +235,45 @@ fn the_head_of_a_long_queue_is_acknowledged_before_the_rest_is_written() {
     cluster.check();
 }
 
+/// B36.
+#[test]
+fn a_long_queue_goes_in_small_turns_while_a_checkpoint_waits_for_the_same_slow_disk() {
+    let Tuning { timing, checkpoint_interval, .. } = unsuspecting();
+    let tuning = Tuning { timing, checkpoint_interval, ..Tuning::default() };
+    let (cluster, disks) = on_watched_disks(Cluster::start_with(tuning, None));
+    let (primary, service) = cluster.primary();
+    let set_slow = |is_slow| {
+        for Disk { log, probe, pool } in disks.iter().map(|disk| &**disk) {
+            [&log.are_slow, &probe.are_slow, &pool.are_writes_slow]
+                .iter()
+                .for_each(|it| it.store(is_slow, SeqCst));
+        }
+    };
+    let write = |key: u64, bytes| {
+        thread::sleep(Duration::from_millis(10));
+        put(&service, &key.to_be_bytes(), &noise(key, bytes)).unwrap()
+    };
+    let Disk { log, pool, .. } = &*disks[primary];
+    set_slow(true);
+    let unfinished_checkpoint = pool.gate.write();
+    let mut keys = 100..;
+    let last =
+        eventually(|| Some(write(keys.next()?, 100)).filter(|_| service.store.awaits_slow_disk()));
+    assert!(cluster.is_saved(&service, last));
+
+    let closed = log.gate.write();
+    let positions: Vec<_> = (0..48).map(|key| write(key, 64 << 10)).collect();
+    // Less than one usual group.
+    *log.limit.lock() = Some(log.written.load(SeqCst) + (3 << 19));
+    drop(closed);
+    assert!(cluster.is_saved(&service, positions[8]));
+    *log.limit.lock() = None;
+    set_slow(false);
+    drop(unfinished_checkpoint);
+    assert!(cluster.is_saved(&service, positions[47]));
+    cluster.check();
+}
+
 #[test]
 fn a_primary_whose_checkpoints_stand_still_gives_way() {
     let mut cluster = Cluster::start_with(small(), None);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use abreast_engine::{Engine, Stats};
 
 use super::{LEAST_RATE, NO_SPACE_PAUSE, PATIENCE};
-use crate::{Backlog, Error, Shared};
+use crate::{Backlog, Backpressure, Bottleneck, Error, Shared};
 
 /// One may be busy with a whole partition for minutes, and the others keep up with checkpoints.
 const LEAST_THREADS: usize = 3;
@@ -20,6 +20,8 @@ const IDLE_PAUSE: Duration = Duration::from_millis(50);
 /// The compactions that are due should be done before this many more checkpoints have come, or
 /// sooner if the engine says so.
 const SLACK_CHECKPOINTS: u64 = 4;
+/// Beyond this level fewer writes are admitted than of late. A steady overload swings around it, so merges go on.
+const YIELDING_LEVEL: f64 = 0.5;
 /// Asking the engine for its debt visits every run.
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
 
@@ -67,11 +69,7 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine, thread: usize) -> Result<
     loop {
         let is_short = store.is_short_of_room.load(Relaxed);
         let mut debt = None;
-        let mut pacer = |bytes| match store.pace(
-            &store.compaction_bucket,
-            backlog(store, engine, &mut debt),
-            bytes,
-        ) {
+        let mut pacer = |bytes| match wait_for_turn(store, engine, &mut debt, bytes) {
             Ok(was_held_back) => {
                 store.compaction_demand.note_step(bytes, was_held_back);
                 store.underway.note_writing();
@@ -103,6 +101,29 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine, thread: usize) -> Result<
             Err(error) => return Err(error.into()),
         }
     }
+}
+
+/// Waits until merges may read `bytes` more, and says whether the governor held them back.
+fn wait_for_turn(
+    store: &Shared,
+    engine: &dyn Engine,
+    measured: &mut Option<(Stats, Instant)>,
+    bytes: u64,
+) -> Result<bool, Error> {
+    loop {
+        let backlog = backlog(store, engine, measured);
+        if !(should_yield(backlog, store.verdict().backpressure) && store.awaits_slow_disk()) {
+            return store.pace(&store.compaction_bucket, backlog, bytes);
+        }
+        store.pause(IDLE_PAUSE)?;
+    }
+}
+
+/// Whether merges with this `backlog` should leave a slow disk to checkpoints.
+fn should_yield(backlog: Backlog, Backpressure { level, bottleneck, .. }: Backpressure) -> bool {
+    backlog.slack_bytes > 0
+        && bottleneck == Some(Bottleneck::Checkpoints)
+        && level >= YIELDING_LEVEL
 }
 
 /// `measured` has what the engine last said, and when.

@@ -20,6 +20,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 /// With this many bytes of log in it, a set of files is worth its syncs even on a slow disk.
 pub(crate) const WORTHWHILE_BYTES: u64 = 32 << 20;
+/// Only smaller checkpoints than this share one. A set frees nothing until it ends, and writers may be waiting.
+pub(crate) const SMALL_BYTES: u64 = WORTHWHILE_BYTES / 4;
 /// Small checkpoints may pile up until one such set has arrived while another is written.
 pub(crate) const SMALL_ROOM: u64 = 2 * WORTHWHILE_BYTES;
 /// With this many checkpoints due, the queue is full.

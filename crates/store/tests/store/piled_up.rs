@@ -60,7 +60,7 @@ fn pile_up(backend: &dyn Backend, dir: &Path, keys: usize, value_bytes: usize) -
     piled
 }
 
-/// A set of files costs some thirty syncs, however small it is.
+/// A set of files costs some thirty syncs, however small it is. Checkpoints of 8 MiB or more have one each.
 #[test]
 fn a_set_of_files_is_written_for_no_less_than_sixteen_mebibytes_of_log() {
     for mebibytes in [1, 3, 16] {

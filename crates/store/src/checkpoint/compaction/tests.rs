@@ -155,6 +155,20 @@ impl Simulation<'_> {
 
 /// A partition that is a little larger than the others once had the dearest merge, and never got its turn.
 #[test]
+fn merges_yield_only_to_checkpoints_that_hold_writers_back_and_only_while_they_have_time() {
+    let yields = |slack_checkpoints, level, bottleneck| {
+        let stats = Stats { slack_checkpoints, ..Stats::default() };
+        let backpressure =
+            Backpressure { level, bottleneck: Some(bottleneck), slows_replay: false };
+        should_yield(backlog_of(&stats, CHECKPOINT_BYTES, false), backpressure)
+    };
+    assert!(yields(4, 0.6, Bottleneck::Checkpoints));
+    assert!(!yields(0, 0.6, Bottleneck::Checkpoints));
+    assert!(!yields(4, 0.4, Bottleneck::Checkpoints));
+    assert!(!yields(4, 1.0, Bottleneck::Compaction) && !yields(4, 1.0, Bottleneck::DiskFull));
+}
+
+#[test]
 fn no_partition_is_passed_over_while_the_governor_keeps_merges_waiting() {
     for (hot_partition, hot_percent) in [(31, 2), (0, 95)] {
         let outcome = Simulation::run(Load { hot_partition, hot_percent, merge_rate: 1000 * MB });
