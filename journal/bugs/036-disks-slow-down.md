@@ -28,3 +28,7 @@ Not measured. A disk now saves at most about 2 MiB of log in the time of one syn
 
 By reading only. A group ends at a batch, so one record of many mebibytes is still synced whole, and can make a slow disk seem stuck.
 The backups sync it at about the same time, which keeps the role in place. Nothing was changed.
+
+## Later
+
+On crowded cores the script still failed about one run in five, since checkpoints got too little of the slowed disk. [They now have their share](../decisions/sharing-a-slow-disk.md), which makes that rarer.

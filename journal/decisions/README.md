@@ -128,6 +128,7 @@ A decision is marked if a later one has replaced it. The details of the others a
 - [Checkpoints and merges beside the log](background-work.md): *no longer in force*
 - [One I/O governor](io-governor.md)
 - [A short queue at the disk](short-disk-queue.md)
+- [The log, checkpoints and merges on a disk that has slowed down](sharing-a-slow-disk.md)
 - [Runs are written past the page cache](direct-runs.md)
 - [A backup on a disk that is short of operations](slow-disk.md): *no longer in force*
 - [Scheduling: reserved cores and priorities](scheduling.md): *partly in force*

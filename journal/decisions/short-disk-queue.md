@@ -2,7 +2,7 @@
 
 **Decision, in force: background writes may queue at the disk for four times its own latency, and not for 0.1 s. The main job's slow acknowledgements are the disk's, so bytes written matter as much as CPU.**
 
-[A later trace](../measurements/what-slow-syncs-wait-for.md) shows what those syncs wait for.
+[A later trace](../measurements/what-slow-syncs-wait-for.md) shows what those syncs wait for. The queue is now also [bounded in bytes](sharing-a-slow-disk.md).
 
 ## The problem
 

@@ -71,6 +71,7 @@
 - [Waiters and subscribers, after their fixes](waiters-and-subscribers-after-their-fixes.md)
 - [The simulator's tests that the witness had weakened, and the leads about it](weakenings-beside-the-witness.md)
 - [What slow syncs wait for](what-slow-syncs-wait-for.md)
+- [Where the bytes go, and whether 240 million writes fit](where-the-bytes-go.md)
 - [Where the main job's time goes, on `909122d5`](where-the-time-goes.md)
 - [Outside checks of zones and queues, and of the rewritten main path](zone-and-queue-checks.md)
 - [Zones on separate machines](zones-on-separate-machines.md)

@@ -50,7 +50,7 @@ make release && ABREAST=$PWD/target/pgo/abreast WINDOW=480-540 scripts/bench-cpu
 | a node's peak memory, GiB | 24.8 | 23.7 |
 
 Lookups are now about twice as many late in a run as they were before the run cache. Each is cheaper, but the growing runs and the wider checkpoints both take their room from the table, and eviction no longer guesses. That split has [since been tuned](../decisions/late-split.md), for little gain.
-The folders now take what room the disk has, so whether 240 million writes fit in 66 GB is still not known.
+The folders now take what room the disk has, so whether 240 million writes fit in 66 GB is known only [from a scale model](where-the-bytes-go.md).
 
 Three earlier runs, each on its own machine, were far from fresh:
 
@@ -105,7 +105,7 @@ None is known to lose data or answer wrongly.
 | lead | state |
 | --- | --- |
 | An overloaded node of 48 MiB took 32 to 52% fewer writes than `f865b7aa`, and peaked at 269 to 285 MiB, where its bound is 253. | The memory is [mended](../decisions/small-nodes-keep-no-spares.md). The loss of writes was not seen again, and its cause is unknown. |
-| B36's case can pass its limit of 5 s on a starved machine. | Checkpoints seem to get too little of a slowed disk, since [the window](../decisions/short-disk-queue.md) falls to one write. |
+| B36's case can pass its limit of 5 s on a starved machine. | Checkpoints seem to get too little of a slowed disk, since [the window](../decisions/short-disk-queue.md) falls to one write. [It is now rarer](../decisions/sharing-a-slow-disk.md). |
 | Admission of huge batches ignores the run cache, in `would_overflow`. | Mended: such a batch now counts it. The other callers do not, since unsaved data takes that memory back. |
 | On a full disk, `checkpoint/ahead.rs` takes a cached empty range for one with members, and saves it again for about 2 s. | Mended: a clear widens the cached range to all fields. |
 | A size prefix that rots in the run cache is not read again from the file, in `frames_by`. | Mended: it is checked by the frame that it leads to. |
