@@ -42,8 +42,8 @@ TOPICS = {
         copies-and-compaction
     """,
     "Memory, disks and backpressure": """
-        admission straggler-credit who-gives-way one-verdict background-work io-governor short-disk-queue sharing-a-slow-disk
-        direct-runs slow-disk
+        admission straggler-credit who-gives-way one-verdict background-work io-governor short-disk-queue
+        sharing-a-slow-disk direct-runs slow-disk
         scheduling checkpoints-by-room wider-checkpoints room disk-reserve rebuild-rate memory-budget
         fair-shares resident-memory
         small-nodes-keep-no-spares

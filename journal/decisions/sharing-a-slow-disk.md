@@ -51,7 +51,7 @@ Three to five runs overlapped on five cores, with the machine's load between 60 
 
 ## What is left
 
-Both come from a lack of cores before the disks slow down.
+Both come from a lack of cores before the disks slow down, and are [B757](../bugs/757-starved-nodes-meet-slow-disks.md).
 
 - In the run of 10.3 s, two backups were already holding their replay back. We take it that nothing is admitted until they have worked that off. A trickle at full pressure would hide the gap, and was not tried.
 - In 2 of the last 11 runs, one of each build, the primary handed over because its links seemed far slower than a backup's. They were the same loopback.
