@@ -30,3 +30,12 @@ Without them, four nodes of `--memory 1GiB` took 4.4 million writes and peaked a
 - **No Service for the primary.** Readiness must mean "serves reads" for the disruption budget and rolling updates to work, and a pod has only one readiness.
 
 The scheduler was given four machines in one zone and one in each of two others. It put the pods in zones c, b, a and a, under the `restricted` security standard.
+
+## The package of 0.4.0
+
+The program was `e422f049`, with profile-guided optimization. The package was installed with `dpkg` in a throwaway overlay of Debian 12 that had no checkout, with a network of its own.
+Four nodes and three members of etcd ran there from the packaged configuration files, with certificates, secrets and users as in the manual. Only their addresses, folders and memory were changed, and each certificate named several addresses, since all shared one machine.
+
+The Python package, in a fresh environment, and redis-py's Sentinel client wrote before and after the primary was killed, and every increment counted once. The nightly script and a follower each made an archive that `check-backup` passed. The killed node rejoined, all four had the same digest, and each stopped with 0. A purge left the configuration.
+
+**Not tried:** systemd itself, and any load. The units' commands were run by hand, as the user `abreast`.
