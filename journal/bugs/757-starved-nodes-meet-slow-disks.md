@@ -13,5 +13,6 @@ Neither was traced. The links are timed until the first backup confirms, which p
 
 ## Test
 
-The script has two cases, with the same load and limits. B36's runs on an idle machine and must pass. This one runs beside the others, and seldom shows the bug there.
+B36's script, which seldom shows it on a machine with cores to spare. B36's own case must still pass, so this bug can fail a run.
+For one commit that case ran alone, on an idle machine. A review judged that a loosening of a test that was not wrong, and it was undone.
 [What was mended, and tried](../decisions/sharing-a-slow-disk.md).
