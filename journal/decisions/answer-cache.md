@@ -1,7 +1,8 @@
 # The answer cache
 
-**Decision, in force: once the runs do not fit in memory and lookups go to the disk, the engine's memory holds single headers and scanned ranges, compressed, and checkpoints keep them current.**
+**Decision, in force: once the runs do not fit in memory and lookups queue for the disk, the engine's memory holds single headers and scanned ranges, compressed, and checkpoints keep them current.**
 In one small test it halved a backup's reads of the disk, and saved a seventh of the primary's. **The model's seven-fold saving is not reached.**
+On the main job's data it [saves a quarter of them at most, for a third more of the primary's CPU](../measurements/beyond-memory.md).
 
 ## The problem
 
@@ -18,7 +19,7 @@ An earlier quick version saved only 4 to 22% of the disk's reads. It was lost wi
 | A checkpoint updates entries as it writes, and both versions stay until it commits | The work is on the checkpoint's paced threads, and a commit only raises a counter. | Updating at the commit would take seconds under the tree's lock. Dropping them would cost up to 0.6 reads a write (modelled). |
 | Buckets of 4 KiB in the order of the hashes, each with its own CLOCK | An entry costs 7 bytes more, and a checkpoint walks the buckets in order. | One collection cannot have more than a bucket. |
 | The key is stored, and all is compressed with the engine's dictionary | No answer rests on a fingerprint. | |
-| The store gives it memory only while over 2% of lookups need the disk | Where the page cache has the runs, [the table makes better use of it](run-cache.md#the-split). | |
+| The store gives it memory only while over 2% of lookups find the disk behind | Where the page cache has the runs or the disk keeps up, [the table makes better use of it](run-cache.md#the-split). | |
 
 ## Its gain by itself
 

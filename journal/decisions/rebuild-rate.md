@@ -32,6 +32,21 @@ A write passes that one queue four times, where on a real primary it would twice
 It took 3 s to reach 350, and later samples showed 350 to 640 but for one dip. Its first interval took 5 ms for the usual delay, where later ones showed 2 to 4, so it allowed itself 10.
 A longer first measurement and a smaller tolerance are the next things to try. The store was mostly random values, so checking it had few objects to a byte.
 
+## The rebuild that ran at under half of the rate
+
+[One run](../measurements/release-0.3.0.md#a-rebuild-that-did-not-end-in-time) stayed under 160 MB a second on an idle machine, and kept no trace. The rule itself can do that, by chance. **This is a sufficient cause, and not a proven one.**
+A copy of `adjust` in Python sent 6.7 GB over a link of 640 MB a second. Each interval's delay was drawn from a log-normal distribution, whatever the rate. Each row is 100 runs.
+
+| the delay's median, ms; the deviation of its logarithm | MB a second: 10th percentile; median; 90th | runs under 160 |
+| --- | --- | --- |
+| 3; 0.3 | 577; 604; 604 | 0 |
+| 3; 0.5 | 299; 534; 604 | 0 |
+| 3; 0.7 | 182; 386; 547 | 5 |
+| 4; 0.5 | 330; 499; 604 | 2 |
+
+The usual delay comes from one interval of 25 ms, and rises again only once the rate is a sixteenth of its peak. After a quiet first interval, ordinary jitter passes for harm, and the rate is cut often without falling that far.
+After a slow one, the transfer allows itself too much, which fits both runs that were quick and not fresh. The cure to try is a usual delay that is measured for a second before the transfer begins.
+
 ## Limits
 
 - If the spare capacity falls to under a sixteenth in mid-transfer, the queue is taken for the usual delay, and the link stays full.

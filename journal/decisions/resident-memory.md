@@ -83,3 +83,13 @@ Resident memory was 2,232 and 2,332 MiB without the slabs, and 2,217 to 2,314 wi
 
 **The filter of evicted keys** had a sixteenth of `--memory`, and now has half of that (`e60d96c8`). On nodes of 512 MiB that saved a tenth of the engine's lookups over the first 3.2 million writes: 656,000 against 726,000 on the primary, and 219,000 against 242,000 on the backup.
 It now fills twice as soon. At ten times memory, by arithmetic, nearly half of new keys will have to ask the engine's own filters, and not an eighth. A store that has been restarted always asks those.
+
+## Holes in huge pages
+
+What a purge gives back from a part of a huge page leaves the resident size at once. But the kernel only queues that page for splitting, and prefers to drop page cache. One machine had queued 514,000 and split 131.
+[Two nodes of 1 GiB](../measurements/beyond-memory.md#the-first-cause-memory-that-nobody-had) so held 850 MiB that no figure of theirs showed, which was two thirds of their page cache.
+
+After each purge, a thread now calls `madvise(MADV_COLD)` on the heap. That splits the huge pages that have holes, and no others. The cgroup's sum then stayed within 50 MiB of its limit, and the primary read half as many pages.
+One call over 1.2 GB took 15 to 540 ms on busy cores, during which no thread can map memory. So it goes by steps of 16 MiB, for an eighth of the time, and apart from the thread that purges. It took 0.7 s of CPU in 140 s.
+
+It was not timed by itself on large nodes. On a machine with swap it also makes the heap likelier to be swapped out, until it is next touched. No test shows the freeing, since the kernel counts such pages only for a cgroup or the whole machine.

@@ -6,6 +6,7 @@
 - [An audit of the groundwork, before 0.4.0](audit-of-the-groundwork.md)
 - [The baseline](baseline.md)
 - [Figures that the manual gave before 0.3.0](before-0.3.0.md)
+- [Beyond memory, beside 0.3.0 and Kvrocks](beyond-memory.md)
 - [The commit path's cost and tail](commit-path.md)
 - [What the fault model cost on the main path](cost-of-the-fault-model.md)
 - [What the fixes since 0.3.0 cost on the main path](cost-of-the-fixes-since-0.3.0.md)
