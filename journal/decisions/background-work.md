@@ -84,6 +84,6 @@ Nothing saves over a quarter, since two fifths is new text, and the cores are as
 
 ## What is left
 
-The released build was [fresh for ten minutes at 170,000](../../docs/develop/performance.md), and replay held 1.2 million a second for five with no stall over 14 ms.
+The released build was [fresh for ten minutes at 170,000](../measurements/figures-of-0.3.md), and replay held 1.2 million a second for five with no stall over 14 ms.
 But on machine C, 400,000 for 230 s was good for 180 s, and then merges began: p99 375 ms in all. 300,000 for 300 s met slow spells from 180 s on, in which syncs took up to 260 ms with the engine standing aside: p99 44.
 **The disk's slow spells and the cores, once merges run, are the bottleneck.** On [machines with a disk each](../measurements/earlier-runs.md#01-on-separate-machines), it is what happens when the data outgrows memory.

@@ -2,7 +2,7 @@
 
 **Problem.** Four scripts each timed a part. None had TLS, `WATCH`, HyperLogLogs, bits, geo or bulk requests. Three did not make Redis wait for its replica, and they gave 0.39 for one client's script and 0.41 to 0.82 for a blocking queue.
 
-**Decision.** `abreast bench commands` has all the cases, and one script runs it. [The table](../../docs/develop/performance.md#every-family-of-commands) has the results.
+**Decision.** `abreast bench commands` has all the cases, and one script runs it. [The table](../measurements/figures-of-0.3.md#every-family-of-commands) has the results.
 
 ## Making Redis as durable
 

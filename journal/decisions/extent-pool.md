@@ -35,7 +35,7 @@ An export is now a list of handles, each of which holds its run. Its copy has a 
 
 ## Measured
 
-[The ten-minute runs](../../docs/develop/performance.md) are one each. In them the disk discarded about 1 MB a second or less, which we put down to the manifests that are replaced.
+[The ten-minute runs](../measurements/figures-of-0.3.md) are one each. In them the disk discarded about 1 MB a second or less, which we put down to the manifests that are replaced.
 The one exception was 1.5 GB in the first 40 s of the run at 260,000, with no slow write beside it; its source was not found. The longest gap between acknowledgements on two nodes was 30 ms.
 
 It does not end all slow spells. In the run at 280,000, the disk slowed to about 260 MiB a second at times with nothing deleted, and the cluster did not recover its freshness.

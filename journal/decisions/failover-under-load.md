@@ -4,7 +4,7 @@
 
 The aims: at three quarters of the fresh rate, writes resume within 1 s (1.5 s after a silent fault), acknowledgements are fresh again within 3 s, and no surviving node refuses a read.
 The one earlier run, on separate machines, took 10 s to be fresh, and had 101 unexplained `TRYAGAIN`s. `scripts/bench-failover.py` now measures all three aims.
-[docs/develop/performance.md](../../docs/develop/performance.md#a-failover-under-load) has the latest runs.
+[The figures of 0.3](../measurements/figures-of-0.3.md#a-failover-under-load) have the latest runs.
 
 ## Where the time goes
 

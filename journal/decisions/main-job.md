@@ -17,7 +17,7 @@ Sharding across primaries is left out, because one log position for the whole st
 
 ## The runs of `dd03e4a3`
 
-[performance.md](../../docs/develop/performance.md) has the method. **Ten times Redis is met for 20 s. 400,000 for ten minutes is missed.** A short run in memory does not predict the long one.
+[The figures of 0.3](../measurements/figures-of-0.3.md) have the method. **Ten times Redis is met for 20 s. 400,000 for ten minutes is missed.** A short run in memory does not predict the long one.
 
 | ceiling: writes a second (the primary's µs) | round 1 | round 2 | round 3 |
 | --- | --- | --- | --- |

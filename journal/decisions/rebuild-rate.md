@@ -28,7 +28,7 @@ A write passes that one queue four times, where on a real primary it would twice
 
 ## On 32 cores
 
-[docs/develop/performance.md](../../docs/develop/performance.md#rebuilding-a-node-under-load) has two runs of `23b7434d` at 120,000 writes a second. **The aim of 350 MB a second with the main job fresh was missed:** the better run had 315, with 2.6% of the writes slow.
+[The figures of 0.3](../measurements/figures-of-0.3.md#rebuilding-a-node-under-load) have two runs of `23b7434d` at 120,000 writes a second. **The aim of 350 MB a second with the main job fresh was missed:** the better run had 315, with 2.6% of the writes slow.
 It took 3 s to reach 350, and later samples showed 350 to 640 but for one dip. Its first interval took 5 ms for the usual delay, where later ones showed 2 to 4, so it allowed itself 10.
 A longer first measurement and a smaller tolerance are the next things to try. The store was mostly random values, so checking it had few objects to a byte.
 

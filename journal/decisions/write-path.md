@@ -3,7 +3,7 @@
 **Problem.** The first cluster was meant to take 400,000 writes a second. On an idle 32-core machine it stopped at 153,000 write-only,
 with the primary using 3.5 of its 12 threads, and fell to 79,000–134,000 when offered more with reads. All figures here are `viral`, from
 single runs of 4 to 20 s unless said. Machines of the same kind differed by 20%, so only figures in one row or sentence compare.
-[docs/develop/performance.md](../../docs/develop/performance.md) has the repeated runs.
+[The figures of 0.3](../measurements/figures-of-0.3.md) have the repeated runs.
 
 ## Concurrency control
 

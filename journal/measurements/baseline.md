@@ -19,7 +19,7 @@ scripts/bench-valkey.sh --search --seconds 4 --seed ROUND --rate 40000
 | Valkey | 28,750 | 40,000 | 30,000 | **30,000** |
 | `dc04124` | 400,000 | 400,000 | 300,000 | 400,000 |
 
-Steps of four seconds flatter everyone, and `dc04124` [does not hold its figure](../../docs/develop/performance.md). They are also noisy: one stall
+Steps of four seconds flatter everyone, and `dc04124` [does not hold its figure](figures-of-0.3.md). They are also noisy: one stall
 fails a step, and the data carries over. Every result of 40,000, 160,000 or 400,000 is a first step, on an empty store, after which no
 higher rate passed. The baseline was erratic: in round 2 it failed 95,000 with acks at 306 ms, and in round 3 passed 160,000 at 7.6 ms.
 
@@ -40,4 +40,4 @@ The last two have a third of the first one's records, so compare along a row.
 
 ## Since then
 
-[docs/develop/performance.md](../../docs/develop/performance.md) has a later comparison, with runs of 30 s. In it the baseline was fresh at 60,000 and not at 120,000, three times of three.
+[The figures of 0.3](figures-of-0.3.md) have a later comparison, with runs of 30 s. In it the baseline was fresh at 60,000 and not at 120,000, three times of three.

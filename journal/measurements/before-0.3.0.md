@@ -81,7 +81,7 @@ In a second run the host took cores, and the figures were 225 MB a second, 22.3 
 ## Listing keys
 
 Four commands are faster than in `1fd71912`, where they gave the least ratios of `keys`, `bulk` and `server`. These are their ratios on small keys, in the `quick` profile, from one run of 250 ms.
-[The manual](../../docs/develop/performance.md#every-family-of-commands) has the listings' least ratios in that run and in one of 100 ms. `DBSIZE` was under half in one of its twelve timings, at 0.23.
+[The manual](figures-of-0.3.md#every-family-of-commands) has the listings' least ratios in that run and in one of 100 ms. `DBSIZE` was under half in one of its twelve timings, at 0.23.
 
 | command | 1 × 1 | 64 × 1 | 64 × 16 |
 | --- | --- | --- | --- |
@@ -279,7 +279,7 @@ Writes resumed after 0.73 and 0.92 s, and the other zones refused no read meanwh
 
 These runs are of an older build. Four 8-core virtual machines, a node on each, carried 100,000 and 120,000 writes a second for ten minutes with default options, with nothing refused, unanswered or wrong.
 **None of the five runs was fresh.** The best missed by a hair, with a p99 of 19.5 and 20.6 ms at its two generators. The network was slow, and the hosts took cores from the machines throughout,
-so these figures are a floor and say little about real servers. [performance.md](../../docs/develop/performance.md) has those of one quiet machine, and [the journal](earlier-runs.md#01-on-separate-machines)
+so these figures are a floor and say little about real servers. [The figures of 0.3](figures-of-0.3.md) have those of one quiet machine, and [the journal](earlier-runs.md#01-on-separate-machines)
 has 0.1's on quieter hosts: fresh once at 150,000 with 26 GiB, beside Valkey, and with up to 15 backups. The two builds were not paired.
 
 ### The setup

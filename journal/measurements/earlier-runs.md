@@ -1,6 +1,6 @@
 # Runs of earlier builds
 
-**History: none of this is of the present code.** [docs/develop/performance.md](../../docs/develop/performance.md) has that. The first section is of the engine before its pool and its codec. The last is of `35a28b1` and the builds after it. The others are of 0.1, on RocksDB and with a generator whose texts repeated.
+**History: none of this is of the present code.** [the figures of 0.3](figures-of-0.3.md) has that. The first section is of the engine before its pool and its codec. The last is of `35a28b1` and the builds after it. The others are of 0.1, on RocksDB and with a generator whose texts repeated.
 
 The workload is `viral`, with two reads a write, three backups and 320 connections, unless said. The machines were otherwise idle 32-core AMD EPYC virtual machines with 125 GiB, in January 2027.
 Their hosts had other tenants, and each table is from a different one unless said. No run had a wrong answer. Times are in ms.
@@ -183,7 +183,7 @@ One run each, of 12 s at `--rate 200000` unless said. They are from `eb956a7`, a
   Any backup may become the primary, so buy them alike. Prefer fast cores that share a cache to many: the viral album's lock is what limits the primary.
 - **Memory for all that is in daily use:** 256 GiB or more. The rate falls to a sixth when most requests miss, and to a twentieth if those go to a disk that gives 50,000 reads a second.
 - **Local NVMe** with power-loss protection, whose syncs stay quick under 200 MB/s of sustained writes. A node keeps about 140 bytes a write. If 400,000 of this workload were
-  kept up all day, that would be nearly 5 TB a day, so size the disks by the real average, and [allow for merges and rebuilds](../../docs/develop/large-data.md#what-to-allow-for).
+  kept up all day, that would be nearly 5 TB a day, so size the disks by the real average, and [allow for merges and rebuilds](figures-of-0.3.md#what-to-allow-for).
 - **10 Gbit/s.** On separate machines the primary sent 540 bytes a write, which is 1.7 Gbit/s.
 
 ## 0.1 on separate machines

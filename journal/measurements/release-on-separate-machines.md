@@ -42,7 +42,7 @@ Only the load's own checks and `verify` judged it: no history was recorded.
 
 ## The setup and the latencies
 
-[Most figures](../../docs/develop/performance.md) are of four nodes that share one machine. Here each node has a machine and a disk of its own.
+[Most figures](figures-of-0.3.md) are of four nodes that share one machine. Here each node has a machine and a disk of its own.
 **The fresh rate on such a cluster is still unknown,** because the hosts of these virtual machines took much of their CPU time. The runs do show what a write costs, and what a power loss does.
 
 ### The setup

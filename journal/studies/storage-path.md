@@ -142,7 +142,7 @@ It also makes a checkpoint wait for another node, so every node must still be ab
 ## A store far larger than memory
 
 `lab` counts the blocks that lookups read, and passes them through a model of the page cache: CLOCK over 4 KiB pages, which written pages enter too. **No real disk was timed.**
-For the store of [large-data.md](../../docs/develop/large-data.md#ten-times-the-memory) the model gives 2.7 reads a write on four nodes, where the real disk made 2.4.
+For the store of [the figures of 0.3](../measurements/figures-of-0.3.md#ten-times-the-memory) the model gives 2.7 reads a write on four nodes, where the real disk made 2.4.
 
 This store has 250 writes for each album and 26 for each user, which is about two billion objects, at a sixty-fourth of the size. It stands for 60 GB of runs, `--memory 16GiB`, and 19 GiB of page cache.
 The primary's part is emulated by reading each object that a batch writes. The first column was counted twice, with different warm-ups, and agreed within 2%.
