@@ -56,7 +56,7 @@ The same showed at full size, with four nodes on a quiet 32-core machine, `PRELO
 ### The second: it was used where the disk kept up
 
 With the holes freed, the cache saves a quarter of the pages, and 15% a minute later. It costs the primary a third more CPU. That is a gain only if the disk is the limit.
-So the store now counts only lookups that come while the disk's queue is long. In one run the cache was filled during the cold start, faded within 50 s, and was back within 10 s of the throttle. Under the throttle, 0.3.0's pages would allow about 16,000 writes a second (arithmetic).
+So the store now counts only lookups that come while the disk's queue is long. In one run the cache was filled during the cold start, faded within 50 s, and was back within 10 s of the throttle. Under the throttle, 0.3.0's pages would allow about 15,000 writes a second (arithmetic).
 
 | option | why not |
 | --- | --- |
