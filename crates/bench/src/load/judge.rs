@@ -157,7 +157,9 @@ impl<'a> Judge<'a> {
         if let Some(position) = position {
             self.ledger.reported(node, position);
         }
-        let from_primary = term.is_some() && check::term(replies)? == term;
+        // The second answer is there whatever the first said.
+        let later_term = if asks_role { check::term(replies)? } else { None };
+        let from_primary = term.is_some() && later_term == term;
 
         match (&pending.request, found) {
             (&Request::Write { write, probed, .. }, _) => {

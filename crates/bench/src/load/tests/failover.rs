@@ -236,3 +236,22 @@ fn answers_that_are_read_out_of_order_let_no_node_off() {
         assert_eq!(story.lacks(BACKUP, first, 9, [FOLLOWER; 2]), CaughtBy::LedgerAlone);
     });
 }
+
+#[test]
+fn a_read_from_a_deposed_primary_leaves_no_reply_for_the_next_request() {
+    story(true, |story| {
+        let write = story.ack(NEW, 0, Some(20));
+        story.ack(OLD, 0, Some(10));
+        let owed = story.judge.ledger.owed(write, story.judge.nodes[OLD], false, story.now);
+        assert!(owed.asks_role());
+        let request = Request::Read { read: Read::Liked(LIKE, write), owed };
+        let pending = Pending { request, due: story.now, next_receipt: 0, with_position: false };
+        let role = format!("${}\r\n{FOLLOWER}\r\n", FOLLOWER.len());
+        let bytes = format!("{role}:1\r\n{role}");
+        let replies = Scanner(bytes.as_bytes()).replies(3).ok().unwrap();
+        story.judge.in_flight += 1;
+        let answer = Answer { replies, position: &mut 0 };
+        let taken = story.judge.answered_if_right(OLD, &pending, answer, story.now);
+        assert_eq!(taken, Some(bytes.len()));
+    });
+}
