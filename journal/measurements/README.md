@@ -23,6 +23,7 @@
 - [The review's leads about failover](failover-leads.md)
 - [Every family of commands, against the last release](families-against-the-last-release.md)
 - [The features of 0.3 tested together](features-together.md)
+- [Figures that the manual gave for 0.3](figures-of-0.3.md)
 - [The first speed work, at full size](first-speed-work-at-full-size.md)
 - [What the first outside tests found](first-user.md)
 - [Outside checks of 0.3.0, at half of the peak load and beyond memory](heavy-load-checks.md)

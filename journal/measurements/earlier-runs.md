@@ -183,7 +183,7 @@ One run each, of 12 s at `--rate 200000` unless said. They are from `eb956a7`, a
   Any backup may become the primary, so buy them alike. Prefer fast cores that share a cache to many: the viral album's lock is what limits the primary.
 - **Memory for all that is in daily use:** 256 GiB or more. The rate falls to a sixth when most requests miss, and to a twentieth if those go to a disk that gives 50,000 reads a second.
 - **Local NVMe** with power-loss protection, whose syncs stay quick under 200 MB/s of sustained writes. A node keeps about 140 bytes a write. If 400,000 of this workload were
-  kept up all day, that would be nearly 5 TB a day, so size the disks by the real average, and [allow for merges and rebuilds](figures-of-0.3.md#what-to-allow-for).
+  kept up all day, that would be nearly 5 TB a day, so size the disks by the real average, and [allow for merges and rebuilds](../../docs/operate/deploying.md#machines).
 - **10 Gbit/s.** On separate machines the primary sent 540 bytes a write, which is 1.7 Gbit/s.
 
 ## 0.1 on separate machines

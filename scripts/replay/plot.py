@@ -113,8 +113,20 @@ def draw_throughput() -> None:
         all_axes[-1].set_xlabel("durable write transactions a second, each with two reads")
 
 
+def draw_ten_minutes() -> None:
+    """A line for each row of ten-minutes.csv, whose last column has a figure for every ten seconds."""
+    with line_plot("ten-minutes", "Acknowledgements", "minutes", "the worst second's p99 in every ten, ms") as axes:
+        for row, colour in zip(rows("ten-minutes"), (GREEN, BLUE, ORANGE, GREY), strict=False):
+            times = [int(ms) for ms in row["p99_ms"].split()]
+            axes.plot([(n + 0.5) / 6 for n in range(len(times))], times, color=colour, label=row["run"])
+        axes.axhline(20, color="black", linewidth=0.6, linestyle=":", label="the 20 ms target")
+        axes.set_yscale("log")
+        axes.set_yticks([10, 20, 50, 100, 300], ["10", "20", "50", "100", "300"])
+
+
 if __name__ == "__main__":
     # The same figures then give the same file.
     matplotlib.rcParams.update({"svg.hashsalt": "abreast", "svg.fonttype": "none", "font.size": 10})
     draw_replay()
     draw_throughput()
+    draw_ten_minutes()
