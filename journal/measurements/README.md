@@ -44,6 +44,7 @@
 - [The promises before and after the manual's rewrite](promises-after-the-rewrite.md)
 - [Trials of recovery, copied folders and the clock, by somebody who wrote none of them](recovery-and-clock-trials.md)
 - [The figures of release 0.3.0](release-0.3.0.md)
+- [The figures of release 0.4.0](release-0.4.0.md)
 - [Release 0.3.0 on separate machines](release-on-separate-machines.md)
 - [Parallel replay in 0.3.0, beside its targets](replay-in-0.3.md)
 - [The replay stall, at full size](replay-stall-at-full-size.md)
